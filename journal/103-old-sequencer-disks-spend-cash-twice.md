@@ -14,5 +14,5 @@ the log's end, or every node of every participant, or governance with `resume-lo
 Two tests demanded the bug. `a_log_that_went_on_while_the_object_store_was_away_halts_when_it_is_back` now rolls every member back too, so that it still shows the late halt, and
 it also checks which branch is kept. The simulator's runs in which every witness is away at first now forbid any new entry, where they used to allow it.
 
-**What it cost.** Availability. If most sequencers restart while the object store is away and any participant's node is away too, the ledger stays halted until one of them is back, or governance acts.
+**What it cost.** Availability. If most sequencers restart while the object store is away and any participant's node is away too, the ledger stays halted until one of them is back. Governance could end that halt too, until [bug 166](166-a-history-comes-back-while-the-store-is-away.md).
 The same holds if the store is back, but was away for the log's last 3 s.

@@ -13,4 +13,4 @@ It failed before the fix, and the script now holds.
 
 **What it cost.** The replicas' answers to each other are longer.
 
-At `f7c0899` the script once could not finish. The offset rose by 52 ms between the dry run and the order, so the order was refused, and nothing was given up. The cause was not found. Its next run held.
+At `f7c0899` the script once could not finish. The offset rose by 52 ms between the dry run and the order, so the order was refused, and nothing was given up. That is [bug 142](142-the-offset-rose-after-the-dry-run.md).

@@ -6,7 +6,7 @@ so that a second resumption could have used its offsets again.
 
 **What caused it.** Only the disks knew of a resumption, until a segment filled. A returning disk was compared with the latest resumption alone. And the log jumped over the window of its tags.
 
-**How it was fixed.** The entry that resumes the log closes its segment, and `resume-log` succeeds only once that is archived, unless the store is away. An archive that knows of a later resumption is preferred to any disk.
+**How it was fixed.** The entry that resumes the log closes its segment, and `resume-log` succeeds only once that is archived. A store that was away was not waited for, until [bug 166](166-a-history-comes-back-while-the-store-is-away.md). An archive that knows of a later resumption is preferred to any disk.
 The log keeps all its resumptions, and a replica is held against the first that it has missed. From the archive, the log waits for the window of tags to pass.
 
 **Which tests show it.** `a_second_disaster_does_not_bring_back_what_the_first_gave_up`, `a_lost_disk_that_turns_up_after_a_second_resumption_is_refused_too` and

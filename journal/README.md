@@ -76,6 +76,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
+- 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
+- 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)
 - 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
 - 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)

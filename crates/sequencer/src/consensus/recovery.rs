@@ -9,6 +9,7 @@
 //! The order needs no repeating once it is on the chosen disk. That replica knows that it is chosen from
 //! its log alone, and a suspect one that hears of it is suspect no more, since all that it had lost has
 //! been given up. Should the chosen disk be lost before it is copied, the [`Loss`] stands again.
+//! Should other disks have gone on without it, it is void.
 
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ impl Consensus {
             term: self.node.raft.term,
             synced: self.synced,
             stamped,
-            end: stamp.position.offset,
+            end: stamp.position,
             resumed: stamp.resumed,
             missed: Resumed::default(),
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
@@ -136,6 +137,13 @@ impl Consensus {
             self.shortcut.forget(from);
             self.doubt.asked_by(from);
         }
+        // It must not begin to commit between its answer and the election of a log that it knows nothing of.
+        if resumed_at > self.resumed_at().max(self.report().end.offset)
+            && self.restart.waiting_for().is_none()
+        {
+            self.restart.suspend();
+            self.step_down();
+        }
         let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
         let report = Report { missed, ..self.report() }.into();
         self.send(now, from, Body::Answer { nonce, report });
@@ -176,6 +184,8 @@ impl Consensus {
             }
             Some(Answered::Halt) => {
                 self.step_down();
+                let (stray, own) = (self.halt().and_then(Survey::stray), self.last_stamp().resumed);
+                self.is_stray = stray == Some(own);
                 if let Some(loss) = self.halt().and_then(Survey::loss) {
                     self.note_loss(now.monotonic, loss);
                 }
@@ -223,6 +233,12 @@ impl Consensus {
             let message = "another process has started as this replica, and the others now hear \
                            only that one; if the replica was moved, take this machine out of use";
             return Err(NodeError::permanent("SEQUENCER_REPLACED", message));
+        }
+        if self.is_stray {
+            let message = "this replica's disk holds an order to resume the log that never took \
+                           effect, as other disks have gone on without it; keep its data directory \
+                           as evidence, and start it on an empty one";
+            return Err(NodeError::permanent("LOG_ABANDONED", message));
         }
         let Some(lost_after) = self.abandoned_after else { return Ok(()) };
         let message = format!(
@@ -283,6 +299,13 @@ impl Consensus {
     /// How many rounds have been complete, and where the longest log of the last one ended.
     pub fn last_survey(&self) -> (u64, Timestamp) {
         (self.restart.survey_count, self.restart.survey().map(Survey::end).unwrap_or_default())
+    }
+
+    /// Whether a peer has started since it answered the last round, and so may have another disk.
+    pub fn is_survey_stale(&self) -> bool {
+        let reports = self.restart.survey().into_iter().flat_map(|survey| (0..).zip(&survey.0));
+        let mut runs = reports.filter_map(|(peer, it)| Some((peer, it.runs[usize::from(peer)]?)));
+        runs.any(|(peer, run)| self.restart.hears(peer, run) == Some(false))
     }
 
     /// The round for which this replica has halted, if it has.

@@ -5,6 +5,9 @@
 //! nothing is known, and nobody votes or acknowledges until a disk is put back or an operator resumes
 //! the log. An old disk passes for intact unless a peer remembers its [mark](super::marks), so a [`Loss`]
 //! that is proved in another way halts it too.
+//!
+//! A resumption outranks only what came before it. Disks that had no part in it may have gone on
+//! instead, and Raft, which goes by terms, must never be left to choose between the two: see [`Split`].
 
 use serde::{Deserialize, Serialize};
 use stream::{Position, Timestamp};
@@ -45,10 +48,10 @@ pub struct Report {
     pub runs: Runs,
     pub term: u64,
     pub synced: LogId,
-    /// The last entry of that log that has a stamp, and its offset. Raft's own entries have none, and
+    /// The last entry of that log that has a stamp, and its position. Raft's own entries have none, and
     /// say nothing of a log's age, since old disks can hold an election too.
     pub stamped: LogId,
-    pub end: Timestamp,
+    pub end: Position,
     /// Of its synced log.
     pub resumed: Resumed,
     /// The first resumption in its log that is later than the asker's last.
@@ -67,6 +70,32 @@ pub struct Report {
     pub is_chosen: bool,
     /// It was not asked. It counts as an empty disk, and as stopped.
     pub is_retired: bool,
+}
+
+impl Report {
+    /// Whether an order to resume the log has held it, or would.
+    fn is_held(&self) -> bool {
+        self.loss.is_some_and(|loss| loss.through >= self.resumed.at)
+    }
+}
+
+/// The latest resumption is in some logs, and another has gone on without it. That one is kept.
+struct Split<'a> {
+    /// The greatest of the logs with the resumption.
+    resumed: &'a Report,
+    rival: &'a Report,
+}
+
+impl Split<'_> {
+    /// Whether nothing has been ordered after the resumption, so that nothing is lost with it.
+    fn is_stray(&self) -> bool {
+        self.resumed.end.offset == self.resumed.resumed.at
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        let (through, after) = (self.rival.end.offset, Some(self.resumed.resumed.lost_after));
+        (!self.is_stray()).then_some(Loss { through, after, proof: Some(self.resumed.end) })
+    }
 }
 
 /// A report from every replica, in their order.
@@ -105,19 +134,40 @@ impl Survey {
 
     /// One that no operator has dealt with.
     pub fn loss(&self) -> Option<Loss> {
-        self.latest_loss().filter(|loss| loss.through >= self.resumed_at())
+        let known = self.latest_loss().filter(|loss| loss.through >= self.resumed_at());
+        known.or_else(|| self.split()?.loss())
+    }
+
+    fn split(&self) -> Option<Split<'_>> {
+        let resumed = self.0.iter().max_by_key(|it| (it.resumed.at, it.stamped))?;
+        let Resumed { at, kept_through, .. } = resumed.resumed;
+        let lacking = self.0.iter().filter(|it| it.resumed.at < at);
+        let rival = lacking.clone().max_by_key(|it| it.end.offset)?;
+        let split = Split { resumed, rival };
+        // This needs no clocks: most disks are back, and have commits that the order would give up.
+        let backers = lacking.filter(|it| {
+            !it.is_held() && it.end.offset > kept_through && it.stamped.term == rival.stamped.term
+        });
+        let is_outvoted = split.is_stray() && 2 * backers.count() > self.0.len();
+        (rival.end.offset > resumed.end.offset || is_outvoted).then_some(split)
+    }
+
+    /// A resumption that never took effect. The disks that have it must go.
+    pub fn stray(&self) -> Option<Resumed> {
+        self.split().filter(Split::is_stray).map(|split| split.resumed.resumed)
     }
 
     pub fn end(&self) -> Timestamp {
-        self.greatest(|report| report.end)
+        self.greatest(|report| report.end.offset)
     }
 
     /// The first of the replicas with the latest stamped entry. A leader stamps only once all before
     /// is committed, so that log has every commit that any of the others has.
     pub fn best(&self) -> u8 {
-        let latest = self.greatest(|report| report.stamped);
-        self.0.iter().position(|it| it.stamped == latest && !it.is_retired).unwrap_or_default()
-            as u8
+        let kept = self.split().map(|split| split.rival.resumed);
+        let rank = |it: &Report| (!it.is_retired, kept == Some(it.resumed), it.stamped);
+        let best = self.greatest(rank);
+        self.0.iter().position(|it| rank(it) == best).unwrap_or_default() as u8
     }
 
     /// Whether a majority has had this entry of the best log's last term, counting its author.
@@ -130,7 +180,7 @@ impl Survey {
     /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round.
     pub fn loss_of(&self, committed: LogId) -> Option<Loss> {
         let floor = self.0.iter().max_by_key(|it| it.synced).filter(|it| it.stamped < committed)?;
-        Some(Loss { through: self.end(), after: Some(floor.end), proof: None })
+        Some(Loss { through: self.end(), after: Some(floor.end.offset), proof: None })
     }
 
     pub fn suspects(&self) -> Vec<u8> {
@@ -172,12 +222,9 @@ impl Survey {
     }
 
     pub fn must_halt(&self) -> bool {
-        self.loss().is_some() || (self.is_majority_suspect() && !self.has_chosen())
-    }
-
-    /// Whether an order to resume the log is all that halts it.
-    pub fn is_halted_by_order_alone(&self) -> bool {
-        self.loss().is_some_and(|loss| loss.after.is_none()) && !self.is_majority_suspect()
+        self.loss().is_some()
+            || self.stray().is_some()
+            || (self.is_majority_suspect() && !self.has_chosen())
     }
 
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.
@@ -198,6 +245,9 @@ impl Survey {
                 "the log once reached {through}, but no replica has what followed {after} in it"
             ),
             Some(Loss { after: None, .. }) => "an order to resume the log is unfinished".to_owned(),
+            None if self.stray().is_some() => {
+                "a disk has a resumption that never took effect, and must be emptied".to_owned()
+            }
             None => format!(
                 "the disks of {} are old, empty or damaged{}, and may have held commits that no other has",
                 names(&self.suspects()),

@@ -201,9 +201,9 @@ impl Archiving {
         self.absence.as_deref().or(self.store_problem.as_deref())
     }
 
-    /// Whether the log up to `time` has yet to be archived, and nothing is known to prevent that.
+    /// Whether the log up to `time` has yet to be archived.
     pub fn is_storing(&self, time: Timestamp) -> bool {
-        self.archived_through < time && self.problem().is_none()
+        self.archived_through < time
     }
 
     pub fn is_store_present(&self) -> bool {

@@ -44,7 +44,7 @@ const WAIT_FOR_STORE: Duration = Duration::from_secs(2);
 /// A leader's wait for the witnesses.
 struct Hearing {
     began: Duration,
-    /// The members that have shown a position, each with the certificates of its nodes that have.
+    /// The members that have connected, each with the certificates of its nodes that have shown a position.
     shown: BTreeMap<MemberId, BTreeSet<Fingerprint>>,
     /// When the last of the participants' nodes showed its position.
     all_shown_at: Option<Duration>,
@@ -58,7 +58,8 @@ impl Hearing {
         let participants = policy.terms.keys().filter(|it| **it >= MemberId::FIRST_PARTICIPANT);
         participants.copied().filter(|member| {
             let mut pins = policy.certificates.get(member).into_iter().flatten();
-            self.shown.get(member).is_none_or(|shown| pins.any(|pin| !shown.contains(pin)))
+            let shown = self.shown.get(member).filter(|shown| !shown.is_empty());
+            shown.is_none_or(|shown| pins.any(|pin| !shown.contains(pin)))
         })
     }
 }
@@ -231,10 +232,12 @@ impl Replica {
         let audit = &mut self.audit;
         let Some(hearing) = &mut audit.hearing else { return };
         for connection in self.lobby.connections() {
-            if let Some((member, certificate)) = self.connections.node(connection) {
-                hearing.shown.entry(member).or_default().insert(certificate);
-            }
             let position = self.connections.basis(connection);
+            // A node with an empty disk knows nothing of the log, unless that has never had a leader.
+            let knows = position != Position::default() || self.history.head.epoch_count <= 1;
+            if let Some((member, certificate)) = self.connections.node(connection) {
+                hearing.shown.entry(member).or_default().extend(knows.then_some(certificate));
+            }
             if audit.claim.is_none()
                 && let Placement::Missing { .. } = self.history.place(position)
             {

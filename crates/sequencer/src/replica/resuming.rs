@@ -7,6 +7,9 @@
 //! deposed leader's, and later in time than commits of its successor. The one exception is a real
 //! fork, where old disks had gone on: both branches cannot be kept, and the fork is what is named.
 //!
+//! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
+//! read, and none succeeds until it is there.
+//!
 //! The `models` crate checks this choice exhaustively.
 
 use stream::wire::{Reply, Resumption};
@@ -61,17 +64,15 @@ impl Replica {
                 None => Reply::Resumption(Resumption::NotHalted),
             };
         };
+        if self.consensus.is_survey_stale() {
+            return waiting("a replica that has just started to answer");
+        }
         if survey.best() != self.consensus.seat().replica {
             return Reply::Redirect(survey.best());
         }
-        let found = match self.audit.archive_end() {
-            Some(Ok(found)) => match &found.damaged {
-                Some(end) => return waiting(&format!("{end}, which is damaged, to be put back")),
-                None => Some(&**found),
-            },
-            Some(Err(_)) if survey.is_halted_by_order_alone() => None,
-            Some(Err(problem)) => return waiting(&format!("the archive ({problem})")),
-            None => return waiting("the archive"),
+        let found = match self.readable_archive() {
+            Ok(found) => found,
+            Err(what) => return waiting(&what),
         };
         let Choice { kept, archived, end, lost_after } = self.choose(survey, found);
         if end == Timestamp::ZERO {
@@ -98,7 +99,7 @@ impl Replica {
         if (end..floor).contains(&time) {
             return waiting("ten seconds to pass since the end of the archive");
         }
-        let used = found.into_iter().flat_map(End::positions).map(|it| it.offset);
+        let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
         let resumed = Resumed { at, lost_after, kept_through: end };
@@ -106,8 +107,20 @@ impl Replica {
         Reply::Resumption(Resumption::Begun { at })
     }
 
+    /// The error is what it waits for.
+    fn readable_archive(&self) -> Result<&End, String> {
+        match self.audit.archive_end() {
+            Some(Ok(found)) => match &found.damaged {
+                Some(end) => Err(format!("{end}, which is damaged, to be put back")),
+                None => Ok(found),
+            },
+            Some(Err(problem)) => Err(format!("the archive ({problem})")),
+            None => Err("the archive".to_owned()),
+        }
+    }
+
     /// Whether the order has been obeyed, but only disks know of it. Were those lost too, a disk of
-    /// the history that it gave up would pass for the best. A store that is away is not waited for.
+    /// the history that it gave up would pass for the best.
     fn is_yet_to_archive(&mut self, now: Now, confirmed: Option<Timestamp>) -> bool {
         let Resumed { at, lost_after, .. } = self.consensus.last_stamp().resumed;
         if confirmed != Some(lost_after) {
@@ -117,9 +130,8 @@ impl Replica {
         }
         // The lead has moved since, and a follower archives nothing, so it looks for itself.
         let Some(found) = self.audit.archive_end() else { return true };
-        let is_missing = found.as_ref().is_ok_and(|end| {
-            end.base.as_ref().is_none_or(|base| base.checkpoint.stamp.resumed.at < at)
-        });
+        let is_missing =
+            found.iter().flat_map(|end| &end.base).all(|it| it.checkpoint.stamp.resumed.at < at);
         if is_missing {
             self.audit.look_afresh(now.monotonic);
         }
@@ -135,8 +147,8 @@ impl Replica {
         approval: &Approval,
     ) -> Reply {
         let lost_after = self.history.offset();
-        if self.audit.archive_end().is_none() {
-            return waiting("the archive");
+        if let Err(what) = self.readable_archive() {
+            return waiting(&what);
         } else if confirmed != Some(lost_after) {
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive: false });
         } else if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval)
@@ -159,8 +171,8 @@ impl Replica {
         }
     }
 
-    fn choose<'a>(&self, survey: &Survey, found: Option<&'a End>) -> Choice<'a> {
-        let witnessed = found.into_iter().flat_map(End::positions).chain([self.read_by_members]);
+    fn choose<'a>(&self, survey: &Survey, found: &'a End) -> Choice<'a> {
+        let witnessed = found.positions().chain([self.read_by_members]);
         let witnessed = Vec::from_iter(witnessed);
         let is_committed = |id: LogId, Stamp { position, .. }: &Stamp| {
             self.consensus.is_known_committed(id)
@@ -174,7 +186,7 @@ impl Replica {
         });
 
         let own_epochs = self.epochs_through(kept);
-        let archived = found.and_then(|it| it.base.as_ref()).filter(|base| {
+        let archived = found.base.as_ref().filter(|base| {
             let Base { checkpoint, epochs, .. } = base;
             let has =
                 |epochs, head, position| lineage::place(epochs, head, position) == Placement::OnLog;

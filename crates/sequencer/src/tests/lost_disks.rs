@@ -460,9 +460,8 @@ fn a_disk_with_a_resumption_that_never_took_effect_is_refused_after_a_later_one(
     assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
 }
 
-/// The disk of bug 382 turns up before any later resumption. The operator does as each replica says.
+/// Bug 165. The disk of bug 382 turns up before any later resumption. The operator does as each replica says.
 #[test]
-#[should_panic(expected = "known issue 165")]
 fn a_disk_with_a_resumption_that_never_took_effect_does_not_outrank_those_that_have_gone_on() {
     let (mut world, member) = running(3, Retention::default());
     world.run_ms(32_000);
@@ -490,5 +489,61 @@ fn a_disk_with_a_resumption_that_never_took_effect_does_not_outrank_those_that_h
             world.resume_log();
         }
     }
-    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"], "known issue 165");
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+}
+
+/// The real disks are back, and have just been started. Returns the member, and the first disk of a
+/// log that was resumed meanwhile, and had come as far as `is_reached` says. The archive knows nothing of it.
+fn with_a_stray_disk(is_reached: fn(&mut World) -> bool) -> (World, usize, FakeDisk) {
+    let (mut world, member) = running(3, Retention::default());
+    world.run_ms(32_000);
+    world.members[member].is_frozen = true;
+    let real = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.store_is_away = true;
+    world.run_ms(5);
+    world.until("it has come that far", is_reached);
+    let stray = world.machines[0].disk.copy();
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = real[replica].copy()));
+    (world.store_is_away, world.machines[0].may_end) = (false, true);
+    (world, member, stray)
+}
+
+/// Bug 165. It turns up before, while or after the real disks begin to commit. A wrong clock makes
+/// their commits earlier than the order.
+#[test]
+fn a_resumption_that_never_took_effect_gives_way_to_the_real_disks_whenever_it_turns_up() {
+    for (after_ms, clock_error_s) in [(0, 0), (400, 0), (700, 0), (3000, 0), (3000, -3600)] {
+        let (mut world, member, stray) = with_a_stray_disk(|_| true);
+        (world.machines[1].clock_error_s, world.members[member].is_frozen) = (clock_error_s, false);
+        world.send(member, submission(Class::Starts, "paid", &[2]));
+        world.run_ms(after_ms);
+        world.restart(0, |disk, _| *disk = stray);
+        world.run_ms(3000);
+        assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
+        world.restart(0, |disk, _| wipe(disk));
+        world.until("it is paid", |world| world.members[member].has_read("paid"));
+        assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+    }
+}
+
+/// Bug 165. Both histories have commits, so the log halts, and the one that ran last is kept.
+#[test]
+fn a_resumed_log_that_ran_for_a_moment_does_not_outrank_the_disks_that_went_on_after_it() {
+    let (mut world, member, stray) = with_a_stray_disk(|world| {
+        let is_ready = world.health(0).ready;
+        world.run_ms(if is_ready { 200 } else { 0 });
+        is_ready
+    });
+    world.members[member].is_frozen = false;
+    world.say(member, "paid");
+    world.members[member].is_frozen = true;
+    world.restart(0, |disk, _| *disk = stray);
+    stays_halted(&mut world);
+    world.resume_log();
+    world.run_ms(3000);
+    assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
+    world.restart(0, |disk, _| wipe(disk));
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
 }

@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use shell::Fingerprint;
-use stream::{Class, MemberId, Policy, Submission, Terms, Timestamp};
+use stream::wire::{Request, Resumption};
+use stream::{Class, MemberId, Policy, Start, Submission, Terms, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -150,12 +151,13 @@ fn governance_can_have_a_log_go_on_for_which_no_witness_can_vouch() {
     let (mut world, member) = running_with_two_members();
     world.say(member, "kept");
     world.store_is_away = true;
+    world.run_ms(4000);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.store_is_away = false;
     world.run_ms(10_000);
     assert!((0..3).all(|replica| !world.health(replica).ready));
     assert!(world.resume_log() >= world.members[member].position.offset);
     world.say(member, "end");
-    world.store_is_away = false;
     world.run_ms(3000);
     world.all_ready();
 }
@@ -164,12 +166,16 @@ fn governance_can_have_a_log_go_on_for_which_no_witness_can_vouch() {
 #[test]
 fn a_log_that_went_on_while_the_object_store_was_away_halts_when_it_is_back() {
     let (mut world, member) = running_with_two_members();
-    let copies = copy_disks(&world);
+    let (copies, read) = (copy_disks(&world), world.members[member].position);
     let lost = world.paid_at(member);
     world.run_ms(1100);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
     roll_back(&mut world, &copies, 0..3);
-    let [_, latecomer] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    let [_, latecomer] = [2, 3].map(|id| {
+        let member = world.join(id, Start::After(read), 0);
+        world.members[member].position = read;
+        member
+    });
     world.say(latecomer, "forked");
     world.store_is_away = false;
     stays_halted(&mut world);
@@ -354,10 +360,9 @@ fn a_real_disk_that_is_slow_to_take_the_order_is_not_overtaken_by_old_ones() {
     assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
 }
 
-/// The archive has the first resumption, and the store is only away for a while.
+/// Bug 166. The archive has the first resumption, and the store is only away for a while.
 #[test]
-#[should_panic(expected = "known issue 166")]
-fn a_history_that_was_given_up_does_not_come_back_unnoticed_while_the_object_store_is_away() {
+fn a_history_that_was_given_up_does_not_come_back_while_the_object_store_is_away() {
     let (mut world, member) = running_with_two_members();
     world.lose_power(2);
     world.say(member, "lost");
@@ -373,10 +378,80 @@ fn a_history_that_was_given_up_does_not_come_back_unnoticed_while_the_object_sto
     world.store_is_away = true;
     roll_back(&mut world, &copies, 0..3);
     world.run_ms(6000);
-    world.resume_log();
-    world.run_ms(6000);
+    let offset = world.health(0).offset;
+    for (at, lost_after) in (0..3).flat_map(|at| [(at, None), (at, Some(Timestamp(offset)))]) {
+        world.order(at, Request::Resume { lost_after });
+        world.run_ms(2000);
+        let told = world.told_operator.take();
+        assert!(matches!(told, Some(Resumption::Waiting(_) | Resumption::NotHalted)), "{told:?}");
+    }
     world.store_is_away = false;
-    world.run_ms(40_000);
-    let has_halted = world.health(0).alarms.contains_key("LOG_LOST");
-    assert!(has_halted || !world.whole_log().contains(&"lost".to_owned()), "known issue 166");
+    stays_halted(&mut world);
+    world.machines.iter_mut().for_each(|machine| machine.may_end = true);
+    world.resume_log();
+    world.run_ms(3000);
+    for ended in Vec::from_iter((0..3).filter(|replica| !world.is_up(*replica))) {
+        world.restart(ended, |disk, _| *disk = FakeDisk::default());
+    }
+    assert_eq!(world.whole_log(), ["founding", "ready", "admission", "end"]);
+}
+
+/// Bug 166. Otherwise no later order could know of this one.
+#[test]
+fn a_resumption_does_not_succeed_until_the_object_store_has_it() {
+    let (mut world, member) = running(3, Retention::default());
+    started_on_copies(&mut world, member);
+    stays_halted(&mut world);
+    let lost_after = Some(world.resume_log());
+    world.store_is_away = true;
+    world.all_ready();
+    let is_done = |world: &mut World, at| {
+        world.order(at, Request::Resume { lost_after });
+        world.run_ms(100);
+        world.told_operator.take() == Some(Resumption::NotHalted)
+    };
+    assert!((0..30).all(|at| !is_done(&mut world, at % 3)));
+    world.store_is_away = false;
+    (0..3).for_each(|at| _ = world.until("it is done", |world| is_done(world, at)));
+}
+
+/// Bug 141. The node that had read further has lost its disk, and its backups are in the store.
+#[test]
+fn a_node_that_has_read_nothing_does_not_vouch_for_old_disks() {
+    let (mut world, member) = running_with_two_members();
+    started_on_copies(&mut world, member);
+    world.store_is_away = true;
+    world.join_from_the_beginning(2, 0);
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(10_000);
+    world.store_is_away = false;
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+/// Bug 142. The operator asks as soon as the replica with the second real disk has halted.
+#[test]
+fn the_offset_that_is_proposed_takes_account_of_a_disk_that_has_just_been_put_back() {
+    for (phase_ms, step) in (0..100).step_by(25).flat_map(|it| [(it, 1), (it, 2)]) {
+        let (mut world, member) = running(3, Retention::default());
+        let leader = world.leader();
+        let (real, _) = started_on_copies(&mut world, member);
+        stays_halted(&mut world);
+        roll_back(&mut world, &real, leader..leader + 1);
+        world.run_ms(2000 + phase_ms);
+        let second = (leader + step) % 3;
+        roll_back(&mut world, &real, second..second + 1);
+        world.until("it has halted", |it| it.health(second).alarms.contains_key("LOG_LOST"));
+        let proposed = |world: &mut World| loop {
+            for at in 0..3 {
+                world.order(at, Request::Resume { lost_after: None });
+                world.run_ms(1);
+                if let Some(Resumption::Proposed { lost_after, .. }) = world.told_operator.take() {
+                    return lost_after;
+                }
+            }
+        };
+        let first = proposed(&mut world);
+        world.run_ms(1000);
+        assert_eq!(proposed(&mut world), first);
+    }
 }
