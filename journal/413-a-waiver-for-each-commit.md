@@ -18,5 +18,5 @@ The node also read its member's votes over a new connection for each such commit
 **The tests.** `a_few_acts_of_governance_free_a_node_however_many_commits_a_thief_has_made` runs real processes, and fails without the fix. In `crates/simulator/tests/hostile/missing_legs.rs`, one new test mixes commits whose legs the issuer has with
 commits whose legs nobody has, and another has a member that claims legs falsely. `only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has` now shows that a waiver of an earlier offset frees nobody, where it named a later one, and lets the survey's time pass.
 
-**The cost.** There are three new notices. A waiver takes effect after 6 to 8 s for each 1,024 commits, where it was at once. A node that is down or held during the survey is taken to have no legs, as it was at a waiver before.
+**The cost.** There are three new notices. A waiver takes effect after 6 to 8 s for each 1,024 commits, where it was at once. A node that was down or held during the survey was taken to have no legs. That lost legs, and is [bug 180](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md), whose fix keeps the two time limits only for suspended members.
 Commits of which an honest node does have legs are still fetched one at a time, at that node's rate limit, and the node reads ahead for each of those.

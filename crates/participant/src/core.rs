@@ -281,6 +281,14 @@ impl Participant {
         self.hold.as_ref().map(|hold| hold.survey.last_request)
     }
 
+    /// While it waits for legs that governance has waived: the names of the members that have yet to give
+    /// theirs, or to say that they have none.
+    pub fn awaited_under_waiver(&self) -> Vec<String> {
+        let Some(hold) = &self.hold else { return Vec::new() };
+        let members = &hold.context.keyring.roster().members;
+        hold.awaited().iter().map(|it| members[it].name.clone()).collect()
+    }
+
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);

@@ -56,10 +56,11 @@ pub enum Notice {
     /// From a node whose missing legs governance has waived, to every participant and to itself: of which
     /// of these commits do they have legs for it?
     LegsSurvey(Vec<CommitOffsets>),
-    /// The answer of a node that has any, with a bit for each commit of the survey that begins at `first`.
+    /// Every node's answer, with a bit for each commit of the survey that begins at `first`. A bit is
+    /// clear only if the node is sure to have none.
     HasLegs { first: Offset, bits: Vec<u8> },
     /// From that node to itself: it waits no longer for waived legs of the commits up to `through`.
-    /// `defaulters` said that they had some, and never gave them.
+    /// `defaulters` are suspended, and have not answered or not given their legs in time.
     LegsGivenUp { through: Offset, defaulters: BTreeSet<MemberId> },
 }
 

@@ -169,6 +169,20 @@ async fn a_node_waits_for_legs_that_it_was_never_sent_until_it_has_them_or_gover
     let request = hold(&payment("waived", 20)).await;
     let waive = ["govern", "waive-legs", "bank-c", "--request", &request.to_string(), "--dir"];
     success(harbourline().args(waive).arg(market.dir()));
+    // The nodes that are down may have the leg, so the waiver takes effect only if they are suspended.
+    eventually("it names those that have not answered", async || {
+        let waiting_for = shell::health::probe(address).await.ok()?.waiting_for?;
+        let (_, names) = waiting_for.trim_end_matches(')').split_once("yet to hear from ")?;
+        let mut names = Vec::from_iter(names.split(", "));
+        names.sort_unstable();
+        (names == others).then_some(())
+    })
+    .await;
+    for node in others {
+        success(
+            harbourline().args(["govern", "suspend", "--member", node, "--dir"]).arg(market.dir()),
+        );
+    }
     market.nodes.wait_ready("bank-c", PATIENCE).await.unwrap();
     assert_eq!(balance(market.cluster(), "bank-c", "EUR", request).await, 93);
 }

@@ -88,7 +88,7 @@ pub struct Hold {
 impl Hold {
     pub fn new(gap: Gap, db: Transaction<'static>, context: Context) -> Self {
         let (read_through, ask_at) = (gap.committed_at, Offset::ZERO);
-        let survey = Survey::new(gap.offsets());
+        let survey = Survey::new(gap.offsets(), context.me());
         Self { gap, db, context, survey, read_through, ask_at, backoff: FIRST_BACKOFF }
     }
 
@@ -130,6 +130,7 @@ impl Hold {
                         .map(|it| it.terms_of(me).waived_request);
                     if let Some(through) = waived.filter(|_| waived != earlier) {
                         self.survey.on_waiver(through, at);
+                        (self.ask_at, self.backoff) = (Offset::ZERO, FIRST_BACKOFF);
                     }
                     self.context.keyring = keyring.with_roster(amended.roster)?.into();
                 }
@@ -152,7 +153,7 @@ impl Hold {
                         Notice::LegsGivenUp { through, defaulters } if delivery.sender == me => {
                             self.survey.on_given_up(through, defaulters);
                         }
-                        other => questions.extend(Question::of(&other, delivery)),
+                        other => questions.extend(Question::of(&other, delivery, &self.context)),
                     }
                 }
             }
@@ -170,6 +171,11 @@ impl Hold {
         }
     }
 
+    /// The members that keep a waiver from taking effect.
+    pub fn awaited(&self) -> Vec<MemberId> {
+        self.survey.awaited(self.context.keyring.roster())
+    }
+
     /// The notices that are due. Short of the `head`, the log may have the answers already.
     pub fn ask(&mut self, head: Offset) -> Vec<Submission> {
         let (now, me, mut due) = (self.read_through, self.context.me(), Vec::new());
@@ -177,13 +183,20 @@ impl Hold {
             return due;
         }
         if now >= self.ask_at {
+            // After a survey that the log already has, the legs usually come at the first asking.
+            let may_survey = self.backoff > FIRST_BACKOFF || !self.survey.has_begun();
             self.ask_at = now.plus(self.backoff);
             self.backoff = MAX_BACKOFF.min(2 * self.backoff);
             due = self.tell(&Notice::LegsWanted(self.gap.offsets()), |it| it != me);
+            if let Some(survey) = self.survey.question().filter(|_| may_survey) {
+                let awaited = self.awaited();
+                // Its own copy must come first, as it says what the answers are about.
+                due.extend(self.tell(&survey, |it| it == me));
+                due.extend(self.tell(&survey, |it| awaited.contains(&it)));
+            }
         }
-        if let Some(notice) = self.survey.next(now) {
-            let is_survey = matches!(notice, Notice::LegsSurvey(_));
-            due.extend(self.tell(&notice, |it| is_survey || it == me));
+        if let Some(notice) = self.survey.give_up(now, self.context.keyring.roster()) {
+            due.extend(self.tell(&notice, |it| it == me));
         }
         due
     }

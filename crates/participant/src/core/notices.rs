@@ -76,7 +76,7 @@ impl Step<'_> {
                     BARRIERS.put(&mut self.db, &(), &nonces);
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
-                other => self.questions.extend(Question::of(other, delivery)),
+                other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
         }
         Ok(())

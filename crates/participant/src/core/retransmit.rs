@@ -2,7 +2,7 @@
 //! a hostile submitter kept from it (`missing_legs.rs`).
 //!
 //! An answer holds only what the asker's view should have held, and a node that shares no leg with the
-//! asker stays silent, unless the asker was the submitter's host. So no answer tells anybody who else
+//! asker gives none, unless the asker was the submitter's host. So no answer tells anybody who else
 //! took part. Answers come from history and change no state, so replicas need not agree on them.
 
 use std::collections::BTreeMap;
@@ -39,16 +39,19 @@ pub struct Question {
 
 enum Subject {
     Legs(CommitOffsets),
-    /// Of which of these the node has legs for the asker.
+    /// Of which of these the node has legs for the asker. Governance had waived them when it asked.
     Survey(Vec<CommitOffsets>),
 }
 
 impl Question {
-    pub fn of(notice: &Notice, delivery: &Delivery) -> Option<Self> {
+    pub fn of(notice: &Notice, delivery: &Delivery, context: &Context) -> Option<Self> {
         let subject = match notice {
             Notice::LegsWanted(commit) => Subject::Legs(*commit),
+            // It is a long search, so it is made only for the requests that governance has waived.
             Notice::LegsSurvey(list) if (1..=MAX_SURVEYED).contains(&list.len()) => {
-                Subject::Survey(list.clone())
+                let waived = context.keyring.roster().terms_of(delivery.sender).waived_request;
+                let is_waived = list.iter().all(|it| Some(it.requested_at) <= waived);
+                is_waived.then(|| Subject::Survey(list.clone()))?
             }
             _ => return None,
         };
@@ -59,8 +62,8 @@ impl Question {
 #[derive(Default)]
 pub struct Retransmitter {
     ignored_until: BTreeMap<MemberId, Offset>,
-    /// When each member's surveys will have been paid for. Their silence is an answer, so they have a
-    /// limit of their own, which an honest member never reaches.
+    /// When each member's surveys will have been paid for. They cost more than a question, and have a
+    /// limit of their own.
     surveys_paid_at: BTreeMap<MemberId, Offset>,
 }
 
@@ -93,12 +96,13 @@ impl Retransmitter {
             let sent = Notice::submission([(asker, notice)], once, expires_at, &context.keyring);
             sent.ok().map(Submission::urgent)
         };
+        // A node that is held at an earlier commit cannot tell yet. It will read the question again.
+        let is_early =
+            |commit: &CommitOffsets| gap.is_some_and(|it| it.committed_at < commit.committed_at);
         match subject {
             Subject::Legs(commit) => {
                 let ignored_until = self.ignored_until.entry(asker).or_default();
-                // A node that is held at an earlier commit will read this question again, and can answer it then.
-                let is_early = gap.is_some_and(|it| it.committed_at < commit.committed_at);
-                if is_early || asked_at < *ignored_until {
+                if is_early(&commit) || asked_at < *ignored_until {
                     return Ok(None);
                 }
                 let answer = legs_of(commit)?.and_then(|legs| send(Notice::Legs(legs.into())));
@@ -108,22 +112,19 @@ impl Retransmitter {
                 *ignored_until = asked_at.plus(COST_OF_QUESTION + search + COST_PER_BYTE * bytes);
                 Ok(answer)
             }
-            // It is a long search, so it is made only for the requests that governance has waived.
             Subject::Survey(list) => {
                 let paid_at = self.surveys_paid_at.entry(asker).or_default();
                 if asked_at.plus(BURST_OF_SURVEYS) < *paid_at {
                     return Ok(None);
                 }
                 *paid_at = asked_at.max(*paid_at).plus(COST_OF_SURVEY);
-                let waived = context.keyring.roster().terms_of(asker).waived_request;
-                let mut bits = vec![0u8; list.len().div_ceil(8)];
+                let mut bits = vec![u8::MAX; list.len().div_ceil(8)];
                 for (index, commit) in list.iter().enumerate() {
-                    if Some(commit.requested_at) <= waived && legs_of(*commit)?.is_some() {
-                        bits[index / 8] |= 1 << (index % 8);
+                    if !is_early(commit) && legs_of(*commit)?.is_none() {
+                        bits[index / 8] &= !(1 << (index % 8));
                     }
                 }
-                let (first, has_any) = (list[0].committed_at, bits.iter().any(|it| *it != 0));
-                Ok(has_any.then_some(Notice::HasLegs { first, bits }).and_then(send))
+                Ok(send(Notice::HasLegs { first: list[0].committed_at, bits }))
             }
         }
     }

@@ -2,8 +2,12 @@
 //!
 //! A thief can make thousands of commits whose legs nobody has, so a waiver covers every request up to
 //! its offset that was decided before it. The node has asked only about the first of those. So it first
-//! *surveys* the other nodes, for many commits at once, and waits for each leg that one of them says it
-//! has. The rest it gives up, in a notice to itself.
+//! *surveys* the other nodes, for many commits at once, and fetches each leg that one of them has. The
+//! rest it gives up, in a notice to itself.
+//!
+//! **Invariant:** a node gives up legs of a commit only once every other participant has given what it has
+//! of them, or has said that it has none. Silence is no answer, since a node may be down. The one exception
+//! is a member that governance has suspended, which is given only so long.
 //!
 //! **Why it stays a function of the log:** a gap closes at the first such notice that covers it, if the
 //! waiver then in force covers it too. The surveys decide only when that notice is sent.
@@ -12,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use commit::Root;
+use commit::{Root, Roster};
 use ledger::Offset;
 use seal::Directory;
 use stream::{Delivery, MemberId};
@@ -23,9 +27,9 @@ use crate::{CommitOffsets, Context, Notice};
 /// The most commits in one survey.
 pub const MAX_SURVEYED: usize = 1024;
 const REPEAT_AFTER: Duration = Duration::from_secs(2);
-/// A node that has not answered a survey which was repeated for so long has none of its legs.
+/// How long a suspended member may take to answer a survey.
 const SURVEY_FOR: Duration = Duration::from_secs(6);
-/// How long a node that says it has a leg may take to give it. Its largest answer silences it for less.
+/// And to give a leg that it says it has. Its largest answer silences it for less.
 const PATIENCE: Duration = Duration::from_secs(330);
 /// With more trees on offer than this, each later gap is searched for by itself.
 const MAX_OFFERED: usize = 1 << 16;
@@ -50,10 +54,9 @@ struct Findings {
     lists: BTreeMap<Offset, Vec<CommitOffsets>>,
     /// When the first of those was sequenced, and the last commit that all of them include.
     common: Option<(Offset, Offset)>,
-    is_complete: bool,
-    /// The first commit, from the held one on, of which each member says that it has a leg.
+    /// For each member that has answered, the first commit from the held one on of which it may have a leg.
     claims: BTreeMap<MemberId, Offset>,
-    /// Those that have said so of an earlier commit, and never gave it. They are not waited for again.
+    /// Suspended members that have let their time pass. They are not waited for again.
     defaulters: BTreeSet<MemberId>,
 }
 
@@ -63,6 +66,7 @@ pub struct Survey {
     /// That commit, and the verdicts that follow it.
     decided: Vec<CommitOffsets>,
     pub last_request: Offset,
+    me: MemberId,
     waiver: Option<Waiver>,
     findings: Findings,
     /// The members that have given legs of the held commit.
@@ -95,11 +99,12 @@ impl GivenUp {
 }
 
 impl Survey {
-    pub fn new(held: CommitOffsets) -> Self {
+    pub fn new(held: CommitOffsets, me: MemberId) -> Self {
         Self {
             held,
             decided: vec![held],
             last_request: held.requested_at,
+            me,
             waiver: None,
             findings: Findings::default(),
             givers: BTreeSet::new(),
@@ -143,23 +148,29 @@ impl Survey {
             return;
         }
         let (first, last) = (list[0].committed_at, list[list.len() - 1].committed_at);
-        let (since, through) = self.findings.common.get_or_insert((at, last));
+        let (_, through) = self.findings.common.get_or_insert((at, last));
         *through = last.min(*through);
-        self.findings.is_complete |= since.plus(SURVEY_FOR) <= at;
         let longest = self.findings.lists.entry(first).or_default();
         if longest.len() < list.len() {
             *longest = list;
         }
     }
 
+    /// An answer speaks only for the commits that it has bits for, as it may be to a shorter survey.
     pub fn on_claim(&mut self, first: Offset, bits: &[u8], delivery: &Delivery) {
-        let has = |index: usize| bits.get(index / 8).is_some_and(|it| it >> (index % 8) & 1 == 1);
-        let list = self.findings.lists.get(&first).into_iter().flatten().enumerate();
-        let mut claimed = list.filter(|(index, _)| has(*index)).map(|(_, it)| it.committed_at);
-        if let Some(at) = claimed.find(|at| *at >= self.held.committed_at) {
-            let earliest = self.findings.claims.entry(delivery.sender).or_insert(at);
-            *earliest = at.min(*earliest);
+        let Some(list) = self.findings.lists.get(&first) else { return };
+        let may_have =
+            |index: usize| bits.get(index / 8).is_none_or(|it| it >> (index % 8) & 1 == 1);
+        let mut claim = self.held.committed_at;
+        for (index, commit) in list.iter().enumerate().skip_while(|(_, it)| **it != self.held) {
+            if may_have(index) {
+                claim = commit.committed_at;
+                break;
+            }
+            claim = Offset(commit.committed_at.0.saturating_add(1));
         }
+        let latest = self.findings.claims.entry(delivery.sender).or_default();
+        *latest = claim.max(*latest);
     }
 
     pub fn on_given_up(&mut self, through: Offset, defaulters: BTreeSet<MemberId>) {
@@ -169,31 +180,60 @@ impl Survey {
         }
     }
 
-    /// The survey, or else the notice that gives up, if either is due.
-    pub fn next(&mut self, now: Offset) -> Option<Notice> {
-        let waiver = self.waiver.filter(|it| it.covers(self.held) && self.send_at <= now)?;
+    /// Whether the log has a survey that includes the held commit.
+    pub fn has_begun(&self) -> bool {
+        self.findings.common.is_some()
+    }
+
+    /// The survey, if a waiver covers the held commit.
+    pub fn question(&self) -> Option<Notice> {
+        let waiver = self.waiver_in_force()?;
+        let covered = self.decided.iter().copied().take_while(|it| waiver.covers(*it));
+        Some(Notice::LegsSurvey(covered.collect()))
+    }
+
+    /// The members that keep a waiver from taking effect.
+    pub fn awaited(&self, roster: &Roster) -> Vec<MemberId> {
+        let claims = self.claims(roster).filter(|_| self.waiver_in_force().is_some());
+        let owing =
+            claims.filter(|(by, at)| *at == self.held.committed_at && !self.givers.contains(by));
+        owing.map(|(member, _)| member).collect()
+    }
+
+    /// The notice that gives up, if it is due.
+    pub fn give_up(&mut self, now: Offset, roster: &Roster) -> Option<Notice> {
+        let (surveyed_at, surveyed_through) = self.findings.common?;
+        self.waiver_in_force().filter(|_| self.send_at <= now)?;
         let asking_since = *self.asking_since.get_or_insert(now);
-        let Findings { common, is_complete, claims, defaulters, .. } = &self.findings;
-        let notice = match common.filter(|_| *is_complete) {
-            None => {
-                let covered = self.decided.iter().copied().take_while(|it| waiver.covers(*it));
-                Notice::LegsSurvey(covered.collect())
-            }
-            Some((_, surveyed_through)) => {
-                let held = self.held.committed_at;
-                let claims = claims.iter().filter(|(member, _)| !defaulters.contains(member));
-                let owing =
-                    claims.clone().filter(|(by, at)| **at == held && !self.givers.contains(by));
-                let defaulters = BTreeSet::from_iter(owing.map(|(member, _)| *member));
-                if !defaulters.is_empty() && now < asking_since.plus(PATIENCE) {
-                    return None;
-                }
-                let unclaimed = claims.map(|(_, at)| Offset(at.0 - 1));
-                let through = unclaimed.fold(surveyed_through, Offset::min).max(held);
-                Notice::LegsGivenUp { through, defaulters }
-            }
+        let has_defaulted = |member: &MemberId| {
+            let due = match self.findings.claims.contains_key(member) {
+                true => asking_since.plus(PATIENCE),
+                false => surveyed_at.plus(SURVEY_FOR),
+            };
+            roster.is_suspended(*member) && due <= now
         };
+        let defaulters = BTreeSet::from_iter(self.awaited(roster));
+        if !defaulters.iter().all(has_defaulted) {
+            return None;
+        }
+        let claims = self.claims(roster).filter(|(member, _)| !defaulters.contains(member));
+        let unclaimed = claims.map(|(_, at)| Offset(at.0 - 1));
+        let through = unclaimed.fold(surveyed_through, Offset::min).max(self.held.committed_at);
         self.send_at = now.plus(REPEAT_AFTER);
-        Some(notice)
+        Some(Notice::LegsGivenUp { through, defaulters })
+    }
+
+    fn waiver_in_force(&self) -> Option<Waiver> {
+        self.waiver.filter(|it| it.covers(self.held))
+    }
+
+    /// Each member that still counts, with the first commit of which it may have a leg.
+    fn claims(&self, roster: &Roster) -> impl Iterator<Item = (MemberId, Offset)> {
+        let Findings { claims, defaulters, .. } = &self.findings;
+        let counts = |it: &&MemberId| !(defaulters.contains(it) && roster.is_suspended(**it));
+        let claim =
+            |it: &MemberId| (*it, claims.get(it).copied().unwrap_or(self.held.committed_at));
+        let participants = roster.members.range(MemberId::FIRST_PARTICIPANT..).map(|(it, _)| it);
+        participants.filter(|it| **it != self.me).filter(counts).map(claim)
     }
 }

@@ -173,9 +173,15 @@ impl Feed {
         let Self { core, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
             let last = core.last_request_ahead().unwrap_or(requested_at);
+            let awaited = match &core.awaited_under_waiver()[..] {
+                [] => String::new(),
+                names => {
+                    format!("; they are waived, but it has yet to hear from {}", names.join(", "))
+                }
+            };
             format!(
                 "other nodes to give it its legs of the request at {requested_at} (its last \
-                 decided request is at {last})"
+                 decided request is at {last}{awaited})"
             )
         });
         let waiting_for = match (self.is_connected, core.has_caught_up()) {

@@ -10,7 +10,7 @@ use ledger::{
     Amount, Code, Coordination, Instruction, InstructionState, Offset, Outcome, Trade, TradeState,
 };
 use participant::{CommitOffsets, Notice};
-use seal::{Change, Contents, Draft, Excerpt};
+use seal::{Change, Contents, Draft, Excerpt, Subject};
 use stream::OnceTag;
 use tree::Blinding;
 
@@ -360,6 +360,9 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
     assert!(is_held(stage, "a"));
 
     stage.govern(&waiver("a", requested_at)).unwrap();
+    (0..60).for_each(|_| wait(stage, 60));
+    assert!(is_held(stage, "a"), "mallory's node has the leg, and has not answered");
+    suspend(stage, "mallory", true);
     (0..10).for_each(|_| wait(stage, 1));
     assert_committed(stage, "mallory/t1", &["a", "mint"]);
     assert_eq!([stage.balance("a", "EUR", "a"), stage.balance("a", "JUNK", "a")], [91, 0]);
@@ -379,6 +382,10 @@ fn waive_all(stage: &mut Stage) {
     stage.govern(&Change::WaiveLegs { name: "a".into(), requested_at: Offset::MAX }).unwrap();
 }
 
+fn suspend(stage: &mut Stage, name: &str, is_suspended: bool) {
+    stage.govern(&Change::Suspend { subject: Subject::Member(name.into()), is_suspended }).unwrap();
+}
+
 #[test]
 fn one_waiver_covers_every_earlier_commit_and_no_later_and_gives_up_no_leg_that_a_node_has() {
     let mut scene = scene();
@@ -389,16 +396,70 @@ fn one_waiver_covers_every_earlier_commit_and_no_later_and_gives_up_no_leg_that_
         commit_unseen(&mut scene, &format!("mallory/t{number}"), legs, &[("a", Shown::Nothing)]);
     }
     waive_all(&mut scene.stage);
+    suspend(&mut scene.stage, "mallory", true);
     scene.stage.wake("a");
     (0..30).for_each(|_| wait(&mut scene.stage, 1));
     assert_eq!(scene.stage.balance("a", "EUR", "a"), 97);
     wait(&mut scene.stage, 3600);
     assert_in_agreement(&mut scene.stage);
 
+    suspend(&mut scene.stage, "mallory", false);
     commit_unseen(&mut scene, "mallory/later", junk, &[("a", Shown::Nothing)]);
+    suspend(&mut scene.stage, "mallory", true);
     scene.stage.wake("a");
     (0..30).for_each(|_| wait(&mut scene.stage, 1));
     assert!(is_held(&scene.stage, "a"));
+}
+
+/// Nobody has the leg of the first, and of the honest nodes only the mint's has that of the second.
+fn junk_and_a_payment() -> Scene {
+    let mut scene = scene();
+    commit_unseen(&mut scene, "mallory/t0", "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
+    commit_unseen(&mut scene, "mallory/t1", "a pays mallory 9 EUR", &[("a", Shown::Nothing)]);
+    suspend(&mut scene.stage, "mallory", true);
+    scene
+}
+
+fn assert_has_the_payment_once_the_mint_is_back(stage: &mut Stage) {
+    (0..60).for_each(|_| wait(stage, 2));
+    (0..60).for_each(|_| wait(stage, 20));
+    stage.wake("mint");
+    (0..40).for_each(|_| wait(stage, 1));
+    assert_eq!(["a", "mint"].map(|it| stage.balance("a", "EUR", it)), [91; 2]);
+}
+
+#[test]
+fn a_waiver_gives_up_no_leg_of_a_node_that_is_down() {
+    let stage = &mut junk_and_a_payment().stage;
+    stage.pause("mint");
+    stage.wake("a");
+    waive_all(stage);
+    assert_has_the_payment_once_the_mint_is_back(stage);
+}
+
+#[test]
+fn nor_of_one_that_goes_down_after_it_has_said_that_it_has_the_leg() {
+    let stage = &mut junk_and_a_payment().stage;
+    stage.wake("a");
+    waive_all(stage);
+    stage.pause("mint");
+    assert_has_the_payment_once_the_mint_is_back(stage);
+}
+
+#[test]
+fn nor_of_one_that_is_itself_held_at_an_earlier_commit() {
+    let mut scene = scene();
+    let junk = "mallory issues mint 5 JUNK";
+    commit_unseen(&mut scene, "mallory/t0", junk, &[("mint", Shown::Nothing)]);
+    let robbed = [("a", Shown::Nothing), ("mint", Shown::AllBut(0))];
+    commit_unseen(&mut scene, "mallory/t1", "a pays mallory 9 EUR", &robbed);
+    let stage = &mut scene.stage;
+    suspend(stage, "mallory", true);
+    ["a", "mint"].into_iter().for_each(|node| stage.wake(node));
+    waive_all(stage);
+    (0..60).for_each(|_| wait(stage, 2));
+    stage.govern(&Change::WaiveLegs { name: "mint".into(), requested_at: Offset::MAX }).unwrap();
+    assert_has_the_payment_once_the_mint_is_back(stage);
 }
 
 #[test]
@@ -413,6 +474,7 @@ fn a_member_that_claims_legs_and_gives_none_delays_a_waiver_once_and_nobody_else
     let give_up = Notice::LegsGivenUp { through: Offset::MAX, defaulters: Default::default() };
     tell(stage, "a", &["a"], &give_up);
     stage.wake("a");
+    suspend(stage, "mallory", true);
     waive_all(stage);
     tell(stage, "mallory", &["a"], &give_up);
     tell(stage, "mallory", &["a"], &Notice::HasLegs { first, bits: vec![u8::MAX; 2] });
