@@ -49,7 +49,12 @@ pub(super) fn reading_ahead(
         let (kept_after, kept_through, votes) = &mut *kept.borrow_mut();
         if after < *kept_after || *kept_through < through {
             let further = end.min(through.plus(READ_AHEAD)).max(through);
-            (*kept_after, *kept_through, *votes) = (after, further, own_votes(after, further)?);
+            let read = own_votes(after, further).map_err(|unread| match unread {
+                // The node will ask for a backup that reaches this far, and none need reach further.
+                VotesUnread::Pruned(_) => VotesUnread::Pruned(through),
+                VotesUnread::Interrupted => unread,
+            });
+            (*kept_after, *kept_through, *votes) = (after, further, read?);
         }
         let is_asked_for = |it: &&Delivery| after < it.timestamp && it.timestamp <= through;
         Ok(votes.iter().filter(is_asked_for).cloned().collect())

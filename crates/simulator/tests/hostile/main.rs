@@ -24,11 +24,15 @@ mod unsolicited;
 mod versions;
 mod withdrawals;
 
+use std::sync::Arc;
+
 use commit::Ballot;
 use harbourline_simulator::hostile::{Aim, Attack};
-use harbourline_simulator::stage::{Stage, member, trade};
+use harbourline_simulator::stage::{Stage, keys, member, trade};
 use ledger::{Amount, Offset, Outcome};
-use stream::Submission;
+use participant::Participant;
+use store::Store;
+use stream::{Batch, MemberId, Position, Submission};
 
 const HONEST: [&str; 5] = ["a", "b", "c", "mint", "registrar"];
 
@@ -69,6 +73,18 @@ impl Scene {
 
     fn let_deadlines_pass(&mut self) {
         self.stage.pass_to(self.stage.registry.roster.deadline(self.stage.now()));
+    }
+
+    /// Another replica of `a`'s node on this store, and one batch with all that it has yet to read.
+    fn replica_of_a(&self, store: Arc<dyn Store>) -> (Participant, Batch) {
+        let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
+        let core = Participant::open(me, keys(me), governance, store).unwrap();
+        let unread = self.stage.log.iter().filter(|it| it.timestamp > core.position().offset);
+        let deliveries =
+            unread.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
+        let through = Position { offset: self.stage.now(), ..Position::default() };
+        let batch = Batch { deliveries: deliveries.collect(), through };
+        (core, batch)
     }
 
     /// Every update of every honest party, as in `a: mallory/t1 MALFORMED`.

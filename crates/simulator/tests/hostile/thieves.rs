@@ -6,6 +6,7 @@ use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{Stage, party, trade};
 use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, TradeState, Update};
+use participant::VotesUnread;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -271,4 +272,20 @@ fn leg(dice: &mut ChaCha8Rng) -> String {
         1 => format!("{sender} pays {receiver} {size} BOND as L{lot}"),
         _ => format!("{sender} pays {receiver} {} EUR", dice.random_range(1..80)),
     }
+}
+
+/// The node then needs a backup that reaches the offset which it names, and a quiet node's last backup
+/// reaches only its last envelope.
+#[test]
+fn a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_commit() {
+    let mut scene = Scene::new();
+    let old_disk = scene.stage.disk("a");
+    scene.stage.steal_keys("a");
+    scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
+    let committed_at = history(&scene.stage, "a").last().unwrap().offset;
+    scene.let_deadlines_pass();
+
+    let (mut core, batch) = scene.replica_of_a(std::sync::Arc::new(old_disk));
+    let fault = core.on_batch(&batch, &|_, through| Err(VotesUnread::Pruned(through))).err();
+    assert_eq!(fault, Some(VotesUnread::Pruned(committed_at).into()));
 }

@@ -1,0 +1,12 @@
+# Bug 383: a robbed node on an old disk asked for a backup that need not exist
+
+**How it showed.** It was found by reading the fix of [bug 413](413-a-waiver-for-each-commit.md), and then shown in a test of the core. A node on an old disk met a stolen commit whose votes the log had pruned.
+It then demanded a backup that reached 2 s beyond that commit. A quiet member's last backup need reach only its last envelope, so by reading the node would have waited with `ARCHIVE_GAP`, although a sound backup had the commit.
+
+**The cause.** Since that fix a node reads its votes up to 5 s ahead. When they were gone, it took the end of that read for the offset that a backup must reach.
+
+**The fix.** It names the commit's own offset again (`reading_ahead` in `participant/src/core/theft.rs`).
+
+**The test.** `a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_commit` in `crates/simulator/tests/hostile/thieves.rs` fails without the fix. It was not tried on real processes.
+
+**The cost.** None.
