@@ -14,5 +14,6 @@ An honest contribution can still have 0.9 MB of parcels. So those are stored in 
 A withdrawal reads the stored allegement only once it is sure to replace it, and deciding whom to charge for a row reads no allegement.
 
 **The tests.** `trades_commit_while_their_issuer_is_sent_repeats_of_large_contributions` runs real processes, and all 179 payments committed with the fix. `crates/simulator/tests/hostile/contributions.rs` has each kind of flaw, and the largest honest contribution.
+The withdrawals' part had no test at first. `a_withdrawal_that_finds_no_room_has_the_node_read_no_allegement` in `crates/simulator/tests/hostile/allegements.rs` now counts the bytes that the core reads. With either of the two reads put back it counts 263 kB, and fails.
 
 **The cost.** A participant's store has a new table. The coordinator's node decrypts its own parcel once more. A side whose contribution is dropped is not told, since only a hostile one sends such a thing.

@@ -1,11 +1,16 @@
 //! A hostile member that alleges without end, or in another's name.
 
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use harbourline_simulator::stage::{key, legs, member, party, trade};
 use ledger::{InstructionState, Leg, Offset, Term};
 use participant::{InstructionQuery, Notice, SharedLegs};
-use store::Store;
+use seal::Change;
+use store::{MemoryStore, Read, Rows, Store, StoreError};
 use stream::OnceTag;
 
 use crate::Scene;
@@ -93,6 +98,63 @@ fn an_allegement_that_found_no_room_comes_again_when_it_is_wanted() {
     assert_eq!(stage.instruction("a", "c/t1").unwrap().state, InstructionState::Pending);
     stage.coordinate_within(Some(HOUR), "c/t1", &["a", "mallory"]).unwrap();
     assert_eq!(stage.instruction("a", "c/t1").unwrap().state, InstructionState::Settled);
+}
+
+/// A store that counts the bytes of the rows that are looked up in it.
+#[derive(Clone)]
+struct Metered(Arc<(MemoryStore, AtomicUsize)>);
+
+impl Store for Metered {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        Box::new(self.clone())
+    }
+
+    fn write_sorted(&self, _: &[store::Change]) -> Result<(), StoreError> {
+        unreachable!("nothing is flushed")
+    }
+}
+
+impl Read for Metered {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        let (store, bytes) = &*self.0;
+        let row = store.snapshot().get(key)?.map(Cow::into_owned);
+        bytes.fetch_add(row.as_ref().map_or(0, Vec::len), Relaxed);
+        Ok(row.map(Cow::Owned))
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        Box::new(Vec::from_iter(self.0.0.snapshot().scan(keys)).into_iter())
+    }
+}
+
+/// Such a withdrawal changes nothing, so it can be repeated without end (bug 407).
+#[test]
+fn a_withdrawal_that_finds_no_room_has_the_node_read_no_allegement() {
+    let mut scene = Scene::new();
+    let neighbour = Change::AddParty { party: party("neighbour"), host: "mallory".into() };
+    scene.stage.govern(&neighbour).unwrap();
+    let withdraw = |scene: &mut Scene, from: &str, name: &str| {
+        let (term, to) = (Term::SettleBy(Offset::MAX), [party("a")].into());
+        tell(scene, "a", Notice::Cancellation { from: party(from), key: key(name), term, to });
+    };
+    let large = Leg { memo: "x".repeat(4096).try_into().unwrap(), ..legs(PAYMENT).remove(0) };
+    scene.stage.instruct_within(Some(HOUR), "a", trade("mallory/asked", PAYMENT)).unwrap();
+    allege(&mut scene, "mallory", "mallory/asked", vec![large; 64], Offset::MAX);
+    flood(&mut scene, Offset::MAX);
+    scene.stage.pause("a");
+    (0..8200).for_each(|number| withdraw(&mut scene, "mallory", &format!("mallory/{number}")));
+    scene.stage.wake("a");
+
+    // The first would replace a large allegement. The second is about an instruction that has heard one.
+    for (from, name) in [("mallory", "mallory/junk-0"), ("neighbour", "mallory/asked")] {
+        let store = Metered(Arc::new((scene.stage.disk("a"), 0.into())));
+        withdraw(&mut scene, from, name);
+        let (mut core, batch) = scene.replica_of_a(Arc::new(store.clone()));
+        store.0.1.store(0, Relaxed);
+        core.on_batch(&batch, &|_, _| unreachable!("nothing is stolen")).unwrap();
+        let bytes = store.0.1.load(Relaxed);
+        assert!(bytes < 4096, "{from} has it read {bytes} bytes");
+    }
 }
 
 #[test]
