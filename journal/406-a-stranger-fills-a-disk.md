@@ -13,3 +13,7 @@ An issuer is never asked for consent, so its node also counts a trade whose send
 **What it cost.** One more table. Beyond the allowance, an abort's update has no legs.
 
 **What is left.** The id and the outcome of each such trade are still kept, and so is all that a holder sends to its issuer. Only the sender's quota bounds those.
+
+That was tried. A holder of 64 EUR sent twelve trades with 256 kB of memos each, and the issuer's node kept 3.1 MB in each of three cases: the holder was short, the receiver had not agreed, or the holder paid itself and the trades committed.
+The holder's quota was charged at least twice that. The last case is why the allowance was not widened. A commit costs the holder no more than an abort, and its issuer must keep it whole for its history, its receipts and any node that
+[lacks the legs](../docs/protocol.md#legs-that-a-node-was-not-sent). It is also just what an honest member with long memos sends. So a rule for aborts would stop nobody, and a rule for commits would be a limit on a member's bytes, which is what its [quota](../docs/quotas.md) is.
