@@ -12,4 +12,4 @@ where the receiver has instructed the very legs, and where it hosts the issuer i
 
 **What it cost.** A stored flight has one more stance. The issuer's node reads each receiver's holding when it votes. A grantee's trade that fits alone, but not after those in flight before it, now times out where it was rejected.
 
-**What is left.** A probe that fits holds the receiver's room until the issuer's node has rejected it. By reading, other payments to that account can wait for that round, and the wait could be timed.
+**What the fix missed.** A probe that fitted held the receiver's room until the issuer's node had rejected it, and the wait of other payments could be timed. That is [bug 480](480-a-giver-timed-the-receivers-room.md).

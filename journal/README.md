@@ -169,6 +169,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
+- 383: [a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
 - 390: [under overload, instructions that were taken starve behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
@@ -194,6 +195,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
+- 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)
 - 488: [a token's connections are not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 

@@ -146,9 +146,7 @@ impl Step<'_> {
         let stance = self.reserve(request.timestamp, trade, &opened.needs)?;
         self.draw(&draws)?;
         flight.draws = draws;
-        if stance != Stance::Abstained {
-            flight.needs = opened.needs;
-        }
+        flight.needs = opened.needs;
         Ok(stance)
     }
 

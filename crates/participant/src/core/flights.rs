@@ -24,7 +24,7 @@ pub struct Flight {
     /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
     pub(super) stray: Option<LocalTrade>,
     pub(super) stance: Stance,
-    /// The queues that it stands in. A flight that can no longer be approved stands in none.
+    /// The queues that it stands in. A flight that has been rejected, or has waited in vain, stands in none.
     pub(super) needs: Needs,
     /// What it has taken of mandates' total limits.
     pub(super) draws: Vec<Draw>,

@@ -104,6 +104,12 @@ impl Resource {
         }
     }
 
+    /// What a need or a supply counts for in this resource's queue. A wait can be timed, so who waits for
+    /// room must not depend on the balance. It does not, for any balance up to 2^62.
+    pub fn capped(&self, quantity: u128) -> u128 {
+        if matches!(self, Self::Room(_)) { quantity.min((1 << 62) - 1) } else { quantity }
+    }
+
     /// Whose it is. A label is nobody's.
     pub fn account(&self) -> Option<&Account> {
         match self {

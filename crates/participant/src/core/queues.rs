@@ -6,6 +6,9 @@
 //!
 //! A flight that is not yet granted waits only for earlier ones, at every node alike. So there is
 //! no cycle of waits, as in Calvin.
+//!
+//! Needs and supplies count only up to their resource's [cap](Resource::capped). A need beyond that is
+//! granted alone, and the caller must see for itself that the supply covers it.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +36,7 @@ struct Queue {
 impl Queues {
     /// Flights join in the order of their timestamps. Returns whether this one is granted.
     pub fn join(&mut self, resource: &Resource, flight: Offset, need: u128, supply: u128) -> bool {
+        let (need, supply) = (resource.capped(need), resource.capped(supply));
         let queue = self.0.entry(resource.clone()).or_default();
         queue.needs.insert(flight, need);
         if queue.blocked_from.is_none() && queue.granted + need <= supply {
@@ -74,25 +78,25 @@ impl Queues {
         self.blocked_from(resource).is_some()
     }
 
-    /// Grants what `supply` now covers. Returns, with their needs, the flights that are newly granted
+    /// Grants what `supply` now covers. Returns the flights that are newly granted
     /// and those that `supply` could not cover even alone. Only a supply that has fallen costs a look
     /// at every waiter, so a long queue of flights that abort drains in linear time.
-    pub fn review(&mut self, resource: &Resource, supply: u128) -> Vec<(Offset, u128)> {
-        let mut moved = Vec::new();
+    pub fn review(&mut self, resource: &Resource, supply: u128) -> Vec<Offset> {
+        let (mut moved, supply) = (Vec::new(), resource.capped(supply));
         let Some(queue) = self.0.get_mut(resource) else { return moved };
         let has_fallen = supply < std::mem::replace(&mut queue.supply, supply);
         let Some(first_waiter) = queue.blocked_from.take() else { return moved };
         for (flight, need) in queue.needs.range(first_waiter..) {
             if queue.blocked_from.is_none() && queue.granted + need <= supply {
                 queue.granted += need;
-                moved.push((*flight, *need));
+                moved.push(*flight);
                 continue;
             }
             queue.blocked_from.get_or_insert(*flight);
             if !has_fallen {
                 break;
             } else if *need > supply {
-                moved.push((*flight, *need));
+                moved.push(*flight);
             }
         }
         moved

@@ -6,7 +6,8 @@
 //! winner at all.
 //!
 //! A receiver's node does not tell a grantee what the receiver has room for: it abstains. The issuer's node
-//! says it instead, once it has found that the senders can pay.
+//! says it instead, once it has found that the senders can pay. A flight on which the node abstains at once
+//! still joins the queues, or the wait of a later trade would show whether it fits.
 
 use commit::Reason;
 use ledger::{MandateTerms, Offset, Party, Right};
@@ -50,14 +51,15 @@ impl Step<'_> {
             supplies.push(supply);
         }
         self.check_receivers_elsewhere(trade, flight)?;
-        if abstains {
-            return Ok(Stance::Abstained);
-        }
         let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
             has_all &= self.queues.join(resource, flight, *need, supply);
         }
-        Ok(if has_all { Stance::Approved } else { Stance::Waiting })
+        Ok(match (abstains, has_all) {
+            (true, _) => Stance::Abstained,
+            (false, true) => Stance::Approved,
+            (false, false) => Stance::Waiting,
+        })
     }
 
     /// As the issuer's node, for a trade whose senders can pay. It reserves nothing, as the receiver's node
@@ -142,14 +144,12 @@ impl Step<'_> {
                 continue;
             }
             let supply = resource.supply(&self.db, self.cache)?;
-            for (waiter, need) in self.queues.review(&resource, supply) {
-                if self.flights.get(waiter).is_some_and(|it| it.stance == Stance::Overtaken) {
-                    continue;
-                }
-                if need > supply {
+            for waiter in self.queues.review(&resource, supply) {
+                let flight = self.flights.get(waiter).filter(|it| it.stance == Stance::Waiting);
+                let Some(Flight { needs, .. }) = flight else { continue };
+                if needs.iter().any(|(it, need)| *it == resource && *need > supply) {
                     self.change_stance(waiter, self.refusal(waiter, &resource));
-                } else if self.flights.get(waiter).is_some_and(|it| self.has_all(waiter, &it.needs))
-                {
+                } else if self.has_all(waiter, needs) {
                     self.change_stance(waiter, Stance::Approved);
                 }
             }

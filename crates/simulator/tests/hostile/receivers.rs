@@ -54,6 +54,49 @@ fn a_giver_that_cannot_pay_is_told_the_same_whatever_the_receiver_holds() {
     }
 }
 
+/// The giver would see the wait in the offset at which its gift commits.
+#[test]
+fn whether_a_gift_waits_behind_a_probe_does_not_depend_on_what_the_receiver_holds() {
+    let payment = |amount: u64| format!("b pays a {amount} EUR");
+    let lot = |label| format!("registrar issues a 1 BOND as {label}, b pays a {} BOND", MOST - 6);
+    for (gift, probes) in [
+        ("1 EUR", vec![payment(MOST - 101), payment(MOST - 100), payment(MOST - 99)]),
+        ("1 BOND", vec![lot("L2"), lot("L1")]),
+    ] {
+        let waits = Vec::from_iter(probes.iter().map(|probe| {
+            let mut stage = stage();
+            stage.fund("b", gift);
+            stage.pause("mediator");
+            stage.submit(&trade("b/probe", probe)).unwrap();
+            let requested_at = Offset(stage.now().0 + 1);
+            stage.submit(&trade("b/gift", &format!("b pays a {gift}"))).unwrap();
+            let has_waited = stage.ballots("a", requested_at).is_empty();
+            stage.wake("mediator");
+            assert_eq!(stage.ballots("a", requested_at).len(), 1);
+            assert_eq!(stage.outcome("a", "b/gift"), Some(Outcome::Committed));
+            has_waited
+        }));
+        assert!(waits.iter().all(|it| *it == waits[0]), "{probes:?}: {waits:?}");
+    }
+}
+
+#[test]
+fn huge_payments_that_each_fit_alone_never_overflow_together_even_across_a_restart() {
+    for restarts in [false, true] {
+        let mut stage = stage();
+        stage.trust("a", "mint", Amount::MAX);
+        stage.pause("mint");
+        for (id, amount) in [("t1", MOST / 8), ("t2", MOST - 100), ("t3", MOST / 2)] {
+            let issue = trade(&format!("mint/{id}"), &format!("mint issues a {amount} EUR"));
+            stage.submit(&issue).unwrap();
+        }
+        restarts.then(|| stage.restart("a", stage.disk("a")));
+        stage.wake("mint");
+        let outcomes = ["mint/t1", "mint/t2", "mint/t3"].map(|it| stage.outcome("a", it));
+        assert_eq!(outcomes, [Some(Outcome::Committed), OVERFLOW, Some(Outcome::Committed)]);
+    }
+}
+
 #[test]
 fn a_giver_that_can_pay_is_told_of_an_overflow_but_only_if_the_receiver_has_agreed() {
     let mut stage = stage();
