@@ -7,12 +7,12 @@ Governance waived both. The robbed node never applied the payment, and showed 10
 
 **The fix.** Silence is no answer any more (`participant/src/core/waivers.rs`).
 
-- Every node answers a survey. It says that it has no legs of a commit only if it has read that commit.
+- Every node answers a survey. It says that it has no legs of a commit only if it has read that commit. The answer names the survey by a hash, so that one to a thief's list cannot pass for it.
 - The robbed node gives up legs only once every other participant has given its own, or has said that it has none. It asks again at least every 30 s, and its health names the members that it has yet to hear from.
 - Only a member that governance has suspended is held to the 6 s and the 330 s. So a hostile or lost member cannot hold the node for ever, and the decision to go on without it is governance's.
 
-**The tests.** `a_waiver_gives_up_no_leg_of_a_node_that_is_down` and the two tests after it, in `crates/simulator/tests/hostile/missing_legs.rs`, fail without the fix. Three older tests there now suspend the hostile member, whose node
+**The tests.** `a_waiver_gives_up_no_leg_of_a_node_that_is_down` and the two tests after it, in `crates/simulator/tests/hostile/missing_legs.rs`, fail without the fix, and the next one fails without the hash. Three older tests there now suspend the hostile member, whose node
 never answers. The test of a waiver in `crates/harbourline/tests/hostile/thief.rs` demanded the loss, as it waived a leg while both nodes that had it were down. It now sees them named, and suspends them.
 
 **The cost.** While any participant is down or does not answer, a waiver takes effect only once that member is suspended. If all answer, it takes one round trip where it took 6 s. Two nodes that are held at the same commits go through them
-at about one a second, unless one of them is suspended meanwhile. No format changed. A node of an earlier build does not answer if it has no legs, so it counts as down.
+at about one a second, unless one of them is suspended meanwhile. The answer has another format.

@@ -44,7 +44,7 @@ pub use inspect::{Inspection, inspect};
 pub use node::{
     ApiConfig, BackupConfig, Config, VOUCHERS_FILE, api_authority, run, voucher_for_last_backup,
 };
-pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
+pub use notice::{CommitOffsets, Notice, SharedLegs, SurveyId, Word};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };

@@ -56,12 +56,22 @@ pub enum Notice {
     /// From a node whose missing legs governance has waived, to every participant and to itself: of which
     /// of these commits do they have legs for it?
     LegsSurvey(Vec<CommitOffsets>),
-    /// Every node's answer, with a bit for each commit of the survey that begins at `first`. A bit is
+    /// Every node's answer, with a bit for each commit of that survey. A bit is
     /// clear only if the node is sure to have none.
-    HasLegs { first: Offset, bits: Vec<u8> },
+    HasLegs { survey: SurveyId, bits: Vec<u8> },
     /// From that node to itself: it waits no longer for waived legs of the commits up to `through`.
     /// `defaulters` are suspended, and have not answered or not given their legs in time.
     LegsGivenUp { through: Offset, defaulters: BTreeSet<MemberId> },
+}
+
+/// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SurveyId([u8; 32]);
+
+impl SurveyId {
+    pub fn of(list: &[CommitOffsets]) -> Self {
+        Self(blake3::hash(&encode(&list)).into())
+    }
 }
 
 /// Names a commit, even for a node that does not know its trade's id.

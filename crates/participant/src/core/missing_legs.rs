@@ -147,8 +147,8 @@ impl Hold {
                         Notice::LegsSurvey(list) if delivery.sender == me => {
                             self.survey.on_survey(list, at);
                         }
-                        Notice::HasLegs { first, bits } => {
-                            self.survey.on_claim(first, &bits, delivery);
+                        Notice::HasLegs { survey, bits } => {
+                            self.survey.on_claim(survey, &bits, delivery);
                         }
                         Notice::LegsGivenUp { through, defaulters } if delivery.sender == me => {
                             self.survey.on_given_up(through, defaulters);

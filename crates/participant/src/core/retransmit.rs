@@ -19,7 +19,7 @@ use stream::{Delivery, MemberId, OnceTag, Submission};
 use super::missing_legs::Gap;
 use super::waivers::MAX_SURVEYED;
 use crate::desk::stored_commit;
-use crate::{CommitOffsets, Context, Notice};
+use crate::{CommitOffsets, Context, Notice, SurveyId};
 
 /// An older question is not answered. It is longer than the longest pause between two of them.
 pub const QUESTION_LIFETIME: Duration = Duration::from_secs(60);
@@ -118,13 +118,13 @@ impl Retransmitter {
                     return Ok(None);
                 }
                 *paid_at = asked_at.max(*paid_at).plus(COST_OF_SURVEY);
-                let mut bits = vec![u8::MAX; list.len().div_ceil(8)];
+                let mut bits = vec![0; list.len().div_ceil(8)];
                 for (index, commit) in list.iter().enumerate() {
-                    if !is_early(commit) && legs_of(*commit)?.is_none() {
-                        bits[index / 8] &= !(1 << (index % 8));
+                    if is_early(commit) || legs_of(*commit)?.is_some() {
+                        bits[index / 8] |= 1 << (index % 8);
                     }
                 }
-                Ok(send(Notice::HasLegs { first: list[0].committed_at, bits }))
+                Ok(send(Notice::HasLegs { survey: SurveyId::of(&list), bits }))
             }
         }
     }

@@ -22,7 +22,7 @@ use seal::Directory;
 use stream::{Delivery, MemberId};
 
 use super::missing_legs::Gap;
-use crate::{CommitOffsets, Context, Notice};
+use crate::{CommitOffsets, Context, Notice, SurveyId};
 
 /// The most commits in one survey.
 pub const MAX_SURVEYED: usize = 1024;
@@ -50,8 +50,8 @@ impl Waiver {
 /// What the log has shown of the surveys under the latest waiver.
 #[derive(Default)]
 struct Findings {
-    /// The surveys that include the held commit, by their first.
-    lists: BTreeMap<Offset, Vec<CommitOffsets>>,
+    /// The surveys that include the held commit.
+    lists: BTreeMap<SurveyId, Vec<CommitOffsets>>,
     /// When the first of those was sequenced, and the last commit that all of them include.
     common: Option<(Offset, Offset)>,
     /// For each member that has answered, the first commit from the held one on of which it may have a leg.
@@ -147,18 +147,14 @@ impl Survey {
         if !list.contains(&self.held) || list.len() > MAX_SURVEYED {
             return;
         }
-        let (first, last) = (list[0].committed_at, list[list.len() - 1].committed_at);
+        let last = list[list.len() - 1].committed_at;
         let (_, through) = self.findings.common.get_or_insert((at, last));
         *through = last.min(*through);
-        let longest = self.findings.lists.entry(first).or_default();
-        if longest.len() < list.len() {
-            *longest = list;
-        }
+        self.findings.lists.insert(SurveyId::of(&list), list);
     }
 
-    /// An answer speaks only for the commits that it has bits for, as it may be to a shorter survey.
-    pub fn on_claim(&mut self, first: Offset, bits: &[u8], delivery: &Delivery) {
-        let Some(list) = self.findings.lists.get(&first) else { return };
+    pub fn on_claim(&mut self, survey: SurveyId, bits: &[u8], delivery: &Delivery) {
+        let Some(list) = self.findings.lists.get(&survey) else { return };
         let may_have =
             |index: usize| bits.get(index / 8).is_none_or(|it| it >> (index % 8) & 1 == 1);
         let mut claim = self.held.committed_at;

@@ -9,7 +9,7 @@ use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
 use ledger::{
     Amount, Code, Coordination, Instruction, InstructionState, Offset, Outcome, Trade, TradeState,
 };
-use participant::{CommitOffsets, Notice};
+use participant::{CommitOffsets, Notice, SurveyId};
 use seal::{Change, Contents, Draft, Excerpt, Subject};
 use stream::OnceTag;
 use tree::Blinding;
@@ -463,6 +463,20 @@ fn nor_of_one_that_is_itself_held_at_an_earlier_commit() {
 }
 
 #[test]
+fn the_answer_to_a_thiefs_earlier_survey_does_not_count_for_the_nodes_own() {
+    let stage = &mut junk_and_a_payment().stage;
+    let held = offsets(stage, "mallory", "mallory/t0");
+    stage.govern(&Change::WaiveLegs { name: "a".into(), requested_at: held.requested_at }).unwrap();
+    stage.pause("mint");
+    tell(stage, "a", &["mint"], &Notice::LegsSurvey(vec![held, held]));
+    waive_all(stage);
+    stage.wake("a");
+    assert!(is_held(stage, "a"));
+    stage.wake("mint");
+    assert_has_the_payment_once_the_mint_is_back(stage);
+}
+
+#[test]
 fn a_member_that_claims_legs_and_gives_none_delays_a_waiver_once_and_nobody_else_gives_up() {
     let mut scene = scene();
     for number in 0..10 {
@@ -470,14 +484,15 @@ fn a_member_that_claims_legs_and_gives_none_delays_a_waiver_once_and_nobody_else
         commit_unseen(&mut scene, &name, "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
     }
     let stage = &mut scene.stage;
-    let first = offsets(stage, "mallory", "mallory/t0").committed_at;
+    let commits = (0..10).map(|number| offsets(stage, "mallory", &format!("mallory/t{number}")));
+    let survey = SurveyId::of(&Vec::from_iter(commits));
     let give_up = Notice::LegsGivenUp { through: Offset::MAX, defaulters: Default::default() };
     tell(stage, "a", &["a"], &give_up);
     stage.wake("a");
     suspend(stage, "mallory", true);
     waive_all(stage);
     tell(stage, "mallory", &["a"], &give_up);
-    tell(stage, "mallory", &["a"], &Notice::HasLegs { first, bits: vec![u8::MAX; 2] });
+    tell(stage, "mallory", &["a"], &Notice::HasLegs { survey, bits: vec![u8::MAX; 2] });
     (0..30).for_each(|_| wait(stage, 10));
     assert!(is_held(stage, "a"));
     (0..6).for_each(|_| wait(stage, 10));
