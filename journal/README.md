@@ -108,6 +108,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
+- 280: [the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)
+- 281: [the console could not revoke a mandate at a node that lagged](281-the-console-could-not-revoke-at-a-node-that-lagged.md)
 - 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
 - 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
 - 290: [the real object store does not halt sequencers that went on from old disks](290-the-real-store-does-not-halt-old-disks.md)

@@ -311,7 +311,20 @@ function Form({ party, registry, draft, onChange, onDone }) {
   `;
 }
 
-function Review({ api, party, draft, onBack }) {
+/** After these, a send may have gone out. */
+const LEAVE_IT_OPEN = ["UNAVAILABLE", "INTERNAL"];
+/** These say what the log holds under an id. Any other problem speaks only for the send that it answers. */
+const ABOUT_EVERY_SEND = ["ID_CONFLICT", "CANCELLED", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"];
+
+function titleOf(problem, id, isInDoubt) {
+  if (problem.retryable) return "Not confirmed. Sending it again cannot settle it twice.";
+  return isInDoubt && !ABOUT_EVERY_SEND.includes(problem.code)
+    ? `Not confirmed. An earlier send may have gone out, so look up ${id} before you take a new id.`
+    : "Not accepted";
+}
+
+/** `doubted` has the ids under which a send may have gone out. */
+function Review({ api, party, draft, doubted, onBack }) {
   const [{ isSending, problem }, setState] = useState({});
   // Fixed at the first send, so that a retry is the same trade.
   const term = useRef(draft.term);
@@ -323,6 +336,7 @@ function Review({ api, party, draft, onBack }) {
       term.current ??= await termOf(api, draft);
       location.hash = await send(api, party, draft, term.current);
     } catch (problem) {
+      if (term.current && LEAVE_IT_OPEN.includes(problem.code)) doubted.add(draft.id);
       setState({ problem });
     }
   };
@@ -362,7 +376,7 @@ function Review({ api, party, draft, onBack }) {
         html`
           <${Failed}
             problem=${problem}
-            title=${problem.retryable ? "Not confirmed. Sending it again cannot settle it twice." : "Not accepted"}
+            title=${titleOf(problem, draft.id, doubted.has(draft.id))}
           />
         `
       }
@@ -378,6 +392,7 @@ function Review({ api, party, draft, onBack }) {
 
 function Editor({ api, party, registry, first }) {
   const [draft, setDraft] = useState(first);
+  const doubted = useRef(new Set()).current;
   // An allegement does not say which sides were named, so the user has to fill those in first.
   const [isInReview, setInReview] = useState(first.isMatch && !first.namesSides);
   if (!isInReview) {
@@ -392,7 +407,7 @@ function Editor({ api, party, registry, first }) {
   const legs = draft.legs.map((leg) => ({ ...leg, amount: leg.amount.replaceAll(",", "") }));
   return html`
     <${Review}
-      ...${{ api, party }}
+      ...${{ api, party, doubted }}
       draft=${{ ...draft, legs }}
       onBack=${() => setInReview(false)}
     />

@@ -26,8 +26,8 @@ function useChange(api, party) {
   const change = async (make) => {
     setState({ isSending: true });
     try {
-      const { offset } = await api.call("offset");
-      const after = (seconds) => String(Number(offset) + seconds * 1e6);
+      const { now } = await api.call("offset");
+      const after = (seconds) => String(Number(now) + seconds * 1e6);
       const expires_at = after(CHANGE_WITHIN_SECONDS);
       await api.call("set-mandates", { grantor: party, expires_at, ...make(after) });
       setState({});

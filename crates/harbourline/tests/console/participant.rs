@@ -243,6 +243,55 @@ async fn an_abort_says_why_and_an_instruction_can_be_cancelled() {
 }
 
 #[tokio::test]
+async fn a_send_that_is_turned_away_does_not_hide_an_earlier_one_that_went_out() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    let browser = signed_in(&test, "bank-a").await;
+    // The first answer is lost, and the second send has a token that is no good.
+    let faults = "const real = fetch;
+        let sends = 0;
+        window.fetch = async (url, options) => {
+            const send = url.endsWith('/submit') ? ++sends : 0;
+            if (send === 2) options.headers.authorization = 'Bearer spent';
+            const answer = await real(url, options);
+            if (send === 1) throw new Error();
+            return answer;
+        }";
+    browser.run(faults).await;
+    browser.press("New trade").await;
+    browser.press("Remove leg 2").await;
+    fill_leg(&browser, 1, ["10", "EUR", "bank-c", ""]).await;
+    browser.press("Under mandates").await;
+    for (code, next) in [("UNAVAILABLE", "Edit"), ("UNAUTHENTICATED", "Send again")] {
+        browser.press("Review").await;
+        browser.press("Confirm and send").await;
+        let shown = browser.sees("[role=alert]", &[code]).await;
+        assert!(shown.starts_with("Not confirmed"), "{shown}");
+        browser.press(next).await;
+    }
+    browser.sees("Timeline", &["Committed"]).await;
+}
+
+#[tokio::test]
+async fn a_mandate_is_revoked_at_a_node_that_has_not_read_up_to_the_present() {
+    let test = TestCluster::start().await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let browser = signed_in(&test, "bank-a").await;
+    let lag = "const real = fetch;
+        window.fetch = async (url, options) => {
+            const answer = await real(url, options);
+            if (!url.endsWith('/offset')) return answer;
+            const times = await answer.json();
+            return new Response(JSON.stringify({ ...times, offset: String(times.offset - 11e6) }));
+        }";
+    browser.run(lag).await;
+    browser.press("Mandates").await;
+    browser.press("Revoke EUR from bank-c").await;
+    browser.sees("Granted by bank-a", &["No mandates"]).await;
+}
+
+#[tokio::test]
 async fn a_mandate_is_granted_shown_as_it_is_used_and_revoked() {
     let test = TestCluster::start().await;
     let browser = signed_in(&test, "bank-a").await;
