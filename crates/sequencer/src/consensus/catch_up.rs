@@ -65,7 +65,7 @@ impl Consensus {
             let is_synced = progress.matched >= follower.snapshot_index;
             let has_ended =
                 follower.sent_at.take_if(|at| is_synced || echoed > Some(*at)).is_some();
-            // Raft would probe, and so repeat a full append with every heartbeat, which jams a slow link.
+            // Raft would go on waiting for one that is lost, or probe from before it and send another.
             if has_ended && progress.state != ProgressState::Replicate {
                 progress.become_replicate();
                 progress.next_idx = progress.matched.max(follower.snapshot_index) + 1;

@@ -106,7 +106,10 @@ impl Consensus {
             self.retired() != Some(*peer) && self.detector.fitness(now).all(|(it, _)| it != *peer)
         };
         // But it may be down, and then a new term would only begin a follower's catching up again.
-        let is_repairing = self.detector.fitness(now).any(|(peer, _)| self.is_catching_up(peer));
+        let is_repairing = self
+            .detector
+            .fitness(now)
+            .any(|(peer, _)| self.is_catching_up(peer) || self.is_gaining(now, peer));
         let unheard = self.seat.others().filter(is_unheard).filter(|_| has_hung || !is_repairing);
         let voters = fit().count() + unheard.count();
         (next <= self.last_index() && is_stuck && voters >= majority).then_some(next)

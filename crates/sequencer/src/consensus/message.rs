@@ -48,6 +48,14 @@ impl PeerMessage {
         )
     }
 
+    /// Whether it is bulk that carries no entries, so that the next of its kind can stand in for it.
+    pub(crate) fn is_expendable(&self) -> bool {
+        match &self.body {
+            Body::Raft { call: Call::Append { entries, .. }, .. } => entries.is_empty(),
+            body => matches!(body, Body::Probe(_)),
+        }
+    }
+
     pub(crate) fn members_synced(&self) -> Option<&Synced> {
         match &self.body {
             Body::MembersSynced(synced) => Some(synced),

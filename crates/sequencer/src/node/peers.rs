@@ -16,11 +16,14 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::pool::Offloader;
+use crate::consensus::MAX_APPENDS_IN_FLIGHT;
 use crate::{Input, PeerMessage, Seat};
 
 /// A snapshot's first frame holds a window of tags.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const QUEUE_CAPACITY: usize = 256;
+/// On a slow link, probes would fill the queue. An append that is dropped wastes all that follow it.
+const KEPT_FOR_ENTRIES: usize = 2 * MAX_APPENDS_IN_FLIGHT;
 const WRITE_BYTES: usize = 256 << 10;
 const REDIAL: Duration = Duration::from_millis(50);
 /// After a partition TCP may back off for minutes, so a connection must keep proving itself.
@@ -58,7 +61,10 @@ impl Peers {
 
     pub fn send(&self, to: u8, message: PeerMessage) {
         if let Some(Some(lanes)) = self.queues.get(usize::from(to)) {
-            let _ = lanes[usize::from(message.is_bulk())].try_send(message);
+            let lane = &lanes[usize::from(message.is_bulk())];
+            if !message.is_expendable() || lane.capacity() > KEPT_FOR_ENTRIES {
+                let _ = lane.try_send(message);
+            }
         }
     }
 }

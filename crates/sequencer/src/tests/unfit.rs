@@ -191,27 +191,44 @@ fn a_leader_stays_while_its_only_follower_takes_a_slow_snapshot() {
     assert_eq!(world.machines[leader].snapshots_sent, 1);
 }
 
-/// It lacks 3.3 MB, which its link carries in nine seconds.
-#[test]
-#[should_panic(expected = "known issue 366")]
-fn the_only_follower_that_is_up_catches_up_nearly_as_fast_as_its_link_allows() {
+/// Returns the leader, and a follower that has been cut off while so many times 4 KiB were sent.
+fn with_a_follower_behind(count: usize) -> (World, usize, usize) {
     let mut world = World::new(3, Retention::default(), 0);
     world.join_from_the_beginning(2, 0);
     world.all_ready();
     let leader = world.leader();
     let follower = (leader + 1) % 3;
     world.machines[follower].is_cut_off = true;
-    for _ in 0..800 {
+    for _ in 0..count {
         world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
         world.run_ms(10);
     }
+    (world, leader, follower)
+}
+
+/// Bug 366. It lacks 3.3 MB, which its link carries in nine seconds.
+#[test]
+fn the_only_follower_that_is_up_catches_up_nearly_as_fast_as_its_link_allows() {
+    let (mut world, leader, follower) = with_a_follower_behind(800);
     (world.machines[follower].bulk_bytes_per_ms, world.max_delay_ms) = (Some(400), 0);
     world.machines[follower].is_cut_off = false;
     world.run_ms(100);
     world.lose_power((leader + 2) % 3);
-    let goes_on = (0..30).any(|_| {
-        world.run_ms(2000);
-        world.health(leader).ready
+    world.run_ms(2000);
+    let took = world.until("the log goes on", |it| it.health(leader).ready);
+    assert!(took < Duration::from_secs(8), "{took:?}");
+}
+
+/// It lacks 25 MB, which is more than may be in flight, and which its link carries in 25 s.
+#[test]
+fn a_new_leader_sends_its_only_follower_each_entry_once_and_no_more_than_a_window_at_a_time() {
+    let (mut world, leader, follower) = with_a_follower_behind(6000);
+    (world.machines[follower].bulk_bytes_per_ms, world.max_delay_ms) = (Some(1000), 0);
+    world.lose_power(leader);
+    world.machines[follower].is_cut_off = false;
+    let took = world.until("the log goes on", |it| {
+        assert!(it.machines[follower].bulk_ends_at < it.now + Duration::from_secs(20));
+        it.health((leader + 2) % 3).leader
     });
-    assert!(goes_on, "known issue 366");
+    assert!(took < Duration::from_secs(28), "{took:?}");
 }
