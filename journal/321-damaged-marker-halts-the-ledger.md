@@ -16,4 +16,4 @@ A damaged checkpoint no longer hides the segments and the notes of the head. It 
 The test is `spare_envelopes_whose_file_was_damaged_are_read_back_from_the_archive`, in `sequencer/src/tests/archive.rs`. If no replica knows how far a stopped member's disk reaches, this also keeps what the archive has of its earlier envelopes.
 
 **A fault of the fix.** A follower that could not read the newest checkpoint for a while deleted it, and put its own earlier one in its place. A checkpoint within the replica's log now stays until a later one is stored.
-A replica whose log has yet to reach it still cannot tell it from a forged one. The test is `a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place`, in `sequencer/src/tests/damage.rs`.
+A replica whose log had yet to reach it still deleted it, which is [bug 160](160-a-follower-that-is-behind-deletes-a-checkpoint.md). The test is `a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place`, in `sequencer/src/tests/damage.rs`.

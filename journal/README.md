@@ -78,6 +78,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)
+- 160: [a follower that was behind deleted a checkpoint that it could not read](160-a-follower-that-is-behind-deletes-a-checkpoint.md)
 - 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
 - 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
@@ -166,7 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 - 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
 - 365: [a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
-- 366: [a follower on a slow link takes far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
+- 366: [a follower on a slow link took far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)

@@ -49,8 +49,9 @@ impl End {
 }
 
 impl Archive<'_> {
-    /// It takes the place of the earlier ends, and of damaged ones beyond this replica's log. One within it
-    /// stays until a later one is stored, since it may be readable again, and members' anchors rest on it.
+    /// It takes the place of the earlier ends, and of damaged ones beyond both this replica's log and the
+    /// segments. Any other stays until a later one is stored, since it may be readable again, and members'
+    /// anchors rest on it.
     pub(super) async fn store_end(&self, end: &Base) -> Result<(), Error> {
         let (through, others) = (end.checkpoint.offset(), self.list(ENDS).await?);
         for &later in others.iter().rev().take_while(|time| **time >= through) {
@@ -72,13 +73,22 @@ impl Archive<'_> {
         self.key.mask(&mut rest.checkpoint.stamp.key);
         self.put_value(&path(ENDS, through), &(rest, changed_at)).await?;
         let older = registries.into_iter().filter(|time| *time < changed_at);
-        let is_replaced =
-            |time: &Timestamp| !(through..=through.max(self.lineage.end())).contains(time);
+        let mut reached = through.max(self.lineage.end());
+        if others.last() > Some(&reached) {
+            reached = reached.max(self.end_of_segments().await?);
+        }
+        let is_replaced = |time: &Timestamp| !(through..=reached).contains(time);
         let needless = others.into_iter().filter(is_replaced).map(|it| path(ENDS, it));
         for path in needless.chain(older.map(|it| path(REGISTRIES, it))) {
             self.delete(&path).await?;
         }
         Ok(())
+    }
+
+    /// No real checkpoint that was listed before this call is later, since each is stored after its segment.
+    async fn end_of_segments(&self) -> Result<Timestamp, Error> {
+        let Some(last) = self.list(SEGMENTS).await?.pop() else { return Ok(Timestamp::ZERO) };
+        Ok(self.open_if_sound(last).await?.map_or(Timestamp::MAX, |it| it.directory.through.offset))
     }
 
     /// The base without its registry, and when that last changed. `None` if it is damaged.

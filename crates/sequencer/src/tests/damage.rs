@@ -460,11 +460,22 @@ fn a_replica_that_is_slow_to_set_an_abandoned_segment_aside_never_deletes_its_su
 #[test]
 fn a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place()
 {
+    an_unreadable_checkpoint_outlasts_a_follower(false);
+}
+
+/// Bug 160. Its own log gives it no way to tell that checkpoint from a forged one, but the segments do.
+#[test]
+fn a_follower_that_is_behind_does_not_delete_a_checkpoint_that_it_cannot_read() {
+    an_unreadable_checkpoint_outlasts_a_follower(true);
+}
+
+fn an_unreadable_checkpoint_outlasts_a_follower(is_behind: bool) {
     let (first, earlier) = segment(Checkpoint::default(), 1, 2);
     let (second, later) = segment(earlier, 1, 2);
     let job = |segments, checkpoint| {
         let end = Box::new(Base { checkpoint, ..Base::default() });
-        let local = Local { lineage: Lineage::new(&[], later.stamp), ..Local::default() };
+        let head = if is_behind { checkpoint } else { later };
+        let local = Local { lineage: Lineage::new(&[], head.stamp), ..Local::default() };
         Job {
             local: local.into(),
             task: Task::Store { serial: 0, segments, end, may_upload: true },
