@@ -9,10 +9,16 @@ If envelopes must be kept apart first (bug 122), the segments from which nothing
 
 **Which test shows it.** `an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anchor_lacks`, in `sequencer/src/tests/pruning.rs`. The script 304 holds.
 
-**What it cost.** Nothing that was measured. If every segment that could go has envelopes to be kept apart, and there is no room even for the first one's, the archive still waits for an operator to make that much room.
+**What it cost.** Nothing that was measured.
 
 **A case that was missed.** Room was sought only among the segments up to the first that was missing. So if uploads took the room that one attempt had made, the next found none, however many later segments could go.
 Pruning now looks through all that are old enough. The test is `a_full_archive_is_pruned_though_uploads_took_the_room_that_the_last_attempt_made`.
 
-**What is still open.** `a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart` shows the wait for an operator, and is expected to fail. Deleting before the copy is stored would leave those envelopes in one process's memory alone.
-A reserve in the store was considered and not built, since uploads and backups compete for any room that it gives up.
+**The last case: every segment has envelopes to keep apart.** Then no segment could make the room, and the archive waited for an operator. Deleting before the copy is stored would leave those envelopes in one process's memory alone.
+So the archive now holds a reserve of two objects, each a quarter larger than a segment (`archive/reserve.rs`). Pruning that is refused room gives one up, copies as many segments as fit, deletes those, and fills the reserve again.
+No segment is uploaded while the reserve is short, so the log's own uploads cannot take its room. The second object is for an upload that was already under way. Segments go out of turn only if both have not helped.
+
+`a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart` and `the_reserve_is_whole_before_another_segment_is_uploaded` failed before that.
+It costs the room of two and a half segments, which is 20 MiB by default, and one listing for each batch of uploads.
+
+**What no pruning can cure.** A store stays full if what members still need fills it, or if another writer takes every byte the moment that it is freed. Nothing is lost then, and the ledger goes on once there is room.

@@ -12,4 +12,4 @@ A second reader went through the code of the fixes for bugs 105, 110, 119, 122, 
 **What held.** Reading found no way to have an altered or misplaced record believed, and nothing new in the sequencers' disks or the object server. The object server was only read, and not attacked with new requests.
 Before these fixes, 1,500 storage seeds passed, and none of 10,000 disaster seeds lost an envelope. One of those, 10000004661, failed for another reason: a sequencer had not said within 3 s that most disks were lost.
 
-**What was only read.** A member that reads back its own votes cannot pass a segment that a full archive has deleted out of turn, and is told that the log is pruned. That needs a suspected theft as well.
+**What was only read.** A member that reads back its own votes cannot pass a segment that a full archive has deleted out of turn, and is told that the log is pruned. That needs a suspected theft as well. It has since been shown and fixed, as [bug 367](367-a-hole-where-votes-are-read-back.md).

@@ -20,6 +20,7 @@ mod key;
 mod layout;
 mod pruning;
 mod records;
+mod reserve;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -33,6 +34,7 @@ use serde::de::DeserializeOwned;
 use shell::objects::{Guard, WrongStore};
 use shell::version::Mismatch;
 use stream::{Batch, MemberId, StreamError, Timestamp};
+use tokio::sync::OnceCell;
 
 pub use self::ends::End;
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
@@ -103,6 +105,12 @@ impl Opened {
     fn weight_for(&self, member: MemberId) -> u64 {
         self.directory.shares.get(&member).map_or(0, |share| share.weight)
     }
+
+    /// Of the shares that would be kept apart.
+    fn weight_beyond(&self, anchors: &Backups) -> u64 {
+        let uncovered = self.directory.recipients().filter(|it| !is_covered(anchors, it.0, it.1));
+        uncovered.map(|(member, _)| self.weight_for(member)).sum()
+    }
 }
 
 fn path(folder: &str, time: Timestamp) -> Path {
@@ -135,7 +143,17 @@ impl Archive<'_> {
         segments: &[Arc<Segment>],
         may_upload: bool,
     ) -> Result<(usize, Vec<Path>), Error> {
-        let each = Vec::from_iter(segments.iter().map(|segment| self.store(segment, may_upload)));
+        let filled = OnceCell::new();
+        let weight = segments.iter().map(|it| it.weight() as u64).max().unwrap_or(0);
+        let store = async |segment: &Arc<Segment>| match self.look_for(segment).await? {
+            Presence::Missing if may_upload => {
+                filled.get_or_try_init(|| self.fill_reserve(weight)).await?;
+                self.upload(segment).await?;
+                Ok(Presence::At(path(SEGMENTS, segment.after().offset())))
+            }
+            presence => Ok::<_, Error>(presence),
+        };
+        let each = Vec::from_iter(segments.iter().map(&store));
         let mut each = futures::stream::iter(each).buffered(UPLOADS_IN_FLIGHT);
         let (mut count, mut paths) = (0, Vec::new());
         while let Some(presence) = each.try_next().await? {
@@ -149,19 +167,15 @@ impl Archive<'_> {
         Ok((count, paths))
     }
 
-    async fn store(&self, segment: &Segment, may_upload: bool) -> Result<Presence, Error> {
+    async fn look_for(&self, segment: &Segment) -> Result<Presence, Error> {
         let (after, through) = (segment.after().offset(), segment.through());
         let path = path(SEGMENTS, after);
         match self.open_if_sound(after).await? {
-            Some(opened) if opened.directory.through != through => {
-                return Err(Error::Foreign(path));
-            }
-            Some(opened) if !opened.is_cut_short => {}
-            _ if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
-            _ if !may_upload => return Ok(Presence::Missing),
-            _ => self.upload(segment).await?,
+            Some(opened) if opened.directory.through != through => Err(Error::Foreign(path)),
+            Some(opened) if !opened.is_cut_short => Ok(Presence::At(path)),
+            _ if self.is_needless(through.offset).await? => Ok(Presence::Pruned),
+            _ => Ok(Presence::Missing),
         }
-        Ok(Presence::At(path))
     }
 
     async fn upload(&self, segment: &Segment) -> Result<(), Error> {

@@ -135,27 +135,44 @@ impl Archive<'_> {
     }
 
     /// Stores what `anchors` do not cover of `segments`, which follow one another. Returns how many of
-    /// those, from the first on, may now be deleted.
+    /// those, from the first on, may now be deleted, and whether the store was full.
     pub(super) async fn keep_apart(
         &self,
         segments: &[Arc<Opened>],
         pruning: &Pruning,
         listed: &[Kept],
-    ) -> Result<usize, Error> {
+    ) -> Result<(usize, bool), Error> {
         let anchors = &pruning.anchors;
-        let gathered = self.gather(segments, anchors, listed).await?;
-        let Some((gathered, count)) = gathered else { return Ok(0) };
-        let Err(refusal) = self.store_kept(&gathered, listed).await else { return Ok(count) };
-        let Error::Refused(_) = refusal else { return Err(refusal) };
-        self.make_room(segments[0].directory.boundary.at, pruning).await?;
-        match self.store_kept(&gathered, listed).await {
-            Err(Error::Refused(_)) if count > 1 => {
-                let first = self.gather(&segments[..1], anchors, listed).await?;
-                let Some((gathered, count)) = first else { return Ok(0) };
-                self.store_kept(&gathered, listed).await.map(|()| count)
-            }
-            stored => stored.map(|()| count),
+        let attempt = async |count: usize| {
+            let gathered = self.gather(&segments[..count], anchors, listed).await?;
+            let Some((gathered, count)) = gathered else { return Ok(0) };
+            self.store_kept(&gathered, listed).await.map(|()| count)
+        };
+        let is_refused = |stored: &Result<usize, Error>| matches!(stored, Err(Error::Refused(_)));
+        let mut stored = attempt(segments.len()).await;
+        if !is_refused(&stored) {
+            return Ok((stored?, false));
         }
+        for piece in self.list_reserve().await? {
+            // The other half is for the votes.
+            let mut room = Some(piece.size / 2);
+            let fitting = segments.iter().take_while(|opened| {
+                room = room.and_then(|room| room.checked_sub(opened.weight_beyond(anchors)));
+                room.is_some()
+            });
+            let count = fitting.count().max(1);
+            self.delete(&piece.location).await?;
+            stored = attempt(count).await;
+            if !is_refused(&stored) {
+                return Ok((stored?, true));
+            }
+        }
+        self.make_room(segments[0].directory.boundary.at, pruning).await?;
+        stored = attempt(segments.len()).await;
+        if is_refused(&stored) && segments.len() > 1 {
+            stored = attempt(1).await;
+        }
+        Ok((stored?, true))
     }
 
     /// Returns how many segments that is of, unless it is none. One with a damaged share is taken
@@ -239,8 +256,12 @@ impl Archive<'_> {
             all.received.extend_from_slice(&new.received);
             all.sent.extend_from_slice(&new.sent);
             all.end = new.end;
-            self.put_confirmed(&Kept { after: absorbed.after, ..kept }.path(), &all).await?;
-            return self.delete(&absorbed.path()).await;
+            match self.put_confirmed(&Kept { after: absorbed.after, ..kept }.path(), &all).await {
+                Ok(()) => return self.delete(&absorbed.path()).await,
+                // There may be room for the new ones alone.
+                Err(Error::Refused(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         self.put_confirmed(&kept.path(), new).await
     }

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::iter;
@@ -26,6 +27,8 @@ const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
 /// By weight. It is all in memory at once.
 const MAX_KEPT_AT_ONCE: u64 = 8 << 20;
+/// After a request. It is well beyond the longest decision timeout, and what a node reads ahead.
+const VOTES_ARE_READ_FOR: Duration = Duration::from_secs(120);
 /// Several times as many as there are uploads, so that pruning outruns them however far off the store is.
 pub(super) const REQUESTS_IN_FLIGHT: usize = 32;
 
@@ -110,7 +113,7 @@ impl Archive<'_> {
         let mut pruned = marked.clone();
         let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
         let kept = self.review_kept(kept, anchors, &pruned).await?;
-        let count = self.keep_apart(&segments, pruning, &kept).await?;
+        let (count, was_full) = self.keep_apart(&segments, pruning, &kept).await?;
         if let Some(last) = segments[..count].last() {
             pruned = last.directory.end();
         }
@@ -127,6 +130,11 @@ impl Archive<'_> {
             }
             self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
             self.delete_all(PRUNED, Timestamp::ZERO..pruned.at).await?;
+        }
+        if was_full {
+            // Before a backup takes the room. If there is too little yet, the next upload tries again.
+            let bytes = segments.iter().map(|it| it.directory.body_bytes()).max().unwrap_or(0);
+            _ = self.fill_reserve(bytes).await;
         }
         let overdue = kept.iter().filter(|it| it.after < *overdue_before).map(|it| it.member);
         findings.holding.extend(overdue.filter(|member| {
@@ -168,18 +176,15 @@ impl Archive<'_> {
             if through >= *older_than {
                 return Ok((segments, findings));
             }
-            let uncovered = |by| {
-                let uncovered = directory.recipients().filter(|it| !is_covered(by, it.0, it.1));
-                Vec::from_iter(uncovered.map(|(member, _)| member))
-            };
-            let awaited = uncovered(backups);
+            let awaited = directory.recipients().filter(|it| !is_covered(backups, it.0, it.1));
+            let awaited = Vec::from_iter(awaited.map(|(member, _)| member));
             if !awaited.is_empty() && through >= *apart_before {
                 if through < *overdue_before {
                     findings.holding = awaited;
                 }
                 return Ok((segments, findings));
             }
-            kept_weight += uncovered(anchors).iter().map(|it| opened.weight_for(*it)).sum::<u64>();
+            kept_weight += opened.weight_beyond(anchors);
             segments.push(opened);
             if kept_weight >= MAX_KEPT_AT_ONCE {
                 break;
@@ -188,7 +193,7 @@ impl Archive<'_> {
         Ok((segments, Findings { has_more: true, ..findings }))
     }
 
-    /// For a store that is full. Deletes old segments after `from` out of turn, if nothing would be kept of
+    /// For a store that is full, and has lost its reserve. Deletes old segments after `from` out of turn, if nothing would be kept of
     /// them. It looks past those that are gone, since uploads may have taken the room that they left.
     pub(super) async fn make_room(
         &self,
@@ -197,10 +202,13 @@ impl Archive<'_> {
     ) -> Result<(), Error> {
         let is_needless = |opened: &Arc<Opened>| {
             let (directory, end) = (&opened.directory, opened.directory.end());
-            // A member's votes are kept for as long as any envelope that it had by then.
-            let voters = end.last_envelopes.iter().filter(|it| directory.voters.contains(it.0));
-            let mut needs = directory.recipients().chain(voters.map(|(id, last)| (*id, *last)));
-            end.at < *older_than && needs.all(|(member, last)| is_covered(anchors, member, last))
+            // A member's votes are kept for as long as any envelope that it had by then. One that may
+            // read them back could not tell that a missing segment had none.
+            let mut needs = end.last_envelopes.iter().filter(|(member, last)| {
+                directory.voters.contains(member)
+                    || last.plus(VOTES_ARE_READ_FOR) > directory.boundary.at
+            });
+            end.at < *older_than && needs.all(|(id, last)| is_covered(anchors, *id, *last))
         };
         let mut listed = self.list(SEGMENTS).await?;
         listed.retain(|after| (from..*older_than).contains(after));

@@ -1,11 +1,12 @@
 //! What the archive keeps for a disaster, for a member that stays down, and when it is full.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
+use object_store::path::Path;
 use stream::{Class, MemberId, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
@@ -231,9 +232,8 @@ fn a_full_archive_is_pruned_though_uploads_took_the_room_that_the_last_attempt_m
     reads_from_the_beginning(&mut world, 3, "unread");
 }
 
-#[test]
-#[should_panic(expected = "known issue 304")]
-fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
+/// Each of thirty segments has envelopes for member 3.
+fn with_something_to_keep_in_every_segment() -> (World, usize) {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
     for _ in 0..30 {
@@ -242,7 +242,73 @@ fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
         world.send(active, submission(Class::Starts, "unread", &[3]));
         world.run_ms(100);
     }
-    let pruned = catch_unwind(AssertUnwindSafe(|| prune_when_full(&mut world)));
-    let why = pruned.err().map(|panic| *panic.downcast::<String>().unwrap());
-    assert!(why.is_none_or(|why| !why.contains("no room")), "known issue 304");
+    (world, active)
+}
+
+fn delete(world: &World, paths: &[Path]) {
+    for path in paths {
+        block_on(object_store::ObjectStoreExt::delete(&world.store, path)).unwrap();
+    }
+}
+
+/// Bug 304.
+#[test]
+fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
+    let (mut world, active) = with_something_to_keep_in_every_segment();
+    let reserve = names(&world, "reserve");
+    prune_when_full(&mut world);
+    assert_eq!(names(&world, "reserve"), reserve);
+    world.say(active, "end");
+    let returned = reads_from_the_beginning(&mut world, 3, "end");
+    assert_eq!(world.members[returned].texts().iter().filter(|it| *it == "unread").count(), 60);
+}
+
+#[test]
+fn the_reserve_is_whole_before_another_segment_is_uploaded() {
+    let (mut world, active) = with_something_to_keep_in_every_segment();
+    let (reserve, segments) = (names(&world, "reserve"), names(&world, "segments"));
+    delete(&world, &reserve);
+    world.send(active, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+    world.until("it is uploaded", |world| names(world, "segments").last() > segments.last());
+    assert!(!reserve.is_empty() && names(&world, "reserve") == reserve);
+}
+
+/// Bug 367. The reserve has been lost, so segments go out of turn. Member 3 may have to read back its
+/// votes between a request and its verdict, and nobody could tell it that a missing segment had none.
+#[test]
+fn segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_votes() {
+    let mut world = World::new(3, Retention { archive_ms: 3_600_000, ..SMALL }, 0);
+    let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(active, "unread");
+    trade(&mut world, active, 1);
+    world.say(active, "request");
+    let requested_at = world.members[active].read.last().unwrap().timestamp;
+    trade(&mut world, active, 1);
+    world.send(late, submission(Class::Finishes, "vote", &[MemberId::MEDIATOR.0]));
+    world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+    for _ in 0..2 {
+        trade(&mut world, active, 1);
+        world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+    }
+    world.say(active, "verdict");
+    let decided_at = world.members[active].read.last().unwrap().timestamp;
+    world.run_ms(120_000);
+    trade(&mut world, active, 20);
+    delete(&world, &names(&world, "reserve"));
+    // One round of pruning ends here, so it has copied nothing of what goes beyond.
+    delete(&world, &names(&world, "segments")[1..2]);
+    prune_when_full(&mut world);
+
+    let (connection, member, mut sent) = (ConnectionId(0), MemberId(3), Vec::new());
+    let boundary = Boundary { at: start_of_newest_segment(&world), ..Boundary::default() };
+    let local = Arc::new(Local { boundary: boundary.into(), ..Local::default() });
+    let mut from = requested_at;
+    while from < decided_at {
+        let job = Job { local: local.clone(), task: Task::ReadSent { connection, member, from } };
+        let read = block_on(Session::new(LEDGER, 7, KEY).perform(&world.store, &job));
+        let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("a hole") };
+        from = batches.last().unwrap().through.offset;
+        sent.extend(batches.into_iter().flat_map(|it| it.deliveries));
+    }
+    assert!(sent.iter().any(|it| it.common == "vote"));
 }
