@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::task::AtomicWaker;
 use shell::tls::{Connection, Tls};
@@ -155,9 +155,14 @@ pub async fn ask_once(
     requests: &[Request],
 ) -> io::Result<Reply> {
     let (mut connection, mut buffer) = (sequencers.dial(tls, replica).await?, Vec::new());
+    frame::put(&mut buffer, &wall_clock());
     requests.iter().for_each(|request| frame::put(&mut buffer, request));
     frame::flush(&mut connection, &mut buffer).await?;
     frame::Reader::new(connection, MAX_REPLY_BYTES).next().await
+}
+
+fn wall_clock() -> Request {
+    Request::Clock(Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()))
 }
 
 impl Sender {
@@ -330,8 +335,9 @@ impl Link {
         let (passes, mut buffer) = ((self.passes)(), Vec::new());
         if !passes.is_empty() {
             frame::put(&mut buffer, &Request::Show(passes));
-            frame::flush(&mut connection, &mut buffer).await?;
         }
+        frame::put(&mut buffer, &wall_clock());
+        frame::flush(&mut connection, &mut buffer).await?;
         Ok(connection)
     }
 

@@ -86,6 +86,9 @@ pub enum Request {
     Replay(Vec<Submission>),
     /// To a new leader: the [`Status::overloaded_since`] that the one before it last gave.
     WasOverloaded(Timestamp),
+    /// As a connection begins, after any `Show`: the member's wall clock. It bears witness to a long
+    /// outage, and never sets the log's time.
+    Clock(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! wall clocks say. It holds because a leader counts on from the last timestamp that it saw, on its
 //! monotonic clock. Wall clocks only steer, by their median. Time jumps in two cases alone: after
 //! every replica has been down, to a time that all their clocks agree has passed, and when an operator
-//! resumes the log.
+//! resumes the log. A long jump also needs [witnesses](super::clock_witnesses).
 
 use std::time::Duration;
 
@@ -84,6 +84,11 @@ impl Clock {
     pub fn latest(&self, now: Now) -> Timestamp {
         let walls = self.walls(now);
         walls[walls.len() / 2].max(self.log.map_or(Timestamp::ZERO, |log| log.projected(now)))
+    }
+
+    /// The time to which a new leader would jump, unless this run has seen the log alive.
+    pub fn cold_start(&self, now: Now) -> Option<Timestamp> {
+        self.log.is_none().then(|| self.walls(now)[0])
     }
 
     /// The time for a leader whose log ends at `last`.

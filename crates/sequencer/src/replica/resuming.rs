@@ -96,6 +96,10 @@ impl Replica {
         // that. A log that ran ahead of them could be resumed again at an offset that it had used.
         let floor = if archived.is_some() { end.plus(ONCE_WINDOW) } else { end };
         let time = self.clock.latest(now);
+        let policy = &self.history.policy;
+        if let Some(what) = self.clock_witnesses.objection(now.monotonic, (end, time), policy) {
+            return waiting(&what);
+        }
         if (end..floor).contains(&time) {
             return waiting("ten seconds to pass since the end of the archive");
         }

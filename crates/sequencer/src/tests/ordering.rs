@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
+use stream::wire::{Request, Resumption};
 use stream::{Class, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
 
 use super::disk::FakeDisk;
@@ -62,6 +63,62 @@ fn after_a_night_without_power_time_resumes_where_all_clocks_agree_it_has_got_to
     world.say(member, "morning");
     let offset = world.members[member].position.offset;
     assert!(offset.0.abs_diff(world.true_time().0) < 100_000);
+}
+
+/// Bug 331.
+#[test]
+fn clocks_that_are_all_far_ahead_at_a_start_make_the_log_wait_until_one_is_set() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "before");
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 720 * HOUR_S);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(40_000);
+    assert!(world.members[member].position.offset < world.true_time());
+    assert!((0..3).any(|replica| world.is_waiting_for(replica, "clocks to be set")));
+    world.machines[1].clock_error_s = 0;
+    world.say(member, "after");
+    assert!(world.members[member].position.offset.0.abs_diff(world.true_time().0) < 100_000);
+}
+
+#[test]
+fn a_log_is_not_resumed_at_a_time_that_the_members_dispute() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "before");
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 720 * HOUR_S);
+    world.restart(0, |_, _| {});
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    let mut lost_after = None;
+    world.until("it waits", |world| {
+        world.order(0, Request::Resume { lost_after });
+        match world.told_operator.take() {
+            Some(Resumption::Proposed { lost_after: it, .. }) => lost_after = Some(it),
+            Some(Resumption::Begun { .. }) => panic!("it has been resumed a month ahead"),
+            Some(Resumption::Waiting(what)) => return what.starts_with("clocks to be set"),
+            _ => {}
+        }
+        false
+    });
+}
+
+/// They would bring back bug 104 if they could choose the time.
+#[test]
+fn members_whose_clocks_stood_still_through_an_outage_never_hold_time_back() {
+    let mut world = World::new(3, SMALL, 0);
+    let members = [2, 3, 4].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(members[0], "evening");
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.run_ms(100);
+    let evening = world.members[members[0]].position;
+    world.now += Duration::from_secs(12 * 3600);
+    world.members.iter_mut().for_each(|member| member.clock_error_s = -12 * HOUR_S);
+    (0..3).for_each(|replica| world.start(replica));
+    world.run_ms(10_000);
+    assert!(world.members[members[0]].position.offset < evening.offset.plus(ONCE_WINDOW / 10));
+    world.members[..2].iter_mut().for_each(|member| member.clock_error_s = 0);
+    world.say(members[0], "morning");
+    assert!(world.members[members[0]].position.offset.0.abs_diff(world.true_time().0) < 100_000);
 }
 
 #[test]
@@ -277,8 +334,9 @@ fn a_large_common_part_for_many_is_archived_once_and_read_by_each() {
     let (bulky, everyone) = ("x".repeat(100 << 10), (2..200).collect::<Vec<_>>());
     world.send(sender, submission(Class::Starts, bulky.clone(), &everyone));
     world.run_ms(2000);
-    let sizes = world.store.list(None).map(|object| object.unwrap().size).collect::<Vec<_>>();
-    assert!((100 << 10..200 << 10).contains(&block_on(sizes).iter().sum::<u64>()));
+    let objects = block_on(world.store.list(None).map(Result::unwrap).collect::<Vec<_>>());
+    let of_the_log = objects.iter().filter(|it| !it.location.prefix_matches(&"reserve".into()));
+    assert!((100 << 10..200 << 10).contains(&of_the_log.map(|it| it.size).sum::<u64>()));
     let reader = world.join_from_the_beginning(150, 0);
     world.until("it is read", |world| world.members[reader].has_read(&bulky));
 }
