@@ -18,4 +18,4 @@ back, as a replica with an old disk, so it must be taken out of use.
 
 **A case that the fix missed.** One of five replicas is retired, replaced and reinstated, and its old process wakes. The orders that it had missed sent it through the restart rule, in which it claimed the seat back
 from its successor. A run that has once joined now claims only a seat in which no other is heard. `the_old_process_does_not_take_back_a_seat_that_was_retired_and_reinstated` failed before that.
-By reading, `harbourline run` starts a process again that has ended with `SEQUENCER_REPLACED`. That is a start on an old disk, which the restart rule covers, so it was left, and the guide now says to stop the service.
+`harbourline run` also started a process again that had ended with `SEQUENCER_REPLACED`, which is [bug 368](368-a-replaced-sequencer-is-started-again.md).

@@ -169,6 +169,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 365: [a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
 - 366: [a follower on a slow link took far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
 - 367: [a full archive left a hole where a member reads back its votes](367-a-hole-where-votes-are-read-back.md)
+- 368: [`harbourline run` started a replaced sequencer again](368-a-replaced-sequencer-is-started-again.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use api::token::TokenKey;
 use client::Profile;
-use harbourline_cluster::{Cluster, Consortium, Role, init, init_disposable};
+use harbourline_cluster::{Cluster, Consortium, Role, init, init_disposable, run_machine};
 use tempfile::TempDir;
 
 fn example() -> Consortium {
@@ -125,4 +126,31 @@ fn a_disposable_cluster_gives_way_to_the_next_but_other_files_stay() {
     init_disposable(&example(), dir.path()).unwrap();
     assert_ne!(fs::read(&seed).unwrap(), first_seed);
     assert!(notes.exists());
+}
+
+/// Bug 368. The other nodes end at each start too, and show how often it would have been started.
+#[tokio::test]
+async fn a_service_does_not_start_a_sequencer_again_whose_seat_another_process_has() {
+    let (dir, cluster) = founded();
+    let (binary, script) = (
+        dir.path().join("ends-at-once"),
+        r#"#!/bin/sh
+case "$3" in */sequencer-0/*) code=SEQUENCER_REPLACED ;; *) code=BAD_CONFIG ;; esac
+echo '{"error": {"code": "'$code'", "message": "it has ended", "retryable": false}}' >&2
+"#,
+    );
+    fs::write(&binary, script).unwrap();
+    fs::set_permissions(&binary, fs::Permissions::from_mode(0o700)).unwrap();
+    let starts =
+        |node| fs::read_to_string(cluster.log_file(node)).unwrap_or_default().lines().count();
+    let has_had_time = async {
+        while starts("sequencer-0") == 0 || starts("sequencer-1") < 4 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        ended = run_machine(&binary, cluster.clone(), &[]) => panic!("{ended:?}"),
+        waited = tokio::time::timeout(Duration::from_secs(120), has_had_time) => waited.unwrap(),
+    }
+    assert_eq!(starts("sequencer-0"), 1);
 }

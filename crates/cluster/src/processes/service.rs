@@ -49,6 +49,9 @@ async fn keep_running(supervisor: &Supervisor, node: &str) {
         if error.code == shell::hardware::WRONG_PIN {
             return tracing::error!(node, %error, "ended, and stays down so as not to lock its token");
         }
+        if error.code == "SEQUENCER_REPLACED" {
+            return tracing::error!(node, %error, "ended, and stays down so as not to take the seat back");
+        }
         if started.elapsed() > LONGEST_DELAY {
             delay = FIRST_DELAY;
         }
