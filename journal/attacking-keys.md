@@ -10,4 +10,4 @@ The fixes of 114 to 118, 327, 403, 415 and 417 were read by somebody who had not
 **Read, with nothing found.** `new-keys`, `rekey-sequencer` and an admission only add to a file of secrets, or leave it alone. A replayed change must have a quorum's signatures, cover its parts and follow the last change, like any other.
 The API issues a certificate only for the name of a seed that it has, so a stranger cannot fill its cache.
 
-**Seen by reading only.** `rekey-sequencer` with a spare copy of the records that lacks an earlier replacement writes the earlier pin back.
+**Seen by reading only.** `rekey-sequencer` with a spare copy of the records that lacks an earlier replacement writes the earlier pin back. That has since been shown and fixed, as [bug 460](460-spare-records-bring-a-stolen-key-back.md).

@@ -161,6 +161,11 @@ impl Tls {
     }
 }
 
+/// What a file of the kind of [`TlsFiles::authority`] pins for that replica.
+pub fn pinned_in(file: &Path, replica: Identity) -> Result<Option<Fingerprint>, NodeError> {
+    Ok(read_authority(file)?.1.into_iter().find(|it| it.0 == replica).map(|it| it.1))
+}
+
 fn read_authority(file: &Path) -> Result<(CertificateDer<'static>, Pins), NodeError> {
     let listed = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
     let mut listed = Vec::into_iter(listed.map_err(unusable(file))?);

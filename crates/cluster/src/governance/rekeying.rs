@@ -3,18 +3,22 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shell::secret::Secret;
-use shell::{Authority, DataDir, Identity, TlsKey, TlsPublicKey};
+use shell::tls::{Tls, pinned_in};
+use shell::{Authority, DataDir, Identity, TlsFiles, TlsKey, TlsPublicKey};
 
-use super::Credentials;
+use super::{Credentials, sequencer_addresses};
 use crate::files::{self, Readers};
 use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
 
 const PINS: &str = "authority.pem";
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a replica's operator sends to governance. It is no secret, but must not be changed on its way.
 #[derive(Debug, Serialize, Deserialize)]
@@ -55,13 +59,13 @@ impl SequencerKey {
 
 /// Without a `key` it makes one, which it can only in a cluster on one machine. It rewrites every copy of the
 /// pins that is at hand, and returns the paths of the replica's certificate and of the pins.
-pub fn rekey_sequencer(
+pub async fn rekey_sequencer(
     cluster: &Cluster,
     folder: &Path,
     name: &str,
     key: Option<SequencerKey>,
 ) -> Result<[PathBuf; 2], ClusterError> {
-    Credentials::load(cluster, folder)?;
+    let credentials = Credentials::load(cluster, folder)?;
     let node = cluster.node(name)?;
     if node.role != Role::Sequencer {
         return Err(ClusterError::config(format!(
@@ -74,6 +78,17 @@ pub fn rekey_sequencer(
     };
     let mut authority = Authority::load(&records.join(PINS), &records.join("authority.key"))?;
     let _alone = DataDir::lock(&records)?;
+    let governors = fs::read_dir(cluster.dir().join("governors")).into_iter().flatten().flatten();
+    let copies = (cluster.nodes.iter().map(|it| cluster.node_dir_anywhere(it).join("keys")))
+        .chain(governors.map(|it| it.path().join(GOVERNANCE_FOLDER)))
+        .chain([records.clone(), folder.to_owned(), cluster.dir().join(GOVERNANCE_FOLDER)]);
+    let copies = BTreeSet::from_iter(copies.map(|it| it.join(PINS)).filter(|it| it.exists()));
+    let files = TlsFiles { authority: records.join(PINS), ..credentials.tls };
+    for (other, address) in (0..).zip(sequencer_addresses(cluster)) {
+        if usize::from(other) != node.replica {
+            check_pin(&files, Identity::Sequencer(other), &address, &copies).await?;
+        }
+    }
     let key = match key {
         None if cluster.machines.is_empty() => SequencerKey::make(&cluster.node_file(name))?,
         key => key,
@@ -91,12 +106,34 @@ pub fn rekey_sequencer(
     let keys = cluster.node_dir_anywhere(node).join("keys");
     files::create_private_folder(&keys)?;
     files::replace(&keys.join("node.pem"), &certificate, Readers::Anyone)?;
-    let governors = fs::read_dir(cluster.dir().join("governors")).into_iter().flatten().flatten();
-    let copies = (cluster.nodes.iter().map(|it| cluster.node_dir_anywhere(it).join("keys")))
-        .chain(governors.map(|it| it.path().join(GOVERNANCE_FOLDER)))
-        .chain([records.clone(), folder.to_owned(), cluster.dir().join(GOVERNANCE_FOLDER)]);
-    for file in BTreeSet::from_iter(copies.map(|it| it.join(PINS)).filter(|it| it.exists())) {
+    for file in copies {
         files::replace(&file, &authority.certificate(), Readers::Anyone)?;
     }
     Ok([keys.join("node.pem"), records.join(PINS)])
+}
+
+/// Everybody is about to be given the records' pin for this other replica too. Records that have missed a
+/// replacement would bring its stolen key back. The replica shows which key it has, or else every copy must agree.
+async fn check_pin(
+    files: &TlsFiles,
+    replica: Identity,
+    address: &str,
+    copies: &BTreeSet<PathBuf>,
+) -> Result<(), ClusterError> {
+    let (tls, own) = (Tls::load(files)?, pinned_in(&files.authority, replica)?);
+    let other = match tokio::time::timeout(HANDSHAKE_PATIENCE, tls.connect(address, replica)).await
+    {
+        Ok(Ok(_)) => None,
+        Ok(Err(error)) if error.kind() == ErrorKind::PermissionDenied => {
+            Some(format!("the replica at {address} has"))
+        }
+        _ => (copies.iter().find(|copy| pinned_in(copy, replica).is_ok_and(|pin| pin != own)))
+            .map(|copy| format!("{} pins", copy.display())),
+    };
+    let Some(other) = other else { return Ok(()) };
+    Err(ClusterError::config(format!(
+        "{} pins another key for {replica} than {other}. If these records have missed a replacement, copy the \
+         latest {PINS} into them. If not, finish the last replacement first.",
+        files.authority.display()
+    )))
 }

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::support::{PATIENCE, TestCluster, eventually, harbourline, success};
+use crate::support::{PATIENCE, TestCluster, eventually, failure, harbourline, success};
 use crate::{credentials, market, member, pay, sequencers};
 
 async fn dial(market: &TestCluster, files: &TlsFiles, replica: u8) -> io::Result<Connection> {
@@ -174,6 +174,43 @@ async fn a_replicas_stolen_key_opens_nothing_once_it_has_been_replaced() {
     market.nodes.kill("sequencer-0").unwrap();
     pay(&market, "t1").await;
     success(harbourline().args(["govern", "set-timeout", "30s", "--dir"]).arg(market.dir()));
+}
+
+/// Bug 460.
+#[tokio::test]
+async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_key_back() {
+    let (market, spare) = (market().await, crate::support::scratch());
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").args(["governance", "cluster.toml"].map(|it| market.dir().join(it)));
+    assert!(copy.arg(spare.path()).status().unwrap().success());
+    let rekey = |node: &str, dir: &std::path::Path| {
+        let made = success(harbourline().arg("new-keys").arg(market.cluster().node_file(node)));
+        let (file, mut command) = (spare.path().join("new.key"), harbourline());
+        std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
+        command.env("HARBOURLINE_DIR", dir).args(["govern", "rekey-sequencer", node, "--to"]);
+        command.arg(file).arg("--key");
+        command
+    };
+    success(rekey("sequencer-1", market.dir()).arg(market.dir().join("governance")));
+    market.nodes.kill("sequencer-1").unwrap();
+
+    // While that replica is down, only the other copies at hand show it. Elsewhere, only the replica does.
+    let (records, pins) =
+        (spare.path().join("governance"), credentials(&market, "bank-a").authority);
+    let latest = std::fs::read(&pins).unwrap();
+    let (_, why) = failure(rekey("sequencer-2", market.dir()).arg(&records));
+    assert!(why.contains("another key for sequencer-1") && std::fs::read(&pins).unwrap() == latest);
+    market.bring_up("sequencer-1").await;
+    let is_refused = async || {
+        std::fs::copy(spare.path().join("stale.pem"), records.join("authority.pem")).unwrap();
+        let said = rekey("sequencer-2", spare.path()).arg(&records).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("another key for sequencer-1").then_some(())
+    };
+    std::fs::copy(records.join("authority.pem"), spare.path().join("stale.pem")).unwrap();
+    eventually("the replica answers in time", is_refused).await;
+
+    std::fs::write(records.join("authority.pem"), latest).unwrap();
+    success(rekey("sequencer-2", market.dir()).arg(&records));
 }
 
 #[tokio::test]

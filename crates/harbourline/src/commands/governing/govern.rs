@@ -360,7 +360,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         }
         Action::RekeySequencer { node, to, governor } => governor.act(async |cluster, key| {
             let to = to.as_deref().map(SequencerKey::load).transpose()?;
-            report::rekeying(&node, cluster::rekey_sequencer(&cluster, key, &node, to)?, output)
+            report::rekeying(
+                &node,
+                cluster::rekey_sequencer(&cluster, key, &node, to).await?,
+                output,
+            )
         }),
         Action::Governors { governor } => governor.act(async |cluster, key| {
             report::governors(&Governance::open(cluster, key).await?, output)
