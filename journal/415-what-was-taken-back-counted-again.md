@@ -11,8 +11,6 @@
 - A governor keeps the signed changes that it submits (`cluster/src/governance/changes.rs`), and `resume-log` hands the lost ones to the replica that resumes. As leader, that orders them first, and welcomes
   no outbox until they are applied. They need no new rule, since each names the change before it and has a quorum's signatures. The command then reads the registry, and sends any that the leader has missed.
 
-Voiding every mandate at a resumption needs no evidence, and was not built: it would stop all trades under mandates until every party had granted them again.
-
 **Tests.** `harbourline/tests/recovery/retractions.rs`, and `lost_changes_to_the_registry_are_ordered_before_whatever_has_waited_for_the_log` in `sequencer/src/tests/lost_disks.rs`.
 The test of an admission that was given up now deletes the governor's copies first, so that it still tries what it did.
 
@@ -21,8 +19,6 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
 
 **What stays open.** The fix rests on evidence, which can be missing.
 
-- A replica that never read the revocation, or has lost its disk as well, does not know of it, and approves. `a_revocation_holds_though_its_node_has_lost_its_disk_too` shows that.
-  A backup of the lost history may have it, but is not searched. One is stored only every ten seconds, so it would narrow the gap and not close it.
 - A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
   Members cannot supply it, since each is sent only its own part of a change.
 - The replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
@@ -38,3 +34,28 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
 | A change whose command was cut short after the log had it was not played again, and so neither was any that followed | A copy that a later change names counts as made | `a_change_whose_command_was_cut_short_comes_back_with_those_that_followed_it` |
 
 The replicas have one more message, which each sends to each other at 1 MB a second at most while changes are outstanding.
+
+## A replica that never read the revocation, or has lost its disk
+
+**How it showed.** The journal was on the disk of each replica that had read the revocation, and nowhere else. A node that had lost its disk too, or came back on an old copy, or was down while its twin answered the call, approved.
+
+**Fix.** There are three parts.
+
+- Each replica mirrors its journal to the object store, encrypted, until the archive has those offsets (`participant/src/node/mirror.rs`, `backup/src/retractions.rs`). A call that revokes or cancels waits for that, for 2 s at most.
+  The journal and the mirror each say after which offset they are whole.
+- After a resumption each replica repeats what either has, and then gives its account in the log. No replica votes or answers until the log has the accounts of all (`participant/src/core/lost_history.rs`).
+  So a twin that alone knows of a revocation is waited for, and nothing is repeated twice, whatever disks are lost later.
+- If neither record of a replica is whole, or a twin has given no account within 20 s, the member revokes every mandate and cancels every open instruction of its parties. It logs `CONSENT_WITHDRAWN`.
+
+Withdrawing everything at every resumption needs no evidence. It was not built, since the ledger promises to keep all that came before the offset, and that includes mandates and instructions.
+
+**Tests.** In `harbourline/tests/recovery/retractions.rs`, the three that begin with `a_revocation_holds_though` and `a_revocation_holds_at_a_twin_that_never_read_it` run on real processes, and failed without the fix.
+The four about accounts in `simulator/tests/hostile/withdrawals.rs` step the cores by hand.
+
+**Cost.** A revocation or a cancellation is answered one upload later, and up to 2 s later when the object store has just gone away. Whoever can list the store learns at which offsets a member lately made them.
+After a resumption a member is ready one trip through the log later, and only once the object store has answered it. A member with a twin that stays away waits 20 s, and its parties must then grant and instruct again.
+There is one more notice and one more table, in format version 3.
+
+**What no fix can reach.** A revocation is still lost if the sequencers lose it, the disk of every replica that answered it is lost or put back, and the object store was away all that time or is put back too. The same goes for an old copy of a disk beside a store that is lost.
+All that survives is then just what would survive if the party had revoked nothing, and its node had merely stopped. A node cannot act differently in the two cases, and in the second it must keep the mandate.
+Refusing to confirm a revocation while the store is away would not save it: it would only leave the party without an answer when it most needs one.

@@ -37,6 +37,7 @@ mod periods;
 mod progress;
 mod restore;
 mod retention;
+mod retractions;
 mod vault;
 mod writer;
 
@@ -47,6 +48,7 @@ pub use parts::Inline;
 pub use periods::Periods;
 pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
 pub use restore::{Restored, restore};
+pub use retractions::RetractionCopies;
 pub use vault::{Damage, Vault, voucher_for_last_backup};
 pub use writer::{Advanced, Limits, Writer};
 

@@ -32,6 +32,7 @@ mod instructions;
 mod invariants;
 mod key_claims;
 mod look_ahead;
+mod lost_history;
 mod lost_keys;
 mod mandates;
 mod missing_legs;
@@ -71,6 +72,8 @@ use self::key_claims::FateSearch;
 pub(crate) use self::key_claims::KeyFate;
 pub use self::look_ahead::LookAhead;
 use self::look_ahead::Results;
+pub(crate) use self::lost_history::Accounts;
+pub use self::lost_history::TWINS_PATIENCE;
 use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
@@ -133,6 +136,9 @@ pub struct Effects {
     pub thefts: Vec<Theft>,
     /// To be kept apart from the store, before any client hears of them.
     pub retractions: Vec<Retraction>,
+    /// Its member cannot account for an abandoned history, so the node has begun to withdraw this many
+    /// instructions and sets of mandates.
+    pub withdraws_all: Option<usize>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
     /// Claims of keys, and questions and answers about missing legs. They are sent whoever is silent.
@@ -300,12 +306,19 @@ impl Participant {
         self.state.set_context(&self.context);
     }
 
-    /// Call it before the head, with the retractions that the node had read in abandoned history.
-    pub fn repeat(&mut self, lost: BTreeSet<Retraction>) {
-        self.repetitions.set(lost);
+    /// Call it before the head. The node then neither votes nor catches up until its member has accounted for
+    /// these histories. `replica` tells it from its twins.
+    pub fn account_for(&mut self, ranges: Vec<Abandoned>, replica: u8) {
+        self.repetitions.account_for(ranges, replica);
     }
 
-    /// Whether the log has yet to get some of those again, or to decide a request that came before them.
+    /// Gives it the retractions that the replica had read in abandoned history. Those after `whole_after` are all there.
+    pub fn repeat(&mut self, lost: BTreeSet<Retraction>, whole_after: Offset) {
+        self.repetitions.set(lost, whole_after);
+    }
+
+    /// Whether the log has yet to get some retractions again, or an account of them, or to decide a request
+    /// that came before those.
     pub fn is_repeating(&self) -> bool {
         self.repetitions.are_pending()
             || self
@@ -322,6 +335,7 @@ impl Participant {
             || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || self.diary.is_due(soon)
             || self.is_pruning()
+            || self.repetitions.are_pending()
             || self.is_reading_ahead()
     }
 
@@ -462,7 +476,7 @@ impl Participant {
         let now = self.position.offset;
         if self.repetitions.are_pending() && self.head.is_some_and(|head| head <= now) {
             let db = self.state.snapshot();
-            effects.notices.extend(self.repetitions.advance(&*db, &self.context, now)?);
+            self.repetitions.advance(&*db, &self.context, now, &mut effects)?;
         }
         Ok(Effects { votes: self.votes_due(), ..effects })
     }

@@ -52,6 +52,7 @@ pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 
 pub use crate::core::{
-    Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, Theft, Topic, VotesUnread,
+    Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, TWINS_PATIENCE, Theft, Topic,
+    VotesUnread,
 };
 pub use access::TokenQuota;

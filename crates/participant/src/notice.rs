@@ -62,6 +62,9 @@ pub enum Notice {
     /// From that node to itself: it waits no longer for waived legs of the commits up to `through`.
     /// `defaulters` are suspended, and have not answered or not given their legs in time.
     LegsGivenUp { through: Offset, defaulters: BTreeSet<MemberId> },
+    /// From a node to itself, about the abandoned histories with these ends: the log again has all that this
+    /// `replica` saw taken back there. Without one, every mandate and instruction has been withdrawn.
+    Account { ends: Vec<Offset>, replica: Option<u8>, has_withdrawn: bool },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -25,7 +25,7 @@ pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
-use crate::core::{Flight, KeyFate, Resource};
+use crate::core::{Accounts, Flight, KeyFate, Resource};
 use crate::overload::{Bottleneck, Episode};
 use crate::table::Table;
 
@@ -93,6 +93,8 @@ pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
 pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
 /// The offset of each grantor's latest, at its own node.
 pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
+/// How far the member has accounted for each abandoned history, by the offset at which the log went on.
+pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.
 pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 /// The revocations that have taken effect here, and that the issuer's node has yet to be told.

@@ -324,7 +324,7 @@ impl Stage {
         self.start(member(name), self.disk(name));
         let node = self.nodes.get_mut(&member(name)).expect("it has just started");
         let lost = &abandoned.nodes[&member(name)].retractions;
-        node.core.iter_mut().for_each(|core| core.repeat(lost.clone()));
+        node.core.iter_mut().for_each(|core| core.repeat(lost.clone(), Timestamp::ZERO));
         self.run();
     }
 

@@ -1,10 +1,11 @@
 //! What was revoked, cancelled, retired or removed stays so when the log is resumed from before that (bug 415).
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Order, TradeQuery, Wait};
-use cluster::{NodeFile, RoleConfig};
+use cluster::{Consortium, LocalParticipant, NodeFile, RoleConfig};
 use commit::codec::encode;
 use commit::{Keyring, Message};
 use envelope::Seed;
@@ -13,9 +14,10 @@ use ledger::{
     Term, Trade, TradeState,
 };
 use seal::{Draft, Registry};
+use shell::Health;
 use stream::{Class, Event, Start, Submission};
 
-use crate::disks::{files, wipe};
+use crate::disks::{copy, files, wipe};
 use crate::lost_majority::{
     forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third, run,
 };
@@ -39,6 +41,17 @@ async fn begin_the_loss(test: &TestCluster) {
 async fn revoke(test: &TestCluster) {
     let revocation = Revocation { grantee: party("bank-c"), instruments: Vec::new() };
     test.client("bank-a").await.set_mandates(&party("bank-a"), &[], &[revocation]).await.unwrap();
+}
+
+fn mirrored(test: &TestCluster) -> Vec<PathBuf> {
+    let objects = files(&test.cluster().objects_dir().join("backups")).into_iter();
+    objects.filter(|it| it.parent().unwrap().ends_with("retractions")).collect()
+}
+
+/// The call has waited for that, unless the machine has stalled.
+async fn is_mirrored(test: &TestCluster) {
+    let is_copy = |it: &PathBuf| it.extension().is_some_and(|it| it == "copy");
+    eventually("it is mirrored", async || mirrored(test).into_iter().find(is_copy)).await;
 }
 
 fn taking(id: &str) -> Trade {
@@ -199,17 +212,90 @@ async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 415")]
 async fn a_revocation_holds_though_its_node_has_lost_its_disk_too() {
     let test = with_a_mandate().await;
     begin_the_loss(&test).await;
     revoke(&test).await;
+    is_mirrored(&test).await;
     test.nodes.kill("bank-a").unwrap();
     wipe(&test.cluster().data_dir("bank-a"));
     resume_from_the_third(&test).await;
     test.bring_up("bank-a").await;
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
-    assert!(take(&test, "later").await.is_some(), "known issue 415: the mandate counts again");
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+    let kept = test.client("bank-a").await.mandates(&party("bank-a"), None).await;
+    assert_eq!(kept.unwrap().value.len(), 1, "the one for the issuer stands");
+
+    // It is made again only once, however many disks are lost later.
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&test.cluster().data_dir("bank-a"));
+    test.bring_up("bank-a").await;
+    assert_eq!(take(&test, "granted").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_its_node_comes_back_on_an_old_copy_of_its_disk() {
+    let (test, old) = (with_a_mandate().await, support::scratch());
+    let (data, old) = (test.cluster().data_dir("bank-a"), old.path().join("data"));
+    begin_the_loss(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    copy(&data, &old);
+    test.bring_up("bank-a").await;
+    revoke(&test).await;
+    is_mirrored(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&data);
+    copy(&old, &data);
+    resume_from_the_third(&test).await;
+    test.bring_up("bank-a").await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_the_object_store_has_lost_it_as_well_as_the_disk() {
+    let test = with_a_mandate().await;
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&test.cluster().data_dir("bank-a"));
+    mirrored(&test).into_iter().for_each(|it| drop(std::fs::remove_file(it)));
+    resume_from_the_third(&test).await;
+    test.bring_up("bank-a").await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+/// The twin that never read it is back first, and is sent a request before the other is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_at_a_twin_that_never_read_it() {
+    let participants = support::participants()
+        .into_iter()
+        .map(|it| LocalParticipant { replicas: if it.name == "bank-a" { 2 } else { 1 }, ..it });
+    let test = market(Consortium::local(3, participants, support::instruments()).unwrap()).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test.nodes.kill("bank-a-1").unwrap();
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-c", "central-bank"]).await;
+    test.nodes.start_node("bank-a-1").unwrap();
+    let is_waiting = |it: &str| it.contains("from each replica");
+    let has_read = |it: &Health| it.ready || it.waiting_for.as_deref().is_some_and(is_waiting);
+    health_when(&test, "bank-a-1", "it reads the log", has_read).await;
+
+    send_straight_to_the_log(&test, &taking("early")).await;
+    let query = TradeQuery::new(&party("bank-c"), &taking("early").key);
+    let early = eventually("it is decided", async || {
+        let state = test.client("bank-c").await.trade(&query).await.unwrap().state;
+        matches!(state, TradeState::Decided(_)).then_some(state)
+    });
+    assert!(early.await.problem().is_some(), "it committed");
+    test.bring_up("bank-a").await;
+    health_when(&test, "bank-a-1", "it is ready", |it| it.ready).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -76,6 +76,11 @@ impl Step<'_> {
                     BARRIERS.put(&mut self.db, &(), &nonces);
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
+                Notice::Account { ends, replica, has_withdrawn }
+                    if delivery.sender == self.context.me() =>
+                {
+                    self.on_account(ends, *replica, *has_withdrawn, delivery.timestamp)?;
+                }
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
         }

@@ -4,6 +4,7 @@
 //! resumed log has before its repetition. It holds because the node neither votes nor answers until
 //! the log has each of them again, and then withholds its approval of whatever is in flight. That
 //! changes no vote, and so no state: those requests time out, as they do at a node that is down.
+//! `lost_history.rs` covers the retractions that a node has not read, or has forgotten.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,11 +12,12 @@ use std::time::Duration;
 use ledger::{Instrument, MandateTerms, Offset, Party, Revocation, TradeKey};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
-use stream::Submission;
+use stream::{Abandoned, Submission};
 
 use super::Effects;
+use super::lost_history::Accounting;
 use crate::desk::{Cancelling, Withdrawal};
-use crate::schema::{MANDATES, MandateKey};
+use crate::schema::{EXPIRIES, MANDATES, MandateKey, Timer};
 use crate::{Context, Desk, DeskError, MandateChange};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -67,7 +69,7 @@ impl Effects {
         self.retractions.push(Retraction { at, party: party.clone(), of });
     }
 
-    pub(super) fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
+    pub(crate) fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
         let of = Consent::Instruction(key.clone());
         self.retractions.push(Retraction { at, party: party.clone(), of });
     }
@@ -86,19 +88,70 @@ pub struct Repetitions {
     pending: Vec<(Retraction, Offset)>,
     /// No request up to here gets this node's approval.
     pub fence: Offset,
+    accounting: Option<Accounting>,
+    has_accounted: bool,
+    /// Whether it has had anything to take back, even if the log turned out to have that already.
+    has_withdrawn: bool,
+    /// After which offset the replica knows of every retraction, once it has been given them.
+    whole_after: Option<Offset>,
 }
 
 impl Repetitions {
-    pub fn set(&mut self, lost: BTreeSet<Retraction>) {
+    pub fn account_for(&mut self, ranges: Vec<Abandoned>, replica: u8) {
+        (self.accounting, self.whole_after) = (Some(Accounting::new(replica, ranges)), None);
+        self.has_withdrawn = false;
+    }
+
+    pub fn set(&mut self, lost: BTreeSet<Retraction>, whole_after: Offset) {
+        // It may have found every history closed before it was given these.
+        let is_needless = self.has_accounted && self.accounting.is_none();
+        self.whole_after = Some(whole_after);
+        if !is_needless {
+            self.await_all(lost);
+        }
+    }
+
+    fn await_all(&mut self, lost: BTreeSet<Retraction>) {
         self.pending = lost.into_iter().map(|it| (it, Offset::ZERO)).collect();
     }
 
     pub fn are_pending(&self) -> bool {
-        !self.pending.is_empty()
+        !self.pending.is_empty() || self.accounting.is_some()
     }
 
-    /// For a node that has read to the head. Returns what it must send now.
+    /// For a node that has read to the head.
     pub fn advance(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+        effects: &mut Effects,
+    ) -> Result<(), StoreError> {
+        if let Some(accounting) = &mut self.accounting {
+            self.fence = self.fence.max(accounting.review(db)?);
+            self.pending.retain(|(it, _)| accounting.needs(it.at));
+            if accounting.is_over() {
+                (self.accounting, self.has_accounted) = (None, true);
+                return Ok(());
+            }
+            if self.whole_after.is_some_and(|whole_after| accounting.gives_up(whole_after, now)) {
+                self.await_all(all_consent(db, context, now)?);
+                effects.withdraws_all = Some(self.pending.len());
+            }
+        }
+        if !self.pending.is_empty() {
+            self.has_withdrawn = true;
+            effects.notices.extend(self.repeat(db, context, now)?);
+        }
+        let is_done = self.pending.is_empty() && self.whole_after.is_some();
+        if let Some(accounting) = self.accounting.as_mut().filter(|_| is_done) {
+            effects.notices.extend(accounting.account(db, context, self.has_withdrawn, now)?);
+        }
+        Ok(())
+    }
+
+    /// Returns what the node must send now.
+    fn repeat(
         &mut self,
         db: &dyn Read,
         context: &Context,
@@ -128,6 +181,27 @@ impl Repetitions {
         (self.pending, self.fence) = (left, now);
         Ok(sends)
     }
+}
+
+/// Takes back every mandate and every open instruction of the node's parties.
+fn all_consent(
+    db: &dyn Read,
+    context: &Context,
+    now: Offset,
+) -> Result<BTreeSet<Retraction>, StoreError> {
+    let mut all = Effects::default();
+    for party in context.directory.parties.keys().filter(|it| context.hosts(it)) {
+        for row in MANDATES.with_prefix(db, party) {
+            let (key, terms) = row?;
+            all.note_mandate(&key, (Some(terms), None), now);
+        }
+    }
+    for row in EXPIRIES.between(db, &now, &Offset::MAX) {
+        if let ((_, (party, key), Timer::Life), ()) = row? {
+            all.note_cancellation(&party, &key, now);
+        }
+    }
+    Ok(all.retractions.into_iter().collect())
 }
 
 impl Retraction {

@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
+use super::mirror::Found;
 use super::placement::{Loop, Place};
 use super::reader::Stop;
 use super::retractions::Journal;
@@ -37,6 +38,8 @@ pub struct Feed {
     config: Config,
     core: Participant,
     journal: Journal,
+    /// The core has yet to be given the retractions of the abandoned histories.
+    awaits_mirror: bool,
     driver: Driver,
     opener: SyncSender<LookAhead>,
     serving: Arc<Serving>,
@@ -98,6 +101,7 @@ impl Feed {
         let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
         Self {
             journal: Journal::new(&config.data_dir),
+            awaits_mirror: false,
             config,
             core,
             driver,
@@ -115,6 +119,7 @@ impl Feed {
     /// Applies the batches that have arrived as one. Any other event ends the turn.
     fn read(&mut self, context: &mut Context) -> Result<(), Stop> {
         let (merged, other) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
+        self.hand_over_retractions()?;
         let rewinds = merged.map_or(Ok(false), |batch| self.on_batch(&batch))?;
         if rewinds {
             self.driver.subscribe(Start::After(self.core.position()));
@@ -126,15 +131,29 @@ impl Feed {
         Ok(())
     }
 
+    /// The journal alone will not do, since the disk may be an old copy.
+    fn hand_over_retractions(&mut self) -> Result<(), Stop> {
+        let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
+        let Some(Found { whole_after: mirrored_after, retractions }) = found else { return Ok(()) };
+        let (whole_after, mut known) = self.journal.read_all()?;
+        known.extend(retractions.iter().cloned());
+        known.retain(|it| self.core.context().check_not_abandoned(it.at).is_err());
+        self.core.repeat(known, whole_after.min(mirrored_after.unwrap_or(Offset::MAX)));
+        self.awaits_mirror = false;
+        Ok(())
+    }
+
     fn on_event(&mut self, event: Event) -> Result<(), Stop> {
         match event {
             Event::Head(head) => {
                 self.is_connected = true;
+                self.journal.begin(head)?;
                 self.core.on_head(head);
             }
             Event::Abandoned(ranges) => {
-                if let Some(lost) = self.journal.lost_in(&ranges)? {
-                    self.core.repeat(lost);
+                if ranges[..] != self.core.context().abandoned[..] {
+                    self.core.account_for(ranges.clone(), self.config.backup.replica);
+                    self.awaits_mirror = true;
                 }
                 self.core.on_abandoned(ranges);
             }
@@ -159,7 +178,7 @@ impl Feed {
             let _ = self.opener.try_send(core.look_ahead(batch));
         }
         let own_votes = |after, through| read_own_votes(after, through, serving, *place);
-        let rewinds = apply(core, batch, &own_votes, &mut self.journal, serving, &self.shared)?;
+        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -170,7 +189,7 @@ impl Feed {
     }
 
     fn report(&mut self) -> Result<(), Stop> {
-        let Self { core, serving, shared, .. } = self;
+        let Self { core, awaits_mirror, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
             let last = core.last_request_ahead().unwrap_or(requested_at);
             let awaited = match &core.awaited_under_waiver()[..] {
@@ -187,9 +206,12 @@ impl Feed {
         let waiting_for = match (self.is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, _) if legs.is_some() => legs.as_deref(),
-            (true, false) if core.is_repeating() => {
-                Some("the log to have its parties' revocations and cancellations again")
-            }
+            (true, false) if core.is_repeating() && *awaits_mirror => Some(
+                "the head of the log, and the object store with its revocations and cancellations",
+            ),
+            (true, false) if core.is_repeating() => Some(
+                "the log to have its parties' revocations and cancellations again, from each replica",
+            ),
             (true, false) => Some("the head of the log"),
             (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
@@ -229,7 +251,7 @@ fn apply(
     core: &mut Participant,
     batch: &Batch,
     own_votes: OwnVotes,
-    journal: &mut Journal,
+    journal: &Journal,
     serving: &Arc<Serving>,
     shared: &Shared,
 ) -> Result<bool, Fault> {
@@ -241,8 +263,16 @@ fn apply(
     }
     let effects = core.on_batch(batch, own_votes)?;
     journal.append(&effects.retractions)?;
-    if !core.is_repeating() {
-        journal.note_repeated()?;
+    let is_accounted_for = core.has_caught_up() && !core.is_repeating();
+    serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
+    if let Some(count) = effects.withdraws_all {
+        let why = "a replica cannot say what was revoked or cancelled in an abandoned history";
+        tracing::error!(
+            code = "CONSENT_WITHDRAWN",
+            count,
+            why,
+            "withdrawing all mandates and instructions"
+        );
     }
     for Theft { requested_at, committed_at, is_whole } in effects.thefts {
         let code = Alarm::KeysStolen.code();

@@ -2,6 +2,9 @@
 //!
 //! Each is synced before the node reports the batch that had it. So whatever a client was told is
 //! here, also after a loss of power, when the store itself may lack its last seconds.
+//!
+//! The journal also says from which offset on that is so, which is where the log stood when it began.
+//! What a lost disk or an old copy lacks is in the object store (`mirror.rs`).
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
@@ -12,29 +15,34 @@ use std::time::Duration;
 use commit::codec::{decode, encode};
 use ledger::Offset;
 use store::StoreError;
-use stream::Abandoned;
 
 use crate::Retraction;
 
 /// One on each line, in hexadecimal. A line that a crash has cut short does not decode.
 const NEWER: &str = "retractions";
 const OLDER: &str = "retractions.old";
-/// The end of the last abandoned history whose retractions the log has again.
-const REPEATED: &str = "retractions.repeated";
+/// Begins a line with an offset, up to which retractions may be missing. [`NEWER`] begins with one.
+const WHOLE_AFTER: &str = "whole after ";
 const FILE_BYTES: u64 = 1 << 20;
-/// At least. A loss of disks that goes further back than this is beyond what the journal covers.
+/// At least. After a loss of disks that goes further back than this, the journal counts as not whole.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub struct Journal {
     folder: PathBuf,
-    /// What [`REPEATED`] says, or will say once the core has finished.
-    handed_over: Option<Offset>,
-    is_repeating: bool,
 }
 
 impl Journal {
     pub fn new(data_dir: &Path) -> Self {
-        Self { folder: data_dir.to_owned(), handed_over: None, is_repeating: false }
+        Self { folder: data_dir.to_owned() }
+    }
+
+    /// Call it with each head of the log, before any batch that follows. An earlier disk of this replica
+    /// may have had any retraction up to there.
+    pub fn begin(&self, head: Offset) -> Result<(), StoreError> {
+        if !self.folder.join(NEWER).try_exists().map_err(unavailable)? {
+            self.write(&format!("{WHOLE_AFTER}{}", head.0)).map_err(unavailable)?;
+        }
+        Ok(())
     }
 
     pub fn append(&self, retractions: &[Retraction]) -> Result<(), StoreError> {
@@ -42,48 +50,52 @@ impl Journal {
             return Ok(());
         }
         let lines = retractions.iter().map(|it| format!("\n{}", hex::encode(encode(it))));
+        self.age()?;
         self.write(&String::from_iter(lines)).map_err(unavailable)
     }
 
-    fn write(&self, lines: &str) -> io::Result<()> {
+    /// Drops the older file once that is old enough, if the newer one is large enough to take its place.
+    fn age(&self) -> Result<(), StoreError> {
         let (newer, older) = (self.folder.join(NEWER), self.folder.join(OLDER));
         let age = older.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
         let needs_older = age.is_ok_and(|age| !age.is_ok_and(|age| age > KEPT_FOR));
-        if !needs_older && newer.metadata().is_ok_and(|it| it.len() > FILE_BYTES) {
-            fs::rename(&newer, older)?;
+        if needs_older || !newer.metadata().is_ok_and(|it| it.len() > FILE_BYTES) {
+            return Ok(());
         }
-        let mut file = OpenOptions::new().append(true).create(true).open(newer)?;
+        let dropped = self.read(OLDER)?.lines().filter_map(entry).map(|it| it.at).max();
+        let whole_after = self.read_all()?.0.max(dropped.unwrap_or_default());
+        fs::rename(&newer, older).map_err(unavailable)?;
+        self.write(&format!("{WHOLE_AFTER}{}", whole_after.0)).map_err(unavailable)
+    }
+
+    fn write(&self, lines: &str) -> io::Result<()> {
+        let mut file =
+            OpenOptions::new().append(true).create(true).open(self.folder.join(NEWER))?;
         if file.metadata()?.len() == 0 {
             File::open(&self.folder)?.sync_all()?;
         }
         file.write_all(lines.as_bytes()).and_then(|()| file.sync_data())
     }
 
-    /// Those that were given up with these ranges, and have yet to be made again. `None` if there is no news.
-    pub fn lost_in(
-        &mut self,
-        ranges: &[Abandoned],
-    ) -> Result<Option<BTreeSet<Retraction>>, StoreError> {
-        let latest = ranges.iter().map(|it| it.before).max();
-        if latest <= self.handed_over {
-            return Ok(None);
+    /// After which offset it has every retraction that was reported from this disk, and all that it has.
+    pub fn read_all(&self) -> Result<(Offset, BTreeSet<Retraction>), StoreError> {
+        let (older, newer) = (self.read(OLDER)?, self.read(NEWER)?);
+        // A line that cannot be read may have been any retraction up to the next one that can.
+        let (mut whole_after, mut has_gap, mut all) = (Offset::ZERO, false, BTreeSet::new());
+        let lost_beginning = (!newer.starts_with(WHOLE_AFTER)).then_some("");
+        for line in older.lines().chain(lost_beginning).chain(newer.lines()) {
+            if let Some(Ok(offset)) = line.strip_prefix(WHOLE_AFTER).map(str::parse) {
+                whole_after = whole_after.max(Offset(offset));
+            } else if let Some(retraction) = entry(line) {
+                if std::mem::take(&mut has_gap) {
+                    whole_after = whole_after.max(retraction.at);
+                }
+                all.insert(retraction);
+            } else {
+                has_gap = true;
+            }
         }
-        let repeated = Offset(self.read(REPEATED)?.trim().parse().unwrap_or_default());
-        let is_lost = |it: &Retraction| {
-            ranges.iter().any(|range| range.before > repeated && range.contains(it.at))
-        };
-        let text = self.read(OLDER)? + &self.read(NEWER)?;
-        let all = text.lines().filter_map(|line| decode(&hex::decode(line).ok()?).ok());
-        let lost = BTreeSet::from_iter(all.filter(is_lost));
-        (self.handed_over, self.is_repeating) = (latest, !lost.is_empty());
-        Ok(Some(lost))
-    }
-
-    /// If this is lost in a crash, the next start finds in the store that all has been done.
-    pub fn note_repeated(&mut self) -> Result<(), StoreError> {
-        let Some(end) = self.handed_over.filter(|_| self.is_repeating) else { return Ok(()) };
-        self.is_repeating = false;
-        fs::write(self.folder.join(REPEATED), format!("{}\n", end.0)).map_err(unavailable)
+        Ok((if has_gap { Offset::MAX } else { whole_after }, all))
     }
 
     fn read(&self, name: &str) -> Result<String, StoreError> {
@@ -94,6 +106,44 @@ impl Journal {
     }
 }
 
+fn entry(line: &str) -> Option<Retraction> {
+    decode(&hex::decode(line).ok()?).ok()
+}
+
 fn unavailable(error: io::Error) -> StoreError {
     StoreError::Unavailable(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::TradeKey;
+
+    use super::*;
+    use crate::Effects;
+
+    fn cancellation(at: u64) -> Vec<Retraction> {
+        let (mut effects, party) = (Effects::default(), "a".parse::<ledger::Party>().unwrap());
+        let key = TradeKey { submitter: party.clone(), id: "t1".parse().unwrap() };
+        effects.note_cancellation(&party, &key, Offset(at));
+        effects.retractions
+    }
+
+    #[test]
+    fn a_journal_knows_after_which_offset_it_is_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let journal = Journal::new(folder.path());
+        let after_a_start_at = |head| {
+            journal.begin(Offset(head)).unwrap();
+            journal.read_all().unwrap().0.0
+        };
+        assert_eq!(after_a_start_at(10), 10);
+        journal.append(&cancellation(20)).unwrap();
+        assert_eq!(after_a_start_at(25), 10);
+        journal.write("\n0f").unwrap();
+        assert_eq!(after_a_start_at(55), u64::MAX, "its last line is damaged");
+        journal.append(&cancellation(60)).unwrap();
+        assert_eq!(after_a_start_at(65), 60);
+        fs::remove_file(folder.path().join(NEWER)).unwrap();
+        assert_eq!(after_a_start_at(70), 70);
+    }
 }

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::flusher::Flusher;
 use super::metrics::{METRICS, count_stop};
+use super::mirror::Mirror;
 use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
@@ -51,6 +52,7 @@ pub struct Serving {
     pub flusher: Flusher,
     pub sweeper: Sweeper,
     pub reconciliation: Reconciliation,
+    pub mirror: Mirror,
     pub link: stream::Sender,
     /// The context has new keys for this member.
     pub has_rotated: Notify,
@@ -103,6 +105,15 @@ impl Shared {
             holder: Default::default(),
             need_has_changed: Notify::new(),
         }
+    }
+
+    /// Call it before a client is told of a revocation or a cancellation that the store has.
+    pub async fn keep_retractions(&self) -> Result<(), Problem> {
+        let unavailable = || Problem::new(Code::Unavailable, "The node is opening its store again");
+        let offset = self.ask(|desk| Ok(desk.offset())).map_err(|_| unavailable())?;
+        let serving = self.serving.read().clone().ok_or_else(unavailable)?;
+        let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
+        kept.await.ok_or_else(unavailable)
     }
 
     pub fn uptime(&self) -> Duration {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{keys, member, party, trade};
+use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{Amount, InstructionState, MandateTerms, Obstacle, Offset, Outcome, Rights};
-use participant::{Effects, Participant};
-use stream::{Batch, MemberId, Position};
+use participant::{Effects, Participant, TWINS_PATIENCE};
+use stream::{Abandoned, Batch, MemberId, Position};
 
 use crate::Scene;
 use crate::instructions::{assemble, ballots, contributions};
@@ -112,10 +112,14 @@ fn a_revocation_that_reaches_the_issuer_late_leaves_a_later_grant_with_its_whole
 
 /// Gives a copy of the node of `a` what the log has for it.
 fn read(core: &mut Participant, scene: &Scene) -> Effects {
-    let unread = scene.stage.log.iter().filter(|it| it.timestamp > core.position().offset);
+    read_from(core, &scene.stage)
+}
+
+fn read_from(core: &mut Participant, stage: &Stage) -> Effects {
+    let unread = stage.log.iter().filter(|it| it.timestamp > core.position().offset);
     let deliveries =
         unread.filter_map(|it| it.submission.delivery_to(member("a"), it.sender, it.timestamp));
-    let through = Position { offset: scene.stage.now(), ..Position::default() };
+    let through = Position { offset: stage.now(), ..Position::default() };
     let batch = Batch { deliveries: deliveries.collect(), through };
     core.on_batch(&batch, &|_, _| Ok(Vec::new())).unwrap()
 }
@@ -139,7 +143,7 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
     let retractions = read(&mut core, &lost).retractions;
 
     let (mut core, before) = (copy_of_a(&resumed), mandates(&resumed));
-    core.repeat(retractions.into_iter().collect());
+    core.repeat(retractions.into_iter().collect(), Offset::ZERO);
     core.on_head(resumed.stage.now());
     resumed.stage.have_no_room_for(&["mallory"]);
     for _ in 0..5 {
@@ -152,6 +156,103 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
     assert_eq!(mandates(&resumed), before - 1);
     let state = resumed.stage.instruction("a", "mallory/t1").unwrap().state;
     assert_eq!(state, InstructionState::Cancelled);
+}
+
+/// The node of `a` has a mandate and an instruction from before a history that has been given up.
+fn after_a_loss(replicas: usize) -> (Scene, Abandoned) {
+    let mut scene = Scene::where_a_trusts_mallory();
+    let pins = vec![shell::Fingerprint::default(); replicas];
+    scene.stage.registry.roster.certificates.insert(member("a"), pins);
+    scene.stage.publish_registry();
+    scene.stage.instruct_within(HOUR, "a", trade("mallory/t1", "a pays mallory 10 EUR")).unwrap();
+    let after = scene.stage.now();
+    wait(&mut scene);
+    let before = scene.stage.now();
+    (scene, Abandoned { after, before })
+}
+
+fn come_back(scene: &Scene, range: Abandoned, replica: u8, whole_after: Offset) -> Participant {
+    let mut core = copy_of_a(scene);
+    core.account_for(vec![range], replica);
+    core.repeat(Default::default(), whole_after);
+    core.on_head(scene.stage.now());
+    core
+}
+
+/// Returns whether it has caught up after that many seconds.
+fn run_for(seconds: u64, core: &mut Participant, scene: &mut Scene) -> bool {
+    for _ in 0..seconds {
+        scene.stage.pass_to(scene.stage.now().plus(Duration::from_secs(1)));
+        read(core, scene).notices.into_iter().for_each(|it| _ = scene.stage.send(member("a"), it));
+    }
+    core.has_caught_up()
+}
+
+fn has_withdrawn_all(scene: &Scene) -> bool {
+    let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
+    assert_eq!(mandates(scene) == 0, state == InstructionState::Cancelled);
+    mandates(scene) == 0
+}
+
+/// Bug 415.
+#[test]
+fn a_replica_that_has_no_record_of_a_lost_history_withdraws_everything_once() {
+    let (mut scene, range) = after_a_loss(1);
+    let mut core = come_back(&scene, range, 0, range.before);
+    assert!(run_for(10, &mut core, &mut scene) && has_withdrawn_all(&scene));
+
+    scene.stage.trust("a", "b", Amount::MAX);
+    let mut core = come_back(&scene, range, 0, Offset::MAX);
+    assert!(run_for(1, &mut core, &mut scene));
+    assert_eq!(mandates(&scene), 1);
+}
+
+#[test]
+fn twins_that_both_account_for_a_lost_history_withdraw_nothing_and_neither_serves_alone() {
+    let (mut scene, range) = after_a_loss(2);
+    let mut first = come_back(&scene, range, 0, range.after);
+    assert!(!run_for(TWINS_PATIENCE.as_secs() - 5, &mut first, &mut scene));
+    let mut second = come_back(&scene, range, 1, range.after);
+    assert!(run_for(2, &mut second, &mut scene) && run_for(60, &mut first, &mut scene));
+    assert!(!has_withdrawn_all(&scene));
+}
+
+#[test]
+fn a_request_from_before_the_last_account_is_approved_only_if_no_replica_had_anything_to_repeat() {
+    for has_revoked in [false, true] {
+        let (mut scene, range) = after_a_loss(2);
+        let mut lost = scene.stage.fork();
+        let mut reader = copy_of_a(&scene);
+        let range = Abandoned { before: range.before.plus(Duration::from_secs(1)), ..range };
+        let mut unaware = come_back(&scene, range, 0, range.after);
+        if has_revoked {
+            lost.revoke("a", "mallory");
+        }
+        let retractions = read_from(&mut reader, &lost).retractions;
+        assert!(!run_for(3, &mut unaware, &mut scene));
+
+        scene.stage.pause("a");
+        scene.stage.submit(&trade("mallory/t2", "a pays mallory 1 EUR")).unwrap();
+        let mut aware = come_back(&scene, range, 1, range.after);
+        aware.repeat(retractions.into_iter().collect(), range.after);
+        let mut votes = Vec::new();
+        for _ in 0..4 {
+            scene.stage.pass_to(scene.stage.now().plus(Duration::from_millis(1)));
+            let notices = read(&mut aware, &scene).notices;
+            notices.into_iter().for_each(|it| _ = scene.stage.send(member("a"), it));
+            votes.extend(read(&mut unaware, &scene).votes);
+        }
+        assert!(unaware.has_caught_up());
+        assert_eq!(votes.is_empty(), has_revoked);
+    }
+}
+
+#[test]
+fn a_replica_whose_twin_gives_no_account_of_a_lost_history_withdraws_everything() {
+    let (mut scene, range) = after_a_loss(2);
+    let mut core = come_back(&scene, range, 0, range.after);
+    assert!(run_for(TWINS_PATIENCE.as_secs() + 10, &mut core, &mut scene));
+    assert!(has_withdrawn_all(&scene));
 }
 
 /// Bug 397.

@@ -54,5 +54,6 @@ pub async fn cancel_instruction(
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
-    shared.run(&caller.account, Cancellation::new(party, key)).await
+    let status = shared.run(&caller.account, Cancellation::new(party, key)).await?;
+    shared.keep_retractions().await.map(|()| status)
 }

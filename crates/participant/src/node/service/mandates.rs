@@ -25,6 +25,7 @@ pub async fn set_mandates(
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
     let offset = shared.run(&caller.account, ChangeMandates::new(change)).await?;
+    shared.keep_retractions().await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 

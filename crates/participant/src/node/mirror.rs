@@ -1,0 +1,154 @@
+//! Mirrors the journal of retractions to the object store, so that they outlast the disk as well as the log.
+//!
+//! A call that revokes or cancels is answered only once that has been done, unless the object store takes
+//! longer than [`PATIENCE`]. A party must be able to protect itself while the store is away.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use backup::Vault;
+use commit::codec::{decode, encode};
+use ledger::Offset;
+use tokio::sync::{Notify, watch};
+
+use super::Config;
+use super::backups::{open_vault, with_keys};
+use super::retractions::Journal;
+use super::shared::Serving;
+use crate::Retraction;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const PRUNE_EVERY: Duration = Duration::from_secs(5);
+/// Beyond this many, they are read from the journal again.
+const MAX_QUEUED: usize = 16_384;
+const MAX_PER_COPY: usize = 128;
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Default)]
+pub struct Mirror {
+    progress: watch::Sender<Progress>,
+    has_work: Notify,
+    /// What the object store had when the node's store was opened, once that is known.
+    pub found: OnceLock<Found>,
+}
+
+pub struct Found {
+    pub whole_after: Option<Offset>,
+    pub retractions: BTreeSet<Retraction>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The journal has every retraction up to here.
+    journalled_through: Offset,
+    /// No abandoned history up to here is still open.
+    accounted_through: Offset,
+    /// Each with when it was journalled. It leaves once the object store has it.
+    queue: Vec<(Retraction, Instant)>,
+    has_overflowed: bool,
+}
+
+impl Mirror {
+    /// Call it for each batch, once the journal has its `retractions`.
+    pub fn note(&self, retractions: Vec<Retraction>, through: Offset, is_accounted_for: bool) {
+        let has_work = !retractions.is_empty();
+        self.progress.send_modify(|progress| {
+            progress.journalled_through = through;
+            if is_accounted_for {
+                progress.accounted_through = through;
+            }
+            match progress.queue.len() < MAX_QUEUED {
+                true => {
+                    progress.queue.extend(retractions.into_iter().map(|it| (it, Instant::now())))
+                }
+                false => progress.has_overflowed |= has_work,
+            }
+        });
+        if has_work {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Returns once the journal has the retractions up to `offset`, and the object store has them or is late.
+    pub async fn until_kept(&self, offset: Offset) {
+        let mut progress = self.progress.subscribe();
+        let oldest = |it: &Progress| it.queue.first().filter(|it| it.0.at <= offset).map(|it| it.1);
+        let journalled = progress.wait_for(|it| it.journalled_through >= offset).await;
+        if let Some(since) = journalled.ok().and_then(|it| oldest(&it)) {
+            let mirrored = progress.wait_for(|it| oldest(it).is_none());
+            let _ = tokio::time::timeout_at((since + PATIENCE).into(), mirrored).await;
+        }
+    }
+
+    /// The backups report an object store that is away.
+    pub async fn keep_mirroring(&self, config: &Config, serving: &Serving) -> Infallible {
+        // The journal begins with the first head of the log.
+        let _ = self.progress.subscribe().wait_for(|it| it.journalled_through > Offset::ZERO).await;
+        loop {
+            if let Err(error) = self.mirror(config, serving).await {
+                tracing::debug!(%error, "cannot mirror the retractions");
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    /// Ends if it has to compare the journal with the object store again.
+    async fn mirror(&self, config: &Config, serving: &Serving) -> Result<(), Failure> {
+        let keyring = || serving.state.context().keyring;
+        let opened = open_vault(config, keyring().keychain()).await?;
+        let vault = || with_keys(opened.clone(), &keyring());
+        self.catch_up(&vault(), config).await?;
+        let mut prune_at = Some(Instant::now() + PRUNE_EVERY);
+        while !self.progress.borrow().has_overflowed {
+            let queued = Vec::from_iter(self.progress.borrow().queue.iter().map(|it| it.0.clone()));
+            if !queued.is_empty() {
+                put(&vault(), &queued).await?;
+                self.progress.send_modify(|it| drop(it.queue.drain(..queued.len())));
+                prune_at.get_or_insert(Instant::now() + PRUNE_EVERY);
+            }
+            if prune_at.is_some_and(|at| at <= Instant::now()) {
+                let accounted_through = self.progress.borrow().accounted_through;
+                let through = serving.link.archived_through().min(accounted_through);
+                let Some(left) = vault().prune_retractions(through).await? else { break };
+                prune_at = (left > 0).then(|| Instant::now() + PRUNE_EVERY);
+            }
+            let _ = tokio::time::timeout(PRUNE_EVERY, self.has_work.notified()).await;
+        }
+        Ok(())
+    }
+
+    /// Reads what the object store has, and gives it what it lacks of the journal.
+    async fn catch_up(&self, vault: &Vault, config: &Config) -> Result<(), Failure> {
+        let stored = vault.read_retractions().await?;
+        let copies = stored.copies.iter().filter_map(|it| decode::<Vec<Retraction>>(it).ok());
+        let (start, retractions) = (stored.whole_after, BTreeSet::from_iter(copies.flatten()));
+        self.found.get_or_init(|| Found { whole_after: start, retractions: retractions.clone() });
+
+        let mut covered = 0;
+        self.progress.send_modify(|it| (covered, it.has_overflowed) = (it.queue.len(), false));
+        let journal = Journal::new(&config.data_dir);
+        let reading = tokio::task::spawn_blocking(move || journal.read_all());
+        let (whole_after, journalled) = reading.await??;
+        let lacked = journalled.difference(&retractions);
+        let lacked = lacked.filter(|it| start.is_none_or(|start| it.at > start));
+        put(vault, &Vec::from_iter(lacked.cloned())).await?;
+        if start.is_none() {
+            let begun = whole_after.min(self.progress.borrow().journalled_through);
+            vault.start_retractions_after(begun).await?;
+        }
+        self.progress.send_modify(|it| drop(it.queue.drain(..covered)));
+        Ok(())
+    }
+}
+
+async fn put(vault: &Vault, retractions: &[Retraction]) -> Result<(), Failure> {
+    for copy in retractions.chunks(MAX_PER_COPY) {
+        let latest = copy.iter().map(|it| it.at).max().unwrap_or_default();
+        vault.put_retractions(latest, &encode(&copy)).await?;
+    }
+    Ok(())
+}
