@@ -5,7 +5,7 @@ import time
 
 import contests
 from governing import govern
-from trading import together
+from trading import FILLING_LEGS, together
 from world import BROKER, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # The documents give no times. These are this check's own, and generous, for a busy machine.
@@ -518,7 +518,7 @@ def disks_of_two_sequencers_full(f):
 @episode
 def flood_until_the_backlog_for_the_object_store_is_full(f):
     f.store_away()
-    together(*[lambda: f.trading.flood(f.probe_rng, 15, until="OVERLOADED")] * 6)
+    together(*[lambda: f.trading.flood(f.probe_rng, 15, until="OVERLOADED", size=FILLING_LEGS)] * 6)
     f.says(f.roles()[0], "waiting_for", "object store")
 
 

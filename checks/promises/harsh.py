@@ -18,11 +18,10 @@ from faults import RECOVERY_S
 from governing import TURN
 from rules_overload import COUNTS_S
 from storage import archive_is_pruned, rotate
-from trading import together
+from trading import FILLING_LEGS, together
 from world import HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 ARCHIVE_ROOM = 6 << 20  # A few times what the archive needs while it is being pruned.
-FILLING_LEGS = 16  # With one leg to a trade, a busy machine does not fill that room and the backlog in time.
 
 
 @contextmanager

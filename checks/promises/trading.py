@@ -12,6 +12,7 @@ from world import (
 )  # fmt: skip
 
 LOT_SIZE = 50
+FILLING_LEGS = 16  # With one leg to a trade, a flood on a busy machine does not fill the backlog in time.
 TURNED_AWAY = ("ID_CONFLICT", "INSTRUCTION_MISMATCH", "FOREIGN_LEG", "INVALID_REQUEST")
 
 
