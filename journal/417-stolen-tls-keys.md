@@ -26,12 +26,22 @@ These were found by reading.
 
 They cost one more command, one read of a small file for each handshake with a replica, and a pass over 2,048 places for each connection during a flood. A connection that a thief has open with a sequencer's old key lasts until that node restarts.
 
+## The directory's key
+
+**How it showed.** A retired seed and a copy of the log gave the names of later parties, because the directory had one key for the ledger's life.
+
+**Fix.** The first change to the directory after a participant's rotation has a new key, which it seals for every participant's announced keys (`seal/src/directory_key.rs`). The key derives from a secret that only
+governors have, so all of them draft the same bytes. That change also carries the key before it, so a newcomer opens all earlier changes. A rotation that gives up lost keys brings their heir the key in use.
+
+**Tests.** `retired_keys_do_not_open_later_changes_to_the_directory` in `simulator/tests/governance.rs` failed before. The test after it has a node that lacked its keys through two new keys of the directory.
+
+**Cost.** The format of the directory's changes is another. The log keeps one sealed key for each participant with each new key. A former governor keeps the secret, and with a copy of the log still reads later names.
+
 ## What stays open
 
 | hole | how far it got | what shows it |
 | --- | --- | --- |
 | A flood of handshakes from about 2,048 addresses, or from the victim's own | The fix above. Before a handshake, its address is all that tells a member from a stranger | `so_does_a_flood_from_as_many_addresses_as_there_are_places` |
-| The directory's key is never rotated, so a retired seed and a copy of the log give the names of later parties | Not built. Each rotation would have to seal a new key for every participant and governor, and a newcomer would need all of the earlier ones | `retired_keys_do_not_open_later_changes_to_the_directory` in `simulator/tests/governance.rs` |
 | One request of 4 MiB, with a good token, can take hundreds of MB to decode | Not built. It needs a count of the fields before they are decoded, in the codec that clients share | `one_request_takes_little_more_memory_than_its_own_size` in `harbourline/tests/api/exhaustion.rs` |
 | No token can be revoked alone | Not attempted. It needs a list at each replica, which open streams must follow too | `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` |
 | A stranger can keep an API's thread busy | Not attempted. The test shows only that nothing bounds a connection's bad tokens. Handshakes would need a bound too | `a_stranger_cannot_have_bad_tokens_checked_without_end` in `harbourline/tests/api/exhaustion.rs` |

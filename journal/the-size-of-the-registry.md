@@ -41,8 +41,8 @@ and a large directory is published 10,000 entries at a time. What bounds the reg
 
 ## The price
 
-The directory's key is never rotated. A new one would have to be wrapped for every member, about 12 KB at each rotation, which is the
-growth that we set out to remove. So a retired seed still opens later names, for somebody who also has a sequencer's copy of the log.
+At first the directory's key was never rotated, which [bug 417](417-stolen-tls-keys.md#the-directorys-key) has changed. A new one would have to be wrapped for every member, about 12 KB at each rotation, which is the
+growth that we set out to remove. So a retired seed still opened later names, for somebody who also had a sequencer's copy of the log.
 Any token of any node shows those names.
 
 ## What we did not expect

@@ -44,9 +44,9 @@ pub const KEY_FATES: Table<(), Vec<KeyFate>> = Table::new(b'F');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 /// The numbers of the directory's names.
 pub const NAMES: Table<(), Names> = Table::new(b'#');
-/// From when this node was admitted.
+/// The latest that this node has been given.
 pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
-/// The changes to the directory from before then, by their offset, until it has that key.
+/// The changes to the directory that it cannot open, by their offset, until it is given a key.
 pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
 
 /// Undecided requests, by their timestamp.

@@ -11,7 +11,8 @@ use ledger::Problem;
 use shell::version::Mismatch;
 use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, Timestamp};
 
-use crate::{Change, DirectoryKey, Publication, Registry};
+use crate::directory_key::{DirectorySecret, KeyInUse, KeyName};
+use crate::{Change, Publication, Registry};
 
 /// A send that has not come back after this long has been lost, and is made again.
 const SEND_WITHIN: Duration = Duration::from_secs(10);
@@ -29,9 +30,10 @@ pub struct Governor {
     keys: SecretKeys,
     registry: Registry,
     /// `None` until it has read its own appointment.
-    directory_key: Option<DirectoryKey>,
-    /// Changes to the directory that wait for that key.
-    sealed: Vec<bytes::Bytes>,
+    secret: Option<DirectorySecret>,
+    key_in_use: KeyInUse,
+    /// Changes to the directory that wait for that secret.
+    sealed: Vec<(KeyName, bytes::Bytes)>,
     changed_at: Timestamp,
     offset: Timestamp,
     head: Option<Timestamp>,
@@ -54,7 +56,8 @@ impl Governor {
         Self {
             keys,
             registry,
-            directory_key: None,
+            secret: None,
+            key_in_use: KeyInUse::default(),
             sealed,
             changed_at,
             offset,
@@ -77,7 +80,7 @@ impl Governor {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.directory_key.is_some() && self.has_read_to_the_head()
+        self.secret.is_some() && self.has_read_to_the_head()
     }
 
     fn has_read_to_the_head(&self) -> bool {
@@ -96,18 +99,28 @@ impl Governor {
             let change = Amendment::decode(&delivery.common);
             let Some(change) = change.filter(|it| earlier.charter.admits(it, at)) else { continue };
             let Amended { roster, directory } = earlier.after(&change, at)?;
+            if let Some(sealed) = directory
+                && let Ok(in_use) = KeyInUse::of(&sealed)
+            {
+                self.key_in_use = in_use;
+                self.sealed.push((in_use.name, sealed));
+            }
+            let mut retired = roster.retired.iter().skip(earlier.retired.len());
+            self.key_in_use.is_spent |= retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
             self.registry.roster = roster;
-            self.sealed.extend(directory);
-            if self.directory_key.is_none() {
-                self.directory_key = DirectoryKey::open_as_governor(&delivery.part, &self.keys);
+            if self.secret.is_none() {
+                self.secret = DirectorySecret::open(&delivery.part, &self.keys);
             }
             (self.changed_at, self.sent_until) = (at, Timestamp::ZERO);
         }
         self.offset = batch.through.offset;
-        match &self.directory_key {
+        match &self.secret {
             // What the nodes pass over, a governor does too.
-            Some(key) => {
-                self.sealed.drain(..).for_each(|it| _ = self.registry.directory.amend(&it, key))
+            Some(secret) => {
+                for (name, sealed) in self.sealed.drain(..) {
+                    let change = secret.key(name).decrypt(&sealed);
+                    let _ = change.and_then(|it| self.registry.directory.amend(it.delta));
+                }
             }
             None if self.has_read_to_the_head() => return Err(Unreadable::WrongKey),
             None => {}
@@ -117,14 +130,14 @@ impl Governor {
 
     /// `None` if the registry has all of the change already. Call it once it has caught up.
     pub fn draft(&self, change: &Change) -> Result<Option<Publication>, Problem> {
-        let key = self.directory_key.as_ref().expect("it has read its own appointment");
+        let secret = self.secret.as_ref().expect("it has read its own appointment");
         let wanted = change.applied_to(&self.registry)?;
         let draft = || {
             Publication::between(
                 (&self.registry, &wanted),
                 change.overlap(),
                 change.nominees(),
-                key,
+                (secret, self.key_in_use),
             )
         };
         (wanted != self.registry).then(draft).transpose()

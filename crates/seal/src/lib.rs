@@ -10,6 +10,7 @@
 //! Everything here is a pure function of its arguments.
 
 mod change;
+mod directory_key;
 mod eras;
 mod governor;
 mod indexed;
@@ -22,6 +23,7 @@ mod sides;
 mod view;
 
 pub use change::{Change, Nominee, Subject};
+pub use directory_key::DirectoryKey;
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
 pub use governor::{Governor, Standing, Unreadable};
@@ -31,7 +33,7 @@ pub use instructed::{
 };
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
-pub use registry::{Directory, DirectoryKey, Listing, Registry};
+pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal};
 pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{

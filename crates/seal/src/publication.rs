@@ -14,7 +14,8 @@ use shell::{Fingerprint, version};
 use stream::{Amendment, Approval, Charter, Council, MemberId, Submission, Timestamp};
 
 use crate::change::{refused, seat};
-use crate::{Directory, DirectoryKey, Nominee, Registry};
+use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
+use crate::{Directory, Nominee, Registry};
 
 const SALT: Purpose = "harbourline founding salt";
 
@@ -31,30 +32,37 @@ pub fn sign(approval: &mut Approval, subject: Fingerprint, keys: &SecretKeys) {
 }
 
 impl Publication {
-    /// What takes a reader from `earlier` to `later`. Newcomers and `nominees` get the directory's key.
+    /// What takes a reader from `earlier` to `later`. `nominees` get the directory's secret. Its key goes to
+    /// newcomers, to a member that may have missed it under keys that were lost, and to all if it is new.
     pub(crate) fn between(
         (earlier, later): (&Registry, &Registry),
         overlap: Duration,
         nominees: &[Nominee],
-        key: &DirectoryKey,
+        (secret, in_use): (&DirectorySecret, KeyInUse),
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
         if !nominees.is_empty() {
-            let copies = nominees.iter().map(|it| key.seal_for(&it.keys).map_err(refused));
+            let copies = nominees.iter().map(|it| secret.seal_for(&it.keys).map_err(refused));
             let copies: Vec<_> = copies.collect::<Result<_, _>>()?;
             parts.push((MemberId::GOVERNANCE, encode(&copies).into()));
         }
+        let delta = Some(later.directory.changes_since(&earlier.directory));
+        let delta = delta.filter(|it| *it != Directory::default());
+        let (mut key, mut key_before) = (secret.key(in_use.name), None);
+        if in_use.is_spent && delta.is_some() {
+            key_before = Some(std::mem::replace(&mut key, secret.key(Some(before.charter.last))));
+        }
         for (id, member) in after.members.range(MemberId::FIRST_PARTICIPANT..) {
-            if !before.members.contains_key(id) {
+            let is_heir =
+                after.lost.iter().any(|it| it.heir == member.keys && !before.is_lost(&it.keys));
+            if key_before.is_some() || is_heir || !before.members.contains_key(id) {
                 parts.push((*id, key.seal_for(&member.keys).map_err(refused)?));
             }
         }
         let (roster, policy) =
             (after != before).then(|| after.changes_since(before, overlap)).unzip();
         parts.extend(policy.map(|policy| (MemberId::SEQUENCER, encode(&policy).into())));
-        let directory = Some(later.directory.changes_since(&earlier.directory));
-        let directory =
-            directory.filter(|it| *it != Directory::default()).map(|it| key.encrypt(&it));
+        let directory = delta.map(|delta| key.encrypt(&OpenChange { key_before, delta }));
         let council = after.charter.council.clone().filter(|_| after.charter != before.charter);
         let amendment = Amendment {
             previous: before.charter.last,
@@ -86,15 +94,17 @@ impl Registry {
         governors: &[Nominee],
         threshold: usize,
     ) -> Result<Vec<Submission>, Problem> {
-        let (key, council) = (DirectoryKey::of(founder), seat(None, governors, &[], threshold)?);
+        let (secret, council) =
+            (DirectorySecret::of(founder), seat(None, governors, &[], threshold)?);
+        let key = (&secret, KeyInUse::default());
         let (nothing, roster) = (Self::default(), self.roster.clone());
         let members =
             Self { roster: Roster { charter: Charter::default(), ..roster }, ..Self::default() };
         let mut steps =
-            vec![Publication::between((&nothing, &members), Duration::ZERO, governors, &key)?];
+            vec![Publication::between((&nothing, &members), Duration::ZERO, governors, key)?];
         for directory in self.directory.pieces() {
             let names = Self { directory, ..Self::default() };
-            steps.push(Publication::between((&nothing, &names), Duration::ZERO, &[], &key)?);
+            steps.push(Publication::between((&nothing, &names), Duration::ZERO, &[], key)?);
         }
         // The replicas derive their key for positions from these entries. A participant could work out
         // every other byte of them, and with that key it could make them halt for a loss that never was.

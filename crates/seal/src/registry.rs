@@ -1,25 +1,19 @@
 //! Who is who. Only a quorum of governors changes it, and only through the log.
 //!
 //! The log keeps every change for ever, so a change holds only what is new (delta encoding). Every
-//! reader receives all of them, from the first. Those of the directory are under one
-//! [`DirectoryKey`], which a participant is given as it is admitted, and a governor as it is appointed.
+//! reader receives all of them, from the first. Those of the directory are under a
+//! [`DirectoryKey`](crate::DirectoryKey), which only participants and governors have.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use commit::codec::{Malformed, decode, encode, require};
-use commit::{Confirmers, Keyring, Roster, changed};
-use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, SymmetricKey};
+use commit::codec::{Malformed, require};
+use commit::{Confirmers, Roster, changed};
 use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::Indexed;
 
-const KEY: Purpose = "harbourline directory key";
-const RANDOMNESS: Purpose = "harbourline directory key's randomness";
 /// Keeps one of a founding's entries far below the size of the largest submission.
 const ENTRIES_PER_CHANGE: usize = 10_000;
 
@@ -44,44 +38,6 @@ pub struct Directory {
 pub struct Listing {
     pub kind: InstrumentKind,
     pub issuer: Party,
-}
-
-/// What the directory's changes are encrypted under. It comes from the founder's key, and never
-/// changes. It hides names from the sequencer and the mediator, and gives no power.
-#[derive(Serialize, Deserialize)]
-pub struct DirectoryKey([u8; 32]);
-
-impl DirectoryKey {
-    pub(crate) fn of(founder: &SecretKeys) -> Self {
-        Self(founder.own_key(KEY).fingerprint(&[]))
-    }
-
-    /// From a participant's part of the change to the roster that admits it.
-    pub fn open(part: &[u8], reader: &Keyring) -> Result<Self, Malformed> {
-        decode(&reader.open(|keys| keys.open(KEY, part))?)
-    }
-
-    /// From the governors' part of a change, which has a copy for each one that it appoints.
-    pub(crate) fn open_as_governor(part: &[u8], governor: &SecretKeys) -> Option<Self> {
-        let copies: Vec<Bytes> = decode(part).ok()?;
-        copies.iter().find_map(|copy| decode(&governor.open(KEY, copy).ok()?).ok())
-    }
-
-    /// The encryption is deterministic, so that every governor makes the same bytes of one proposal.
-    /// Its randomness is secret from whoever lacks the very key that it protects.
-    pub(crate) fn seal_for(&self, reader: &PublicKeys) -> Result<Bytes, CryptoError> {
-        let seed = SymmetricKey::derive(RANDOMNESS, &self.0).fingerprint(&encode(reader));
-        let rng = &mut ChaCha20Rng::from_seed(seed);
-        Ok(Channels::default().seal(reader, KEY, &encode(self), rng)?.into())
-    }
-
-    pub(crate) fn encrypt(&self, delta: &Directory) -> Bytes {
-        self.cipher().encrypt(&[], &encode(delta)).into()
-    }
-
-    fn cipher(&self) -> SymmetricKey {
-        SymmetricKey::derive(KEY, &self.0)
-    }
 }
 
 impl Directory {
@@ -113,8 +69,7 @@ impl Directory {
 
     /// Makes an authentic change, but only if it gives no party another host, and no instrument another
     /// issuer. So a trade's stakeholders and their hosts are the same at its commit as at its request.
-    pub fn amend(&mut self, ciphertext: &[u8], key: &DirectoryKey) -> Result<(), Malformed> {
-        let mut delta: Self = decode(&key.cipher().decrypt(&[], ciphertext)?)?;
+    pub fn amend(&mut self, mut delta: Self) -> Result<(), Malformed> {
         require(agree(&self.parties, &delta.parties))?;
         require(agree(&self.instruments, &delta.instruments))?;
         self.parties.extend(std::mem::take(&mut *delta.parties));

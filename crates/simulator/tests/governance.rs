@@ -257,9 +257,9 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 417")]
 fn retired_keys_do_not_open_later_changes_to_the_directory() {
     let (mut stage, mut roster) = (Stage::default(), commit::Roster::default());
+    stage.govern(&add_party("early", "b")).unwrap();
     stage.rotate_keys("a");
     stage.govern(&add_party("d", "b")).unwrap();
 
@@ -270,16 +270,31 @@ fn retired_keys_do_not_open_later_changes_to_the_directory() {
             entry.submission.delivery_to(member("a"), entry.sender, entry.timestamp).unwrap();
         let founder = keys(MemberId::GOVERNANCE).public();
         let amended = roster.amended(&delivery, &founder).unwrap().unwrap();
-        key = key.or(seal::DirectoryKey::open(&delivery.part, &thief).ok());
+        key = seal::DirectoryKey::open(&delivery.part, &thief).ok().or(key);
         if let Some((change, key)) = amended.directory.zip(key.as_ref()) {
-            let _ = directory.amend(&change, key);
+            key.open_changes(&[change]).into_iter().for_each(|it| directory.amend(it).unwrap());
         }
         roster = amended.roster;
     }
-    assert!(
-        directory.host(&party("d")).is_err(),
-        "known issue 417: the directory's key is never rotated"
-    );
+    assert!(directory.host(&party("early")).is_ok() && directory.host(&party("d")).is_err());
+    for node in ["a", "b"] {
+        assert_eq!(registry_at(&stage, node), stage.registry);
+    }
+}
+
+#[test]
+fn a_node_reads_the_names_that_it_missed_once_the_keys_that_it_lacks_are_given_up() {
+    let mut stage = Stage::default();
+    stage.rotate_keys("a");
+    let lost = *stage.registry.roster.keys(member("a")).unwrap();
+    stage.govern(&add_party("d", "b")).unwrap();
+    stage.rotate_keys("b");
+    stage.govern(&add_party("e", "b")).unwrap();
+    stage.rotate_giving_up("a", vec![lost]);
+    stage.restart_without_lost_keys("a");
+    assert_eq!(registry_at(&stage, "a"), stage.registry);
+    stage.govern(&add_party("f", "b")).unwrap();
+    assert_eq!(registry_at(&stage, "a"), stage.registry);
 }
 
 /// The member's word that no replica has the keys is wrong, and the one that has them reads their time afterwards (bug 117).

@@ -2,13 +2,13 @@
 //!
 //! A node reads the registry from the founding, also if it was admitted later. Until then it is no
 //! member in its own eyes, and sets the directory's changes aside, since it cannot yet read them.
+//! It does the same with those whose key went to keys that it lacks, until those are given up.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use commit::Amended;
 use envelope::PublicKeys;
-use seal::{DirectoryKey, Era};
+use seal::{Directory, DirectoryKey, Era};
 use stream::Delivery;
 
 use super::{Fault, Step};
@@ -35,28 +35,29 @@ impl Step<'_> {
             // one that a suspension held back may now be due.
             self.diary.want_rescan();
         }
-        if let Ok(key) = DirectoryKey::open(&delivery.part, &self.context.keyring) {
+        let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
+        if let Some(change) = directory {
+            let key = if given.is_none() { DIRECTORY_KEY.get(&self.db, &())? } else { None };
+            match key.map(|key| key.open_changes(std::slice::from_ref(&change))) {
+                Some(deltas) if !deltas.is_empty() => self.amend_directory(deltas),
+                _ => SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &change),
+            }
+        }
+        if let Some(key) = given {
             DIRECTORY_KEY.put(&mut self.db, &(), &key);
             let sealed = SEALED_DIRECTORY.with_prefix(&self.db, &());
             let (offsets, changes): (Vec<_>, Vec<_>) = sealed.collect::<Result<_, _>>()?;
             offsets.iter().for_each(|offset| SEALED_DIRECTORY.delete(&mut self.db, offset));
-            self.amend_directory(&changes, &key);
-        }
-        match (directory, DIRECTORY_KEY.get(&self.db, &())?) {
-            (Some(change), Some(key)) => self.amend_directory(&[change], &key),
-            (Some(change), None) => {
-                SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &change)
-            }
-            (None, _) => {}
+            self.amend_directory(key.open_changes(&changes));
         }
         Ok(())
     }
 
-    fn amend_directory(&mut self, changes: &[Bytes], key: &DirectoryKey) {
+    fn amend_directory(&mut self, deltas: Vec<Directory>) {
         let directory = Arc::make_mut(&mut self.context.directory);
-        for change in changes {
+        for delta in deltas {
             // One that would alter an answer is passed over, by every node alike.
-            let _ = directory.amend(change, key);
+            let _ = directory.amend(delta);
         }
         DIRECTORY.put(&mut self.db, &(), directory);
         let names = Arc::make_mut(&mut self.context.names);
