@@ -11,8 +11,8 @@ counts against the last token on its connection, or else in the reception, which
 **Which test shows it.** The two tests in `harbourline/tests/api/unread.rs` failed with the earlier build. The script 410 holds, with the node 213 MiB larger than before it. A first version, which did not allow for JSON
 being longer than gRPC, held 400 MiB.
 
-**What it cost.** A caller that reads more than 64 MiB slowly is told to try again. Each piece of an answer costs an allocation and a few locks, which was not measured. Connections are still not counted, and each can
-hold 32 MiB of requests and the headers of its answers. That is [bug 488](488-connections-are-not-counted.md).
+**What it cost.** A caller that reads more than 64 MiB slowly is told to try again. Each piece of an answer costs an allocation and a few locks, which was not measured. Connections were still not counted, and each could
+hold 32 MiB of requests and the headers of its answers. That was [bug 488](488-connections-are-not-counted.md).
 
 **A case that the first fix missed.** A token that acts for all parties had no budget unless it was given a quota. It now has 512 MiB for unread answers and as much for unfinished requests, and still no rate.
 `a_token_for_all_parties_has_no_rate_but_cannot_fill_the_memory` in `access/src/quota.rs` failed without that. Its calls are now counted like any other's, and eight of its listings are read at once. That cost was not measured.

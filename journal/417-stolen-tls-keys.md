@@ -37,12 +37,50 @@ governors have, so all of them draft the same bytes. That change also carries th
 
 **Cost.** The format of the directory's changes is another. The log keeps one sealed key for each participant with each new key. A former governor keeps the secret, and with a copy of the log still reads later names.
 
+## A flood of handshakes
+
+**How it showed.** A flood from as many addresses as a sequencer has places, or from a member's own, ended that member's handshake, because an address was all that told them apart.
+
+**Fix.** A node's first message now has a *knock*: its certificate and a signature by its key, among the protocols that it offers (`shell/src/knock.rs`). A replica moves a caller with a good knock to a second
+set of places, shared out by certificate. To remember the addresses of members was the rival. It fails after a restart, and behind a shared address.
+
+**Tests.** `so_does_a_flood_from_as_many_addresses_as_there_are_places_or_from_the_members_own` in `sequencer/src/node/handshakes.rs` floods during a real handshake, and failed without the second set.
+`a_knock_takes_a_certificate_of_the_authority_and_its_key` is in `shell/src/tls.rs`.
+
+**Cost.** Each handshake has two more signatures to check. The certificate travels in the clear, so whoever is on the path sees which node is calling. A connection is a stranger's until its first message has been read.
+
+## One request took hundreds of MB to decode
+
+**Cause.** An empty leg takes two bytes to send and over a hundred to hold, and lists were counted only once they had been decoded.
+
+**Fix.** The codec cuts legs and sides to one more than their limits while it decodes, so the call is refused as before, and on an exchange alone (`api/src/codec.rs`). Changes of mandates, and bodies in JSON, are counted first.
+
+**Tests.** `one_request_takes_little_more_memory_than_its_own_size` and `so_does_one_request_in_json` in `harbourline/tests/api/exhaustion.rs` failed without it.
+
+**Cost.** A list of more than 128 sides is refused even if it only repeats itself.
+
+## No token could be revoked alone
+
+**Fix.** `harbourline token --revoke` adds a hash of the token's signed part to `keys/revoked-tokens`, which the node reads twice a second. A token's claims refer to that list, so open streams follow it.
+Each token now has a random `jti`.
+
+**Test.** `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` failed with a node that did not read the list.
+
+**Cost.** The list is each replica's own, so the command must be run on both machines.
+
+## A stranger keeps the thread busy
+
+**Cause.** Only the files and the memory of connections without a token were bounded, and not their handshakes, frames or requests.
+
+**Fix.** At the API's port and the health port, each of those has an estimated cost, which goes into a leaky bucket for its address (`shell/src/pacing.rs`). The addresses share a quarter of the thread, and a connection whose
+bucket is full is neither read nor written until its turn. A good token takes its connection's costs out again. To refuse tokens unchecked was the rival. It bounds neither handshakes nor frames, and would hide from a client that its token has expired.
+
+**Tests.** `a_stranger_cannot_have_bad_tokens_checked_without_end` in `harbourline/tests/api/exhaustion.rs` failed without it. The tests in `pacing.rs` have floods from many addresses.
+
+**Cost.** A client that shares an address with a flood waits for its new connections, or has them closed. A flood from hundreds of addresses delays everybody's new connections.
+
 ## What stays open
 
 | hole | how far it got | what shows it |
 | --- | --- | --- |
-| A flood of handshakes from about 2,048 addresses, or from the victim's own | The fix above. Before a handshake, its address is all that tells a member from a stranger | `so_does_a_flood_from_as_many_addresses_as_there_are_places` |
-| One request of 4 MiB, with a good token, can take hundreds of MB to decode | Not built. It needs a count of the fields before they are decoded, in the codec that clients share | `one_request_takes_little_more_memory_than_its_own_size` in `harbourline/tests/api/exhaustion.rs` |
-| No token can be revoked alone | Not attempted. It needs a list at each replica, which open streams must follow too | `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` |
-| A stranger can keep an API's thread busy | Not attempted. The test shows only that nothing bounds a connection's bad tokens. Handshakes would need a bound too | `a_stranger_cannot_have_bad_tokens_checked_without_end` in `harbourline/tests/api/exhaustion.rs` |
 | A member that writes to itself faster than the store accepts has others' trades refused, and no alarm names it | Not attempted. The leader would have to know whose bytes the backlog is. The test has a store that takes nothing | `a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_work_refused` in `sequencer/src/tests/quotas.rs` |

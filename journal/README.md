@@ -200,10 +200,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
+- 418: [open requests kept memory that no budget counted](418-open-requests-kept-memory.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)
-- 488: [a token's connections are not counted](488-connections-are-not-counted.md)
+- 488: [a token's connections were not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 
 **The tests could not see these.**

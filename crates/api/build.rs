@@ -16,6 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut messages = tonic_prost_build::Config::new();
     messages.enable_type_names();
     tonic_prost_build::configure()
+        .codec_path("crate::codec::BoundedCodec")
         .bytes(".")
         // A derived `Debug` would put memos in logs.
         .skip_debug([".harbourline.v1.Leg"])

@@ -6,10 +6,12 @@
 //! pinned algorithms, and they have none in common.
 
 mod config;
+mod connection;
 mod keys;
 mod metered;
 mod provider;
 mod quota;
+mod revoked;
 mod source;
 mod unsent;
 
@@ -17,6 +19,7 @@ use std::convert::Infallible;
 use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use api::token::{Claims, TokenKey};
 use api::v1::ledger_server::SERVICE_NAME;
@@ -36,6 +39,7 @@ pub use crate::keys::KeySet;
 use crate::metered::metered;
 pub use crate::provider::Provider;
 pub use crate::quota::{Account, Accounts, TokenQuota};
+pub use crate::revoked::{REVOKED_TOKENS_FILE, follow_revocations};
 pub use crate::unsent::Unsent;
 
 /// About what a request, and each of its headers, can make the node hold if its answer is never read.
@@ -43,13 +47,15 @@ const REQUEST_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 256;
 /// A stream of reflection keeps up to this many copies of the API's definition, which no body shows.
 const REFLECTION_COPIES: usize = 4;
+/// About what it takes of the thread to check a token's signature, and to refuse the call.
+const REQUEST_WORK: Duration = Duration::from_micros(300);
 
 /// Looks at the token of every request to a port, and refuses none: that is for a [`Guard`].
 ///
-/// It tells the port's [reception](shell::Reception) which connections are a stranger's. To a
-/// request with a good token it adds the caller's [`Account`], against which it meters the body.
-/// Every answer is counted as [`Unsent`]: without a token, against the last caller that had one on
-/// that connection, since that is what keeps the reception from counting it.
+/// It tells the port's [reception](shell::Reception) which connections are a stranger's. To each
+/// request it adds the caller's [`Account`], against which it meters the body, and counts the answer
+/// as [`Unsent`]. Without a token, that is the last caller that had one on that connection, since that
+/// is what keeps the reception from counting it.
 #[derive(Clone)]
 pub struct Identify<S> {
     service: S,
@@ -98,7 +104,9 @@ impl Issuers {
             && let Ok(header) = jsonwebtoken::decode_header(token)
             && header.alg != Algorithm::HS256
         {
-            return provider.verify(token, &header).await.map(Arc::new);
+            let claims =
+                self.own.revocations().watch(token, provider.verify(token, &header).await?);
+            return claims.check_live().map(|()| Arc::new(claims));
         }
         self.own.verify(token)
     }
@@ -119,36 +127,33 @@ where
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         let Self { service, issuers, accounts } = self.clone();
         Box::pin(async move {
-            let identified = issuers.authenticate(request.headers()).await;
             let connection = request.extensions().get::<TlsConnectInfo<Arc<Visit>>>();
             let visit = connection.expect("it came through the port's reception").get_ref().clone();
             let is_reflection = request.uri().path().starts_with("/grpc.reflection.");
             let copies = if is_reflection { REFLECTION_COPIES } else { 0 };
             let hidden_bytes = copies * api::v1::FILE_DESCRIPTOR_SET.len();
-            let account = if let Ok(claims) = &identified {
-                visit.showed_credentials();
-                let account = accounts.of(claims);
-                if let Some(unfinished) = account.begin_request() {
-                    let is_grpc = is_grpc(&request);
-                    request = request.map(|body| metered(body, is_grpc, unfinished));
-                }
-                request.extensions_mut().insert(account.clone());
-                visit.notes.lock().insert(account.clone());
-                account
-            } else {
-                visit.notes.lock().get::<Account>().cloned().unwrap_or_default()
-            };
-            // This counts only while the connection is a stranger's.
+            // These two count only while the connection is a stranger's.
             let _ =
                 visit.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len() + hidden_bytes);
-            let unsent = Unsent::in_format(account, !is_grpc(&request));
+            let identified = match visit.take_turn(REQUEST_WORK).await {
+                Ok(()) => issuers.authenticate(request.headers()).await,
+                Err(_) => Err(Problem::new(Code::Unavailable, "The connection is being closed")),
+            };
+            request.headers_mut().remove(AUTHORIZATION);
+            let account = match &identified {
+                Ok(claims) => connection::caller(&visit, &accounts, claims),
+                Err(_) => connection::stranger(&visit),
+            };
+            let is_grpc = is_grpc(&request);
+            let mut request = metered(request, is_grpc, &account);
+            request.extensions_mut().insert(account.clone());
+            let unsent = Unsent::in_format(account, !is_grpc);
             if is_reflection {
                 unsent.hold(hidden_bytes, &visit);
             }
             request.extensions_mut().insert(unsent.clone());
             request.extensions_mut().insert(identified);
-            let response = service.oneshot(request).await?;
-            Ok(response.map(|body| unsent.count(body, visit)))
+            Ok(unsent.count(service.oneshot(request).await?, visit))
         })
     }
 }

@@ -2,17 +2,18 @@
 //!
 //! Tokens that allow the same are one caller, or a party could make itself many by signing in again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
 use std::num::NonZero;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use api::token::{Claims, Parties};
 use ledger::{Code, Problem};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shell::Visit;
 use stream::{LeakyBucket, Quota, Timestamp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -22,6 +23,8 @@ const AFTER_UNFINISHED: Duration = Duration::from_millis(200);
 const CONCURRENT_READS: usize = 8;
 /// Idle callers are forgotten only once there are this many callers.
 const FEW_CALLERS: usize = 1024;
+/// For the calls that had no token, and were open when their connection first showed one.
+const UNFINISHED_WITHOUT_TOKEN_BYTES: u64 = 64 << 10;
 
 /// What one caller may use of one process, as a table of `node.toml`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,15 +39,24 @@ pub struct TokenQuota {
     pub unfinished_bytes: NonZero<u64>,
     /// Of the answers that it has not yet read.
     pub unsent_bytes: NonZero<u64>,
+    /// One more closes the one that has gone longest without a new call.
+    pub connections: NonZero<u64>,
 }
 
 /// Half of a member's default rate.
 impl Default for TokenQuota {
     fn default() -> Self {
-        let [calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes, unsent_bytes] =
-            [5_000, 4 << 20, 60, 128 << 20, 64 << 20]
+        let [calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes, unsent_bytes, connections] =
+            [5_000, 4 << 20, 60, 128 << 20, 64 << 20, 1024]
                 .map(|it| NonZero::new(it).expect("it is not zero"));
-        Self { calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes, unsent_bytes }
+        Self {
+            calls_per_s,
+            bytes_per_s,
+            burst_seconds,
+            unfinished_bytes,
+            unsent_bytes,
+            connections,
+        }
     }
 }
 
@@ -52,14 +64,15 @@ impl TokenQuota {
     /// For a token that acts for all parties, unless it is given another. It has no rate that a node
     /// could reach, and only keeps a client that has gone wrong from filling the node's memory.
     fn for_all_parties() -> Self {
-        let [rate, budget] =
-            [1 << 40, 512 << 20].map(|it| NonZero::new(it).expect("it is not zero"));
+        let [rate, budget, connections] =
+            [1 << 40, 512 << 20, 4096].map(|it| NonZero::new(it).expect("it is not zero"));
         let (unfinished_bytes, unsent_bytes) = (budget, budget);
         Self {
             calls_per_s: rate,
             bytes_per_s: rate,
             unfinished_bytes,
             unsent_bytes,
+            connections,
             ..Self::default()
         }
     }
@@ -108,8 +121,17 @@ struct Usage {
     /// Of calls, and of bytes.
     buckets: Mutex<[LeakyBucket; 2]>,
     unfinished_bytes: AtomicU64,
+    max_unfinished_bytes: AtomicU64,
     unsent_bytes: AtomicU64,
     reads: Arc<Semaphore>,
+    connections: Mutex<Connections>,
+}
+
+#[derive(Default)]
+struct Connections {
+    calls: u64,
+    /// By the number of each one's last call.
+    open: BTreeMap<u64, Weak<Visit>>,
 }
 
 impl Usage {
@@ -122,16 +144,47 @@ impl Usage {
 
 impl Account {
     fn new(quota: TokenQuota) -> Self {
-        let (buckets, unfinished_bytes, unsent_bytes) = Default::default();
+        let (buckets, unfinished_bytes, unsent_bytes, connections) = Default::default();
         let (opened, reads) = (Instant::now(), Arc::new(Semaphore::new(CONCURRENT_READS)));
         Self(Some(Arc::new(Usage {
             quota,
             opened,
             buckets,
             unfinished_bytes,
+            max_unfinished_bytes: quota.unfinished_bytes.get().into(),
             unsent_bytes,
             reads,
+            connections,
         })))
+    }
+
+    /// One that counts what a stranger's connection holds, and refuses nothing.
+    pub(crate) fn tally() -> Self {
+        let (unfinished_bytes, unsent_bytes) = (NonZero::<u64>::MAX, NonZero::<u64>::MAX);
+        Self::new(TokenQuota { unfinished_bytes, unsent_bytes, ..TokenQuota::default() })
+    }
+
+    /// Returns what a tally holds, and lets its requests grow by only a little more.
+    pub(crate) fn close(&self) -> usize {
+        let Some(usage) = &self.0 else { return 0 };
+        usage.max_unfinished_bytes.store(UNFINISHED_WITHOUT_TOKEN_BYTES, Relaxed);
+        (usage.unfinished_bytes.load(Relaxed) + usage.unsent_bytes.load(Relaxed)) as usize
+    }
+
+    /// Counts a connection on which a call has just come, and closes another if there are too many.
+    ///
+    /// If the newest were refused, connections whose other end has gone would shut the caller out.
+    pub(crate) fn seat(&self, visit: &Arc<Visit>) -> Seat {
+        let Some(usage) = &self.0 else { return Seat { account: self.clone(), call: 0 } };
+        let mut connections = usage.connections.lock();
+        connections.calls += 1;
+        let call = connections.calls;
+        connections.open.insert(call, Arc::downgrade(visit));
+        let is_over = connections.open.len() as u64 > usage.quota.connections.get();
+        let idlest = if is_over { connections.open.pop_first() } else { None };
+        drop(connections);
+        idlest.and_then(|(_, visit)| visit.upgrade()).inspect(|visit| visit.dismiss());
+        Seat { account: self.clone(), call }
     }
 
     fn is_idle(&self) -> bool {
@@ -201,6 +254,20 @@ impl Account {
     }
 }
 
+/// One of a caller's connections.
+pub(crate) struct Seat {
+    account: Account,
+    call: u64,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        if let Some(usage) = &self.account.0 {
+            usage.connections.lock().open.remove(&self.call);
+        }
+    }
+}
+
 /// The bytes that the node holds of one request.
 pub(crate) struct Unfinished {
     usage: Arc<Usage>,
@@ -213,7 +280,7 @@ impl Unfinished {
         let before = std::mem::replace(&mut self.bytes, bytes);
         let change = bytes.wrapping_sub(before);
         let total = self.usage.unfinished_bytes.fetch_add(change, Relaxed).wrapping_add(change);
-        if bytes > before && total > self.usage.quota.unfinished_bytes.get() {
+        if bytes > before && total > self.usage.max_unfinished_bytes.load(Relaxed) {
             return Err(exceeded("unfinished_bytes", AFTER_UNFINISHED));
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** whatever an answer holds is counted against its caller, from when it is made until
 //! the connection has written its last byte. It holds because the count is owned by the answer's body
-//! and by every piece that the body has handed on.
+//! and by every piece that the body has handed on. Headers and trailers own a count too.
 //!
 //! Beyond its budget a caller is refused large answers. Small ones, refusals among them, still go out,
 //! but they take memory too. So at a multiple of the budget, a connection that adds more is closed.
@@ -17,6 +17,7 @@ use ledger::Problem;
 use parking_lot::Mutex;
 use shell::Visit;
 use tonic::body::Body;
+use tonic::codegen::http::{HeaderMap, HeaderValue, Response};
 
 use crate::quota::Account;
 
@@ -82,9 +83,20 @@ impl Unsent {
         }
     }
 
-    pub(crate) fn count(self, body: Body, visit: Arc<Visit>) -> Body {
+    pub(crate) fn count(self, mut response: Response<Body>, visit: Arc<Visit>) -> Response<Body> {
         self.hold(0, &visit);
-        Body::new(CountedBody { body, unsent: self, visit })
+        self.count_headers(response.headers_mut(), &visit);
+        response.map(|body| Body::new(CountedBody { body, unsent: self, visit }))
+    }
+
+    /// They can wait in the connection after the body has gone, so one of their values owns a count.
+    /// It is another than the body's, since HTTP/2 keeps a few values for as long as the connection.
+    fn count_headers(&self, headers: &mut HeaderMap, visit: &Visit) {
+        let Some(value) = headers.values_mut().next() else { return };
+        let unsent = Self::new(self.0.account.clone());
+        unsent.hold(0, visit);
+        let counted = Bytes::from_owner(CountedValue { value: value.clone(), _unsent: unsent });
+        *value = HeaderValue::from_maybe_shared(counted).expect("it was a header's value");
     }
 }
 
@@ -109,7 +121,12 @@ impl http_body::Body for CountedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let polled = Pin::new(&mut self.body).poll_frame(context);
-        polled.map_ok(|frame| frame.map_data(|bytes| self.queue(bytes)))
+        polled.map_ok(|mut frame| {
+            if let Some(trailers) = frame.trailers_mut() {
+                self.unsent.count_headers(trailers, &self.visit);
+            }
+            frame.map_data(|bytes| self.queue(bytes))
+        })
     }
 
     fn is_end_stream(&self) -> bool {
@@ -131,6 +148,17 @@ impl CountedBody {
         // A stranger has no account, and is counted by the reception.
         let _ = self.visit.charge(bytes.len());
         Bytes::from_owner(Piece { bytes, unsent: self.unsent.clone() })
+    }
+}
+
+struct CountedValue {
+    value: HeaderValue,
+    _unsent: Unsent,
+}
+
+impl AsRef<[u8]> for CountedValue {
+    fn as_ref(&self) -> &[u8] {
+        self.value.as_bytes()
     }
 }
 

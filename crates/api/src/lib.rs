@@ -3,12 +3,14 @@
 //! Each message converts `From` its `ledger` type, and back with `TryFrom`, which is where input
 //! is parsed, once. A conversion's error never echoes what it was given, which could be a memo.
 
+mod codec;
 mod convert;
 pub mod server_name;
 mod status;
 pub mod token;
 pub mod v1;
 
+pub use codec::MAX_REQUEST_VALUES;
 pub use convert::{ReadAt, convert_all, optional, term_fields, try_convert_all};
 pub use status::{
     PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,

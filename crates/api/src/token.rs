@@ -16,6 +16,7 @@ use ledger::{Code, Party, Problem};
 use parking_lot::RwLock;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
 
 const ISSUER: &str = "harbourline";
 const AUDIENCE: &str = "harbourline.v1.Ledger";
@@ -64,15 +65,57 @@ pub struct Claims {
 
 /// The key that signed a token, as far as a call that outlasts its check must know it. Clones are one key.
 #[derive(Clone, Debug, Default)]
-pub struct Signer(Arc<AtomicBool>);
+pub struct Signer {
+    is_withdrawn: Arc<AtomicBool>,
+    /// The token's id, and the list that may come to have it.
+    token: Option<(Fingerprint, Revocations)>,
+}
+
+/// The ids of the tokens that the node's operator has revoked. Clones are one list.
+#[derive(Clone, Debug, Default)]
+pub struct Revocations(Arc<RwLock<BTreeSet<Fingerprint>>>);
+
+/// Of what was signed, since whoever has a token may be able to make other signatures of it that hold.
+pub fn id_of(token: &str) -> Fingerprint {
+    Fingerprint::of("harbourline token id", &token.rsplit_once('.').map_or(token, |it| it.0))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("each line is a token's id, of 64 hexadecimal digits")]
+pub struct BadTokenId;
+
+impl Revocations {
+    /// Takes every line that is an id, even if it fails for another.
+    pub fn add_listed(&self, list: &str) -> Result<(), BadTokenId> {
+        let mut result = Ok(());
+        for line in list.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            let mut id = Fingerprint::default();
+            match hex::decode_to_slice(line, &mut id.0) {
+                Ok(()) => drop(self.0.write().insert(id)),
+                Err(_) => result = Err(BadTokenId),
+            }
+        }
+        result
+    }
+
+    /// From now on the `claims` of that token hold only while it is not in this list.
+    pub fn watch(&self, token: &str, mut claims: Claims) -> Claims {
+        claims.signer.token = Some((id_of(token), self.clone()));
+        claims
+    }
+}
 
 impl Signer {
     pub fn withdraw(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.is_withdrawn.store(true, Ordering::Relaxed);
     }
 
     fn is_withdrawn(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.is_withdrawn.load(Ordering::Relaxed)
+    }
+
+    fn has_revoked_the_token(&self) -> bool {
+        self.token.as_ref().is_some_and(|(id, revoked)| revoked.0.read().contains(id))
     }
 }
 
@@ -117,6 +160,9 @@ impl Claims {
         if self.signer.is_withdrawn() {
             return Err(rejected("The identity provider has withdrawn the token's key"));
         }
+        if self.signer.has_revoked_the_token() {
+            return Err(rejected("The token has been revoked"));
+        }
         if jsonwebtoken::get_current_timestamp() < self.expires_at_s {
             return Ok(());
         }
@@ -128,6 +174,8 @@ impl Claims {
 struct Payload<'a> {
     iss: &'static str,
     aud: &'static str,
+    /// So that two tokens with the same claims can be revoked apart.
+    jti: String,
     #[serde(flatten)]
     claims: &'a Claims,
 }
@@ -137,6 +185,7 @@ struct Payload<'a> {
 pub struct TokenKey {
     secret: [u8; 32],
     remembered: Arc<RwLock<Remembered>>,
+    revocations: Revocations,
 }
 
 /// Only tokens with a good signature get in, so a stranger cannot push the others out.
@@ -150,7 +199,20 @@ impl TokenKey {
     pub fn random(rng: &mut impl CryptoRng) -> Self {
         let mut secret = [0; 32];
         rng.fill_bytes(&mut secret);
-        Self { secret, remembered: Arc::default() }
+        Self::new(secret)
+    }
+
+    fn new(secret: [u8; 32]) -> Self {
+        Self { secret, remembered: Arc::default(), revocations: Revocations::default() }
+    }
+
+    /// The same key, under which no token holds that is in the list or comes to be.
+    pub fn heeding(&self, revocations: Revocations) -> Self {
+        Self { revocations, ..Self::new(self.secret) }
+    }
+
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     pub fn to_hex(&self) -> String {
@@ -158,7 +220,8 @@ impl TokenKey {
     }
 
     pub fn issue(&self, claims: &Claims) -> String {
-        let payload = Payload { iss: ISSUER, aud: AUDIENCE, claims };
+        let jti = hex::encode(rand::random::<[u8; 8]>());
+        let payload = Payload { iss: ISSUER, aud: AUDIENCE, jti, claims };
         EncodingKey::from_secret(&self.secret)
             .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
             .expect("claims are plain JSON, and the key suits the algorithm")
@@ -194,7 +257,7 @@ impl TokenKey {
     }
 
     fn remember(&self, token: &str, claims: Claims) -> Arc<Claims> {
-        let claims = Arc::new(claims);
+        let claims = Arc::new(self.revocations.watch(token, claims));
         let mut remembered = self.remembered.write();
         if remembered.bytes + token.len() > REMEMBERED_BYTES {
             *remembered = Remembered::default();
@@ -215,7 +278,7 @@ impl FromStr for TokenKey {
     fn from_str(text: &str) -> Result<Self, BadTokenKey> {
         let mut secret = [0; 32];
         hex::decode_to_slice(text.trim(), &mut secret).map_err(|_| BadTokenKey)?;
-        Ok(Self { secret, remembered: Arc::default() })
+        Ok(Self::new(secret))
     }
 }
 

@@ -44,5 +44,5 @@ pub use processes::{
 pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;
 pub use stream::{Order, Quota};
-pub use token::issue_token;
+pub use token::{issue_token, revoke_token};
 pub use wrapping::{unwrap_keys, wrap_keys};

@@ -1,5 +1,6 @@
-//! Issuing a token, for which a participant's operator needs only that node's own folder.
+//! Issuing or revoking a token, for which a participant's operator needs only that node's own folder.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use api::token::{Claims, Parties, TokenKey};
@@ -7,6 +8,7 @@ use client::Profile;
 use envelope::{PublicKeys, SecretKeys};
 use ledger::Party;
 use shell::secret::Secret;
+use stream::MemberId;
 
 use crate::files::{self, Readers};
 use crate::init::secrets::{SEED, TOKEN_LIFETIME};
@@ -15,17 +17,69 @@ use crate::{Cluster, ClusterError};
 
 /// The token holds at both replicas of the participant that `node_file` describes, and nowhere else.
 pub fn issue_token(node_file: &Path, claims: &Claims) -> Result<String, ClusterError> {
-    let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
-    let RoleConfig::Participant(config) = role else {
-        let message = format!("{name} has no API, and so no tokens. Name a participant's file.");
-        return Err(ClusterError::config(message));
+    Ok(Replica::load(node_file)?.key.issue(claims))
+}
+
+/// Revokes a token at the replica that `node_file` describes, and at its twin if that one's folder is
+/// beside its own. Returns the lists that have it now.
+pub fn revoke_token(node_file: &Path, token: &str) -> Result<Vec<PathBuf>, ClusterError> {
+    let node_file = files::absolute(node_file)?;
+    let named = Replica::load(&node_file)?;
+    // A token that was copied wrongly would leave the real one good.
+    if let Err(problem) = named.key.verify(token)
+        && !(named.has_provider && token.split('.').count() == 3)
+    {
+        let why = problem.message;
+        return Err(ClusterError::config(format!("{why}. Nothing has been revoked.")));
+    }
+    let folders = node_file.ancestors().nth(2).and_then(|it| it.read_dir().ok());
+    let beside = folders.into_iter().flatten().flatten().map(|it| it.path().join("node.toml"));
+    let mut key_files = BTreeSet::from([named.key_file]);
+    for file in beside {
+        // Another member's key is not even opened.
+        if let Ok(NodeFile { role: RoleConfig::Participant(config), .. }) = NodeFile::load(&file)
+            && config.member == named.member
+        {
+            let twin = Replica::load(&file)?;
+            key_files.extend((twin.key.to_hex() == named.key.to_hex()).then_some(twin.key_file));
+        }
+    }
+    let (_locks, id) = (files::lock_folders_of(&key_files)?, api::token::id_of(token).to_string());
+    let add = |key_file: &PathBuf| {
+        let path = key_file.with_file_name(participant::REVOKED_TOKENS_FILE);
+        let list = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
+            read => read.map_err(ClusterError::io("read", &path))?,
+        };
+        let lines = list.lines().filter(|line| *line != id).chain([id.as_str(), ""]);
+        files::replace(&path, &Vec::from_iter(lines).join("\n"), Readers::Anyone).map(|()| path)
     };
-    let path = node_file.with_file_name("").join(config.api.token_key);
-    let text = Secret::read(&path)?.text;
-    let key: TokenKey = text.parse().map_err(|error| {
-        ClusterError::config(format!("{}: {error}. Restore the file.", path.display()))
-    })?;
-    Ok(key.issue(claims))
+    key_files.iter().map(add).collect()
+}
+
+/// What a participant's folder says about its tokens.
+struct Replica {
+    member: MemberId,
+    key_file: PathBuf,
+    key: TokenKey,
+    has_provider: bool,
+}
+
+impl Replica {
+    fn load(node_file: &Path) -> Result<Self, ClusterError> {
+        let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
+        let RoleConfig::Participant(config) = role else {
+            let message =
+                format!("{name} has no API, and so no tokens. Name a participant's file.");
+            return Err(ClusterError::config(message));
+        };
+        let key_file = node_file.with_file_name("").join(config.api.token_key);
+        let key = Secret::read(&key_file)?.text.parse().map_err(|error| {
+            ClusterError::config(format!("{}: {error}. Restore the file.", key_file.display()))
+        })?;
+        let has_provider = config.api.identity_provider.is_some();
+        Ok(Self { member: config.member, key_file, key, has_provider })
+    }
 }
 
 /// As `init` would have made it, if the secrets of the party's host are in the cluster's folder.

@@ -28,7 +28,7 @@ const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
 /// A larger message is converted on another thread, lest it hold up the node's other calls.
 const SMALL_BYTES: usize = 16 << 10;
 
-/// Large requests are parsed one at a time, since each can take 25 times its size in memory.
+/// Large requests are parsed one at a time, since each can take several times its size in memory.
 static PARSING: Mutex<()> = Mutex::const_new(());
 
 /// The same goes for large answers, of which a few are converted at once.
@@ -88,6 +88,7 @@ async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Probl
             let turn = if body.len() > SMALL_BYTES { Some(PARSING.lock().await) } else { None };
             let encode = move |body: &[u8]| {
                 let _until_it_is_done = turn;
+                json::check_size(body)?;
                 Ok(json::read(descriptor, body)?.encode_to_vec())
             };
             convert(body, encode).await?

@@ -62,6 +62,24 @@ pub fn read(descriptor: MessageDescriptor, json: &[u8]) -> Result<DynamicMessage
     })
 }
 
+/// Each value takes far more memory once it is parsed, so a request's are counted first.
+pub fn check_size(json: &[u8]) -> Result<(), Problem> {
+    let (mut values, mut is_in_string, mut is_escaped) = (0, false, false);
+    for byte in json {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            b',' | b'[' | b'{' if !is_in_string => values += 1,
+            _ => {}
+        }
+    }
+    if values > api::MAX_REQUEST_VALUES {
+        return Err(invalid("The body has more values than any call takes".to_owned()));
+    }
+    Ok(())
+}
+
 /// `party=bank-a&at.exactly=7` stands for `{"party": "bank-a", "at": {"exactly": 7}}`. A list is
 /// given by repeating its name.
 pub fn read_query(descriptor: MessageDescriptor, query: &str) -> Result<DynamicMessage, Problem> {
@@ -143,6 +161,13 @@ mod tests {
             assert!(problem.message.contains(named), "{json}: {problem}");
             assert!(!problem.message.contains("canary"), "{problem}");
         }
+    }
+
+    #[test]
+    fn values_are_counted_and_the_text_of_strings_is_not() {
+        let commas = ",".repeat(api::MAX_REQUEST_VALUES);
+        check_size(format!(r#"{{"memo": "\"{commas}"}}"#).as_bytes()).unwrap();
+        check_size(format!(r#"["\\"{commas}]"#).as_bytes()).unwrap_err();
     }
 
     #[test]

@@ -55,4 +55,4 @@ pub use crate::core::{
     Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, TWINS_PATIENCE, Theft, Topic,
     VotesUnread,
 };
-pub use access::TokenQuota;
+pub use access::{REVOKED_TOKENS_FILE, TokenQuota};

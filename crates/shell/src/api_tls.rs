@@ -24,6 +24,8 @@ use crate::secret::Secret;
 use crate::{Connection, Credentials, NodeError, Reception};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// About what one takes of the thread.
+const HANDSHAKE_WORK: Duration = Duration::from_micros(400);
 
 /// Connections that have yet to show a good token. Further callers wait in the listener's backlog.
 const MAX_STRANGERS: usize = 1024;
@@ -104,7 +106,7 @@ impl ApiTls {
         self,
         listener: TcpListener,
     ) -> impl Stream<Item = Result<TlsStream<Connection>, Infallible>> {
-        let reception = Reception::new(listener, MAX_STRANGERS);
+        let reception = Reception::new(listener, MAX_STRANGERS).paced(HANDSHAKE_WORK);
         let sockets = stream::unfold(reception, async |mut it| Some((it.accept().await, it)));
         let shake_hands = move |socket| {
             let handshake = timeout(HANDSHAKE_TIMEOUT, self.0.accept(socket));

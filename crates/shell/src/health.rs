@@ -134,7 +134,7 @@ pub async fn serve(
         .route("/metrics", get(export))
         .route("/seeds", get(list_seeds));
     axum::serve(
-        Reception::new(listener, MAX_CONNECTIONS),
+        Reception::new(listener, MAX_CONNECTIONS).paced(Duration::from_micros(50)),
         routes.with_state(Source { health, data_dir, seed_file }),
     )
     .await

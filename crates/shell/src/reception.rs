@@ -6,22 +6,27 @@
 //!
 //! A newcomer is never turned away, or whoever came first could keep the port. It takes the place of
 //! the oldest stranger, and a connection that has shown credentials is not disturbed.
+//!
+//! At a port that shares a node's thread, strangers are also [paced](crate::pacing).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
-use std::net::Shutdown;
+use std::net::{IpAddr, Shutdown};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+use crate::pacing::{Charge, Pacer, Source, network_of};
 
 /// The time that a stranger has to show credentials, while others wait in the listener's backlog.
 const GRACE: Duration = Duration::from_secs(1);
@@ -29,17 +34,27 @@ const GRACE: Duration = Duration::from_secs(1);
 const MAX_CHARGED_BYTES: usize = 64 << 20;
 /// While there is no room, or no more files can be opened.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// About what it takes of the thread to accept a connection, to read or write, and for each byte. A
+/// frame of HTTP/2 can be as short as nine bytes.
+const ACCEPT_WORK: Duration = Duration::from_micros(50);
+const CALL_WORK: Duration = Duration::from_micros(20);
+const READ_BYTE_WORK: Duration = Duration::from_nanos(100);
+const WRITTEN_BYTE_WORK: Duration = Duration::from_nanos(20);
+/// Enough to show a token. A connection waits once, before this work, and then for each piece beyond it.
+const NEWCOMERS_WORK: Duration = Duration::from_millis(3);
 
 pub struct Reception {
     listener: TcpListener,
     max_strangers: usize,
     arrivals: u64,
+    /// What a connection's first bytes cost, if strangers are paced.
+    first_work: Option<Duration>,
     book: Arc<Mutex<Book>>,
 }
 
 /// Each open connection is in one of the two, by the number of its arrival, until it is hung up on.
-#[derive(Default)]
 struct Book {
+    pacer: Pacer,
     strangers: BTreeMap<u64, Stranger>,
     known: BTreeSet<u64>,
     charged_bytes: usize,
@@ -55,6 +70,9 @@ struct Stranger {
 pub struct Connection {
     socket: TcpStream,
     visit: Arc<Visit>,
+    /// Until its first bytes have come.
+    first_work: Option<Duration>,
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 /// How whoever checks a connection's credentials tells the reception what it found.
@@ -62,14 +80,33 @@ pub struct Visit {
     number: u64,
     has_credentials: AtomicBool,
     is_dismissed: AtomicBool,
+    network: IpAddr,
+    is_paced: AtomicBool,
+    spent: Mutex<Spent>,
+    /// Of the task that reads and writes.
+    waker: AtomicWaker,
     /// What that checker wants to remember from one request to the next.
     pub notes: Mutex<http::Extensions>,
     book: Arc<Mutex<Book>>,
 }
 
+#[derive(Default)]
+struct Spent {
+    work: Duration,
+    as_newcomer: Charge,
+    later: Charge,
+}
+
 impl Reception {
     pub fn new(listener: TcpListener, max_strangers: usize) -> Self {
-        Self { listener, max_strangers, arrivals: 0, book: Arc::default() }
+        let (strangers, known, charged_bytes) = Default::default();
+        let book = Book { pacer: Pacer::new(Instant::now()), strangers, known, charged_bytes };
+        Self { listener, max_strangers, arrivals: 0, first_work: None, book: Arc::new(book.into()) }
+    }
+
+    /// Bounds the time that strangers take too. The answer to a connection's first bytes takes `first_work`.
+    pub fn paced(self, first_work: Duration) -> Self {
+        Self { first_work: Some(first_work), ..self }
     }
 
     pub async fn accept(&mut self) -> Connection {
@@ -82,7 +119,13 @@ impl Reception {
     }
 
     async fn try_accept(&mut self) -> io::Result<Connection> {
-        let (socket, _) = self.listener.accept().await?;
+        if self.first_work.is_some() {
+            let wait = self.book.lock().pacer.spend_of_all(Instant::now(), ACCEPT_WORK);
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
+        }
+        let (socket, from) = self.listener.accept().await?;
         socket.set_nodelay(true)?;
         while !self.make_room() {
             sleep(ACCEPT_PAUSE).await;
@@ -92,9 +135,20 @@ impl Reception {
         self.arrivals += 1;
         let (number, book) = (self.arrivals, self.book.clone());
         book.lock().strangers.insert(number, stranger);
-        let (has_credentials, is_dismissed, notes) = Default::default();
-        let visit = Arc::new(Visit { number, has_credentials, is_dismissed, notes, book });
-        Ok(Connection { socket, visit })
+        let (has_credentials, is_dismissed, spent, waker, notes) = Default::default();
+        let (network, is_paced) = (network_of(from.ip()), self.first_work.is_some().into());
+        let visit = Visit {
+            number,
+            has_credentials,
+            is_dismissed,
+            network,
+            is_paced,
+            spent,
+            waker,
+            notes,
+            book,
+        };
+        Ok(Connection { socket, visit: visit.into(), first_work: self.first_work, pause: None })
     }
 
     /// Returns whether there is room now.
@@ -133,6 +187,16 @@ impl Book {
 impl Visit {
     /// If the known callers have their share of files already, it keeps a stranger's place.
     pub fn showed_credentials(&self) {
+        if self.is_paced.swap(false, Ordering::Relaxed) {
+            let Spent { as_newcomer, later, .. } = std::mem::take(&mut *self.spent.lock());
+            for (is_newcomer, charge) in [(true, as_newcomer), (false, later)] {
+                self.book
+                    .lock()
+                    .pacer
+                    .refund(Source { network: self.network, is_newcomer }, charge);
+            }
+            self.waker.wake();
+        }
         if self.has_credentials.swap(true, Ordering::Relaxed) {
             return;
         }
@@ -142,9 +206,43 @@ impl Visit {
         }
     }
 
-    /// Has the connection fail when it is next read or written, even if it has shown credentials.
+    /// For a connection at a paced port, whose credentials hold no longer.
+    pub fn pace_again(&self) {
+        self.is_paced.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits until a stranger may have so much `work` done. Fails, and hangs up, if that is too far off.
+    pub async fn take_turn(&self, work: Duration) -> io::Result<()> {
+        if let Some(turn) = self.spend(work) {
+            sleep_until(turn).await;
+        }
+        self.check_not_dismissed()
+    }
+
+    /// Returns until when it must wait, if it must.
+    fn spend(&self, work: Duration) -> Option<Instant> {
+        if !self.is_paced.load(Ordering::Relaxed) {
+            return None;
+        }
+        let (now, mut spent) = (Instant::now(), self.spent.lock());
+        let is_first = spent.work.is_zero();
+        spent.work += work;
+        let source = Source { network: self.network, is_newcomer: spent.work <= NEWCOMERS_WORK };
+        let charge = if source.is_newcomer { &mut spent.as_newcomer } else { &mut spent.later };
+        let turn = self.book.lock().pacer.spend(now, source, work, charge);
+        if source.is_newcomer && !is_first {
+            return None;
+        }
+        if turn.is_none() {
+            self.dismiss();
+        }
+        turn.filter(|turn| *turn > now)
+    }
+
+    /// Has the connection fail, even if it has shown credentials.
     pub fn dismiss(&self) {
         self.is_dismissed.store(true, Ordering::Relaxed);
+        self.waker.wake();
     }
 
     fn check_not_dismissed(&self) -> io::Result<()> {
@@ -176,6 +274,33 @@ impl Connection {
     pub fn visit(&self) -> Arc<Visit> {
         self.visit.clone()
     }
+
+    fn spend(&mut self, work: Duration) {
+        self.pause = self.visit.spend(work).map(|turn| Box::pin(sleep_until(turn)));
+    }
+
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.visit.waker.register(context.waker());
+        self.visit.check_not_dismissed()?;
+        if let Some(pause) = &mut self.pause
+            && self.visit.is_paced.load(Ordering::Relaxed)
+        {
+            ready!(pause.as_mut().poll(context));
+        }
+        self.pause = None;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_write_with(
+        &mut self,
+        context: &mut Context<'_>,
+        write: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_turn(context))?;
+        let written = ready!(write(Pin::new(&mut self.socket), context))?;
+        self.spend(CALL_WORK + WRITTEN_BYTE_WORK * written as u32);
+        Poll::Ready(Ok(written))
+    }
 }
 
 impl Drop for Connection {
@@ -192,10 +317,21 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.visit.check_not_dismissed()?;
+        if let Some(work) = self.first_work {
+            // A connection that says nothing costs nothing more.
+            if ready!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0])))? > 0 {
+                self.spend(work);
+            }
+            self.first_work = None;
+        }
+        ready!(self.poll_turn(context))?;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        let charged = self.visit.charge(buffer.filled().len() - before);
+        let read = buffer.filled().len() - before;
+        if read > 0 {
+            self.spend(CALL_WORK + READ_BYTE_WORK * read as u32);
+        }
+        let charged = self.visit.charge(read);
         Poll::Ready(charged.inspect_err(|_| buffer.set_filled(before)))
     }
 }
@@ -206,8 +342,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.visit.check_not_dismissed()?;
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        self.poll_write_with(context, |socket, context| socket.poll_write(context, bytes))
     }
 
     fn poll_write_vectored(
@@ -215,8 +350,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.visit.check_not_dismissed()?;
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        self.poll_write_with(context, |socket, context| socket.poll_write_vectored(context, slices))
     }
 
     fn is_write_vectored(&self) -> bool {

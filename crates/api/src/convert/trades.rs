@@ -1,5 +1,7 @@
 //! Legs, what clients make of them, and their outcomes.
 
+use std::collections::BTreeSet;
+
 use ledger::{
     Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Outcome,
     Problem, Sides, Trade, TradeKey, TradeState, TradeStatus, Update,
@@ -71,10 +73,8 @@ impl TryFrom<v1::InstructRequest> for Instruction {
     type Error = Problem;
 
     fn try_from(request: v1::InstructRequest) -> Result<Self, Problem> {
-        let sides = Sides {
-            parties: request.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
-            secret: request.sides_secret.parse()?,
-        };
+        let sides =
+            Sides { parties: parse_sides(&request.sides)?, secret: request.sides_secret.parse()? };
         let is_named = !(request.sides.is_empty() && request.sides_secret.is_empty());
         let instruction = Self {
             party: request.party.parse()?,
@@ -92,10 +92,18 @@ impl TryFrom<v1::CoordinateRequest> for Coordination {
     fn try_from(request: v1::CoordinateRequest) -> Result<Self, Problem> {
         let coordination = Self {
             key: key(&request.coordinator, &request.trade_id)?,
-            sides: request.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
+            sides: parse_sides(&request.sides)?,
         };
         coordination.check().map(|()| coordination)
     }
+}
+
+/// Repeats count too, since the codec may have cut a longer list.
+fn parse_sides(names: &[String]) -> Result<BTreeSet<ledger::Party>, Problem> {
+    if names.len() > ledger::MAX_SIDES {
+        return Err(Problem::new(ledger::Code::TooLarge, "A trade has at most 128 sides"));
+    }
+    names.iter().map(|name| name.parse()).collect()
 }
 
 impl From<Update> for v1::Update {

@@ -39,7 +39,7 @@ pub enum Command {
     Status(status::Arguments),
     /// List the nodes for Prometheus to scrape
     Targets(targets::Arguments),
-    /// Issue a token for a participant's API
+    /// Issue a token for a participant's API, or revoke one
     Token(token::Arguments),
 }
 

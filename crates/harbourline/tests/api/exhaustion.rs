@@ -1,5 +1,7 @@
 //! Neither a stranger nor one party can use up what a node's other callers need.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use api::token::{Claims, Parties};
@@ -173,10 +175,9 @@ async fn a_node_whose_clients_keep_it_busy_votes_from_another_thread() {
     committed(settle(&client, purchase("t3", 1)).await);
 }
 
-/// Each empty leg takes two bytes to send, and the legs are counted only once all have been decoded.
+/// Each empty leg takes two bytes to send, and over a hundred to hold (bug 417).
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known issue 417")]
 async fn one_request_takes_little_more_memory_than_its_own_size() {
     let test = TestCluster::start().await;
     let peak_mib =
@@ -185,20 +186,65 @@ async fn one_request_takes_little_more_memory_than_its_own_size() {
     let request =
         v1::SubmitRequest { legs: vec![Default::default(); 2_000_000], ..Default::default() };
     raw.stub().submit(raw.request(request)).await.unwrap_err();
-    assert!(peak_mib() < before + 64, "known issue 417: from {before} MiB to {}", peak_mib());
+
+    let sides = vec![String::new(); 2_000_000];
+    let call = Call::Coordinate(v1::CoordinateRequest {
+        coordinator: "bank-a".into(),
+        trade_id: "t1".into(),
+        sides: sides.clone(),
+        ..Default::default()
+    });
+    let calls = stream::iter([v1::ExchangeRequest { number: 1, call: Some(call), brief: true }]);
+    let mut answers = raw.stub().exchange(raw.request(calls)).await.unwrap().into_inner();
+    let answer = answers.message().await.unwrap().unwrap().answer;
+    assert!(matches!(answer, Some(Answer::Problem(it)) if it.code == "TOO_LARGE"));
+
+    let grant = vec![v1::Mandate { instruments: sides, ..Default::default() }];
+    let request = raw.request(v1::SetMandatesRequest { grant, ..Default::default() });
+    assert_eq!(trailer(raw.stub().set_mandates(request).await).code, Code::TooLarge);
+    assert!(peak_mib() < before + 64, "from {before} MiB to {}", peak_mib());
 }
 
-/// Each is checked on the API's one thread, and nothing counts the failures of a connection or an address.
+#[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known issue 417")]
+async fn so_does_one_request_in_json() {
+    let test = TestCluster::start().await;
+    let peak_mib =
+        || shell::Usage::of(test.nodes.pid("bank-a").unwrap()).unwrap().rss_kib_max >> 10;
+    let (curl, file) = (Curl::of(&test, "bank-a"), test.dir().join("legs.json"));
+    let options = ["--data-binary", &format!("@{}", file.display())];
+    let before = peak_mib();
+    for legs in [1_390_000, api::MAX_REQUEST_VALUES / 2 - 10] {
+        std::fs::write(&file, format!(r#"{{"legs":[{}{{}}]}}"#, "{},".repeat(legs))).unwrap();
+        assert_eq!(curl.call("/v1/submit", &options).await.status, 400);
+    }
+    assert!(peak_mib() < before + 64, "from {before} MiB to {}", peak_mib());
+}
+
+/// Each is checked on the API's one thread (bug 417). A slow machine only makes the flood take longer.
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stranger_cannot_have_bad_tokens_checked_without_end() {
+    const AT_ONCE: usize = 50;
     let test = TestCluster::start().await;
     let token = test.profile("bank-b").token;
     let stranger = Raw::connect(Profile { token, ..test.profile("bank-a") }).await;
-    let mut checked = 0;
-    for _ in 0..500 {
-        let answer = stranger.stub().get_offset(stranger.request(v1::GetOffsetRequest {})).await;
-        checked += usize::from(answer.unwrap_err().code() == tonic::Code::Unauthenticated);
-    }
-    assert!(checked < 250, "known issue 417: {checked} of 500 were checked");
+    let checked = AtomicUsize::new(0);
+    let flood = join_all((0..AT_ONCE).map(async |_| {
+        loop {
+            let request = stranger.request(v1::GetOffsetRequest {});
+            let code = stranger.stub().get_offset(request).await.unwrap_err().code();
+            checked.fetch_add(usize::from(code == tonic::Code::Unauthenticated), Relaxed);
+        }
+    }));
+    let began = std::time::Instant::now();
+    let watch = async {
+        while checked.load(Relaxed) < 4_000 {
+            let newcomer = Raw::connect(test.profile("bank-a")).await;
+            newcomer.stub().get_offset(newcomer.request(v1::GetOffsetRequest {})).await.unwrap();
+            let (checked, elapsed) = (checked.load(Relaxed), began.elapsed());
+            let allowed = 2_000 + elapsed.as_millis() as usize;
+            assert!(checked < allowed, "{checked} were checked in {elapsed:?}");
+        }
+    };
+    tokio::select! { () = in_time(watch) => {}, _ = flood => {} }
 }

@@ -120,23 +120,43 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
     assert_eq!(failed(end), Code::Unauthenticated);
 }
 
-/// The only remedy is to replace the key under which all of the node's tokens were made.
+/// Bug 417.
 #[tokio::test]
-#[should_panic(expected = "known issue 417")]
 async fn a_stolen_token_can_be_revoked_alone() {
     let test = TestCluster::start().await;
-    let stolen = holder_of(&test, Claims::new(Parties::All, Parties::All, 100 * PATIENCE)).await;
-    let other = test.client("bank-b").await;
-    test.nodes.kill("custodian").unwrap();
-    let key_of = |node| test.cluster().node_dir(node).join("keys/token.key");
-    std::fs::copy(key_of("bank-a"), key_of("custodian")).unwrap();
-    test.bring_up("custodian").await;
+    let file = test.cluster().node_file("custodian");
+    let claims = Claims::new(Parties::All, Parties::All, 100 * PATIENCE);
+    let [token, alike] = [(); 2].map(|()| cluster::issue_token(&file, &claims).unwrap());
+    let holder = async |token: &str| {
+        let profile = Profile { token: token.to_owned(), ..test.profile("bank-b") };
+        Client::connect(&profile).await.unwrap()
+    };
+    let (stolen, others) =
+        (holder(&token).await, [holder(&alike).await, test.client("bank-b").await]);
+    let mut batches = stolen.follow(&party("bank-b"), Offset::ZERO);
+    in_time(batches.try_next()).await.unwrap();
+
+    let revoke = |token: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_harbourline"));
+        command.arg("token").arg(&file).args(["--revoke", token]).output().unwrap().status.success()
+    };
+    assert!(!revoke(&token[1..]), "a token that was copied wrongly passes for revoked");
+    assert!(revoke(&token));
+    let end = in_time(batches.collect::<Vec<_>>()).await.pop().unwrap();
+    assert_eq!(failed(end), Code::Unauthenticated);
 
     let is_refused = async |client: &Client| match client.offset().await {
         Ok(_) => Some(false),
         Err(problem) => (problem.code == Code::Unauthenticated).then_some(true),
     };
-    assert!(eventually("it is answered", async || is_refused(&stolen).await).await);
-    let is_other_refused = eventually("it is answered", async || is_refused(&other).await).await;
-    assert!(!is_other_refused, "known issue 417: every token has gone with the stolen one");
+    for is_restarted in [false, true] {
+        if is_restarted {
+            test.nodes.kill("custodian").unwrap();
+            test.bring_up("custodian").await;
+        }
+        assert!(eventually("it is answered", async || is_refused(&stolen).await).await);
+        for other in &others {
+            assert!(!eventually("it is answered", async || is_refused(other).await).await);
+        }
+    }
 }

@@ -1,5 +1,10 @@
 //! A caller that never reads its answers cannot fill a node's memory, with a token or without.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
 use api::v1;
 use client::Holdings;
 use futures::{StreamExt, stream};
@@ -118,17 +123,21 @@ fn resident_mib(test: &TestCluster) -> usize {
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
 }
 
-/// An exchange whose answers are not read takes no more calls. Those wait in the connection's window,
-/// where nothing counts them.
+/// An exchange whose answers are not read takes no more calls. Those must not wait in the connection's
+/// window, where nothing counts them (bug 488).
 #[tokio::test]
-#[should_panic(expected = "known issue 488")]
 async fn a_token_cannot_multiply_its_budgets_by_opening_connections() {
     let [unsent_bytes, unfinished_bytes] = [4u64 << 20, 32 << 20].map(|it| it.try_into().unwrap());
     let quota = cluster::TokenQuota { unsent_bytes, unfinished_bytes, ..Default::default() };
     let test = crate::quotas::market_with(quota).await;
     let call = v1::SubmitRequest { trade_id: "t".repeat(16 << 10), ..Default::default() };
     let call = Some(v1::exchange_request::Call::Submit(call));
-    let request = move |number| v1::ExchangeRequest { number, call: call.clone(), brief: true };
+    let sent = Arc::new(AtomicU64::new(0));
+    let counter = sent.clone();
+    let request = move |number| {
+        counter.fetch_add(1, Relaxed);
+        v1::ExchangeRequest { number, call: call.clone(), brief: true }
+    };
     let (before, mut unread) = (resident_mib(&test), Vec::new());
     for _ in 0..8 {
         let deaf = deaf_connection(&test).await;
@@ -138,10 +147,71 @@ async fn a_token_cannot_multiply_its_budgets_by_opening_connections() {
         };
         unread.push(in_time(futures::future::join_all((0..24).map(open))).await);
     }
-    let began = std::time::Instant::now();
-    while began.elapsed() < PATIENCE {
+    let (began, mut last_sent) = (Instant::now(), (0, Instant::now()));
+    // Once the node takes no more, it has all that it will hold.
+    while began.elapsed() < PATIENCE && last_sent.1.elapsed() < Duration::from_secs(3) {
         let grown = resident_mib(&test).saturating_sub(before);
-        assert!(grown < 100, "known issue 488: it holds {grown} MiB for budgets of 36 MiB");
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        assert!(grown < 100, "it holds {grown} MiB for budgets of 36 MiB");
+        if sent.load(Relaxed) != last_sent.0 {
+            last_sent = (sent.load(Relaxed), Instant::now());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    test.client("pension-fund").await.offset().await.unwrap();
+}
+
+/// Bug 488.
+#[tokio::test]
+async fn one_connection_too_many_closes_the_callers_idlest_and_nobody_elses() {
+    let quota = cluster::TokenQuota { connections: 2.try_into().unwrap(), ..Default::default() };
+    let test = crate::quotas::market_with(quota).await;
+    let follow = async |party: &str| {
+        let raw = Raw::connect(test.profile(party)).await;
+        let request = v1::FollowUpdatesRequest { party: party.into(), ..Default::default() };
+        raw.stub().follow_updates(raw.request(request)).await.unwrap().into_inner()
+    };
+    let (neighbour, mut idlest) = (follow("pension-fund").await, follow("bank-b").await);
+    let others = [neighbour, follow("bank-b").await, follow("bank-b").await];
+    in_time(async { while let Ok(Some(_)) = idlest.message().await {} }).await;
+    for mut stream in others {
+        for _ in 0..3 {
+            in_time(stream.message()).await.unwrap().unwrap();
+        }
+    }
+}
+
+/// An exchange keeps the buffer of its largest call, and a request its headers until its body has come (bug 418).
+#[tokio::test]
+async fn what_open_requests_keep_counts_against_their_token() {
+    let unfinished_bytes = (4u64 << 20).try_into().unwrap();
+    let quota = cluster::TokenQuota { unfinished_bytes, ..Default::default() };
+    let test = crate::quotas::market_with(quota).await;
+    let raw = Raw::connect(test.profile("bank-b")).await;
+    let call = v1::SubmitRequest { trade_id: "t".repeat(1 << 20), ..Default::default() };
+    let call = Some(v1::exchange_request::Call::Submit(call));
+    let mut open = Vec::new();
+    let refusal = loop {
+        assert!(open.len() < 10, "the node keeps the buffer of every exchange");
+        let calls = [v1::ExchangeRequest { number: 1, call: call.clone(), brief: true }];
+        let calls = raw.request(stream::iter(calls).chain(stream::pending()));
+        let mut answers = raw.stub().exchange(calls).await.unwrap().into_inner();
+        match in_time(answers.message()).await {
+            Ok(_) => open.push(answers),
+            refused => break trailer(refused),
+        }
+    };
+    assert_eq!(refusal.code, Code::QuotaExceeded);
+
+    let raw = Raw::connect(test.profile("pension-fund")).await;
+    let begin = |_| {
+        let body =
+            axum::body::Body::from_stream(stream::pending::<Result<Vec<u8>, tonic::Status>>());
+        let request = http::Request::post("/harbourline.v1.Ledger/Submit")
+            .header("authorization", format!("Bearer {}", test.profile("pension-fund").token))
+            .header("padding", "p".repeat(200_000));
+        Box::pin(raw.channel.clone().oneshot(request.body(tonic::body::Body::new(body)).unwrap()))
+    };
+    let (refused, ..) = in_time(futures::future::select_all((0..40).map(begin))).await;
+    let refused = tonic::Status::from_header_map(refused.unwrap().headers()).unwrap();
+    assert_eq!(api::to_problem(&refused).unwrap().code, Code::QuotaExceeded);
 }

@@ -43,6 +43,7 @@ pub async fn serve(
 ) -> Result<(), NodeError> {
     let tokens = Secret::read(&config.token_key)?.text.parse::<TokenKey>();
     let tokens = tokens.map_err(|error| NodeError::bad_key_file(&config.token_key, error))?;
+    let tokens = tokens.heeding(access::follow_revocations(&config.token_key).await?);
     let provider = config.identity_provider.clone().map(|config| Provider::new(*config));
     let provider = provider.transpose()?.map(Arc::new);
     if let Some(provider) = provider.clone() {

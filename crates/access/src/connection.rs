@@ -1,0 +1,50 @@
+//! Whom a connection, and the calls on it that have no token, count against.
+//!
+//! That is the last caller that showed a token on it. Until there is one, the port's reception bounds
+//! it, and an account of its own keeps a tally, which that first caller takes over.
+
+use std::sync::Arc;
+
+use api::token::Claims;
+use shell::Visit;
+
+use crate::quota::Seat;
+use crate::{Account, Accounts, Unsent};
+
+#[derive(Clone)]
+struct LastCaller {
+    claims: Arc<Claims>,
+    account: Account,
+    _seat: Arc<Seat>,
+}
+
+#[derive(Clone)]
+struct Tally(Account);
+
+/// For a call with a good token.
+pub(crate) fn caller(visit: &Arc<Visit>, accounts: &Accounts, claims: &Arc<Claims>) -> Account {
+    visit.showed_credentials();
+    let account = accounts.of(claims);
+    let mut notes = visit.notes.lock();
+    notes.remove::<LastCaller>();
+    let _seat = Arc::new(account.seat(visit));
+    notes.insert(LastCaller { claims: claims.clone(), account: account.clone(), _seat });
+    if let Some(Tally(tally)) = notes.remove() {
+        let taken_over = Unsent::new(account.clone());
+        taken_over.hold(tally.close(), visit);
+        notes.insert(taken_over);
+    }
+    account
+}
+
+/// For any other call. A connection whose token has expired or been revoked is paced as a stranger's.
+pub(crate) fn stranger(visit: &Visit) -> Account {
+    let mut notes = visit.notes.lock();
+    let Some(LastCaller { claims, account, .. }) = notes.get() else {
+        return notes.get_or_insert_with(|| Tally(Account::tally())).0.clone();
+    };
+    if claims.check_live().is_err() {
+        visit.pace_again();
+    }
+    account.clone()
+}
