@@ -269,9 +269,9 @@ async fn accept(
         };
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
-        let (turn, offloader) = (handshakes.begin(source.ip()), offloader.clone());
+        let (handshake, offloader) =
+            (handshakes.accept(tls, socket, source.ip()), offloader.clone());
         tasks.spawn(async move {
-            let handshake = async move { turn.run(tls.accept(socket)).await };
             let (identity, socket) =
                 timeout(HANDSHAKE_TIMEOUT, offloader.in_pool(handshake)).await??;
             let ended = match identity {

@@ -9,6 +9,7 @@ mod fingerprint;
 pub mod frame;
 pub mod hardware;
 pub mod health;
+mod knock;
 pub mod metrics;
 mod net;
 pub mod objects;

@@ -6,6 +6,8 @@
 //! Both ends agree on the format version in the handshake, by ALPN, so it costs no round trip. Each
 //! offers `harbourline/N` and then plain `harbourline`. Ends that have only the second in common
 //! write their marks to each other, and hang up. A build from before versions offers neither.
+//!
+//! A caller's first message also has a [knock](crate::knock), by which a replica tells it from a flood.
 
 use std::fmt::Display;
 use std::io;
@@ -15,17 +17,18 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{Acceptor, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::version::Version;
-use crate::{Fingerprint, Identity, NodeError};
+use crate::{Fingerprint, Identity, NodeError, knock};
 
 const ANY_VERSION: &str = "harbourline";
 
@@ -53,7 +56,15 @@ pub struct Tls {
     /// The file of the sequencers' pins, and what it last had.
     sequencers: Arc<(PathBuf, Mutex<Pins>)>,
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+/// A connection whose caller has sent its first message.
+pub struct Hello {
+    /// The pin of the certificate that it has knocked with. It proves nothing, since a knock can be copied.
+    pub knock: Option<Fingerprint>,
+    handshake: StartHandshake<TcpStream>,
 }
 
 impl Tls {
@@ -88,10 +99,14 @@ impl Tls {
                 builder.with_client_auth_cert(vec![own.clone()], secret.clone_key())
             })
             .map_err(unusable(key))?;
+        let signer = provider.key_provider.load_private_key(secret.clone_key());
+        let knock = signer.and_then(|it| knock::make(&own, &*it)).map_err(unusable(key))?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
-                builder.with_client_cert_verifier(verifier).with_single_cert(vec![own], secret)
+                builder
+                    .with_client_cert_verifier(verifier.clone())
+                    .with_single_cert(vec![own], secret)
             })
             .map_err(unusable(key))?;
         // Without resumption, every connection proves its certificate afresh.
@@ -100,9 +115,10 @@ impl Tls {
             client.alpn_protocols =
                 vec![format!("{ANY_VERSION}/{}", version.0).into(), ANY_VERSION.into()];
             server.alpn_protocols = client.alpn_protocols.clone();
+            client.alpn_protocols.extend(knock);
         }
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { identity, version, sequencers, connector, acceptor })
+        let (connector, server) = (Arc::new(client).into(), Arc::new(server));
+        Ok(Self { identity, version, sequencers, connector, server, verifier })
     }
 
     pub fn identity(&self) -> Identity {
@@ -118,8 +134,21 @@ impl Tls {
 
     /// Fails unless the caller proves an identity that the authority issued, and has this version.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Connection)> {
+        self.answer(self.hear(socket).await?).await
+    }
+
+    /// The first half of [`accept`](Self::accept), which needs no round trip.
+    pub async fn hear(&self, socket: TcpStream) -> io::Result<Hello> {
         socket.set_nodelay(true)?;
-        let connection = self.acceptor.accept(socket).await?;
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let certificate =
+            handshake.client_hello().alpn().and_then(|it| knock::check(it, &*self.verifier));
+        Ok(Hello { knock: certificate.as_ref().and_then(pin_in), handshake })
+    }
+
+    /// The second half.
+    pub async fn answer(&self, hello: Hello) -> io::Result<(Identity, Connection)> {
+        let connection = hello.handshake.into_stream(self.server.clone()).await?;
         let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = certificate.and_then(identity_in).ok_or(io::ErrorKind::PermissionDenied)?;
         Ok((identity, self.agree(identity, connection.into()).await?))
@@ -228,6 +257,26 @@ mod tests {
         assert_eq!(meet(&server, &client, Identity::Sequencer(1)).await, None);
         assert_eq!(meet(&server, &node(&theirs, &ours, member), replica).await, None);
         assert_eq!(meet(&client, &client, member).await, None);
+    }
+
+    /// Any stranger can get a replica's certificate, by beginning a handshake with it.
+    #[test]
+    fn a_knock_takes_a_certificate_of_the_authority_and_its_key() {
+        let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+        let server = node(&ours, &ours, Identity::Sequencer(0));
+        let [member, stranger] = [&ours, &theirs].map(|signer| {
+            let directory = tempfile::tempdir().unwrap();
+            let files = signer.issue_files(Identity::Member(7), directory.path()).unwrap();
+            let key = PrivateKeyDer::from_pem_file(&files.key).unwrap();
+            let key = rustls::crypto::aws_lc_rs::sign::any_supported_type(&key).unwrap();
+            (CertificateDer::from_pem_file(&files.certificate).unwrap(), key)
+        });
+        let knocks = [(&member, &member), (&member, &stranger), (&stranger, &stranger)];
+        let heard = knocks.map(|((certificate, _), (_, key))| {
+            let protocols = knock::make(certificate, &**key).unwrap();
+            knock::check(protocols.iter().map(Vec::as_slice), &*server.verifier).is_some()
+        });
+        assert_eq!(heard, [true, false, false]);
     }
 
     #[test]

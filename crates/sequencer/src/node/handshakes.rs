@@ -3,29 +3,67 @@
 //! Anybody who can reach the port can be one. So the oldest makes way for the newest: if the newest
 //! waited instead, a few thousand idle sockets would keep every member and replica out. It is the oldest from the
 //! address that has most, so that a flood from a few addresses displaces only itself.
+//!
+//! A caller whose first message has a node's knock moves to a second set of places, which are shared
+//! out by certificate. No stranger reaches those, from however many addresses.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
 
+use shell::tls::{Connection, Tls};
+use shell::{Fingerprint, Identity};
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
 pub struct Handshakes {
+    strangers: Places<IpAddr>,
+    nodes: Arc<Mutex<Places<Fingerprint>>>,
+}
+
+struct Places<Source> {
     capacity: usize,
     /// Oldest first, each with its source. Dropping one ends its handshake.
-    latest: VecDeque<(IpAddr, oneshot::Sender<()>)>,
+    latest: VecDeque<(Source, oneshot::Sender<()>)>,
 }
 
 /// It lasts until the capacity is full, and it is the oldest of the source that has most.
-pub struct Turn(oneshot::Receiver<()>);
+struct Turn(oneshot::Receiver<()>);
 
 impl Handshakes {
     pub fn new(capacity: usize) -> Self {
+        Self { strangers: Places::new(capacity), nodes: Arc::new(Places::new(capacity).into()) }
+    }
+
+    pub fn accept(
+        &mut self,
+        tls: Tls,
+        socket: TcpStream,
+        from: IpAddr,
+    ) -> impl Future<Output = io::Result<(Identity, Connection)>> + use<> {
+        let (mut turn, nodes) = (self.begin(from), self.nodes.clone());
+        async move {
+            let hello = turn.run(tls.hear(socket)).await?;
+            if let Some(certificate) = hello.knock {
+                turn = nodes.lock().expect("nothing panics under the lock").begin(certificate);
+            }
+            turn.run(tls.answer(hello)).await
+        }
+    }
+
+    fn begin(&mut self, from: IpAddr) -> Turn {
+        self.strangers.begin(shell::network_of(from))
+    }
+}
+
+impl<Source: Copy + Ord> Places<Source> {
+    fn new(capacity: usize) -> Self {
         Self { capacity, latest: VecDeque::new() }
     }
 
-    pub fn begin(&mut self, from: IpAddr) -> Turn {
+    fn begin(&mut self, source: Source) -> Turn {
         if self.latest.len() == self.capacity {
             self.latest.retain(|(_, turn)| !turn.is_closed());
         }
@@ -38,11 +76,6 @@ impl Handshakes {
                 sources.into_values().max_by_key(|(count, oldest)| (*count, Reverse(*oldest)));
             self.latest.remove(busiest.map_or(0, |(_, oldest)| oldest));
         }
-        // One machine may have a whole IPv6 network to itself.
-        let source = match from.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
         let (kept, turn) = oneshot::channel();
         self.latest.push_back((source, kept));
         Turn(turn)
@@ -50,11 +83,11 @@ impl Handshakes {
 }
 
 impl Turn {
-    pub async fn run<T>(self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    async fn run<T>(&mut self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         tokio::select! {
             biased;
             done = handshake => done,
-            _ = self.0 => Err(io::Error::other("later callers have taken its place")),
+            _ = &mut self.0 => Err(io::Error::other("later callers have taken its place")),
         }
     }
 }
@@ -68,7 +101,8 @@ mod tests {
     #[tokio::test]
     async fn idle_callers_make_way_oldest_first() {
         let mut handshakes = Handshakes::new(2);
-        let [oldest, mut idle, member] = [(); 3].map(|()| handshakes.begin([10, 0, 0, 1].into()));
+        let [mut oldest, mut idle, mut member] =
+            [(); 3].map(|()| handshakes.begin([10, 0, 0, 1].into()));
         assert!(member.run(ready(Ok(()))).await.is_ok());
         assert!(oldest.run(pending::<io::Result<()>>()).await.is_err());
         assert_eq!(idle.0.try_recv(), Err(oneshot::error::TryRecvError::Empty));
@@ -88,9 +122,39 @@ mod tests {
         assert!(survives_a_flood(|number| [0x2001, 0xdb8, 0, 0, 0, 0, 0, number.into()].into()));
     }
 
-    #[test]
-    #[should_panic(expected = "known issue 417")]
-    fn so_does_a_flood_from_as_many_addresses_as_there_are_places() {
-        assert!(survives_a_flood(|number| [10, 9, 9, number].into()), "known issue 417");
+    /// Bug 417. The flood comes while the replica's answer is on its way to the member.
+    #[tokio::test]
+    async fn so_does_a_flood_from_as_many_addresses_as_there_are_places_or_from_the_members_own() {
+        let (authority, replica) = (shell::Authority::generate().unwrap(), Identity::Sequencer(0));
+        let [server, client] = [replica, Identity::Member(7)].map(|identity| {
+            let folder = tempfile::tempdir().unwrap();
+            Tls::load(&authority.issue_files(identity, folder.path()).unwrap()).unwrap()
+        });
+        let [port, relay] = [(); 2].map(|()| shell::listen("127.0.0.1:0").unwrap());
+        let address = relay.local_addr().unwrap().to_string();
+        let dialled = tokio::spawn(async move { client.connect(&address, replica).await });
+        let (mut near, _) = relay.accept().await.unwrap();
+        let mut far = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        let mut handshakes = Handshakes::new(8);
+        let socket = port.accept().await.unwrap().0;
+        let accepted = tokio::spawn(handshakes.accept(server, socket, [10, 0, 0, 1].into()));
+
+        let ((mut from_member, mut to_member), (mut from_replica, mut to_replica)) =
+            (near.split(), far.split());
+        let flood_and_answer = async {
+            from_replica.peek(&mut [0]).await.unwrap();
+            let sources = (0..100).map(|number| [10, 9, 9, number]).chain([[10, 0, 0, 1]; 100]);
+            let _flood = Vec::from_iter(sources.map(|it| handshakes.begin(it.into())));
+            tokio::io::copy(&mut from_replica, &mut to_member).await
+        };
+        let relay = async {
+            let _ =
+                tokio::join!(tokio::io::copy(&mut from_member, &mut to_replica), flood_and_answer);
+            pending().await
+        };
+        let accepted =
+            tokio::select! { accepted = accepted => accepted.unwrap(), never = relay => never };
+        assert_eq!(accepted.unwrap().0, Identity::Member(7));
+        dialled.await.unwrap().unwrap();
     }
 }
