@@ -15,4 +15,4 @@ the server's port would no longer have been plain S3.
 
 **The cost.** Each download is hashed once at either end, and a proxy in front of the server must pass on two headers.
 
-**What is left.** Whoever is on the path can still repeat a request for a day, a deletion included. That is part of bug 417.
+**What is left.** Whoever is on the path can still repeat a request for a day, a deletion included. [SECURITY.md](../SECURITY.md#the-api) says so.

@@ -201,6 +201,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
 - 418: [open requests kept memory that no budget counted](418-open-requests-kept-memory.md)
+- 419: [a tenant could fill the object server's memory](419-a-tenant-fills-the-object-servers-memory.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)

@@ -8,14 +8,12 @@ use std::sync::Arc;
 use api::token::Claims;
 use shell::Visit;
 
-use crate::quota::Seat;
 use crate::{Account, Accounts, Unsent};
 
 #[derive(Clone)]
 struct LastCaller {
     claims: Arc<Claims>,
     account: Account,
-    _seat: Arc<Seat>,
 }
 
 #[derive(Clone)]
@@ -25,10 +23,9 @@ struct Tally(Account);
 pub(crate) fn caller(visit: &Arc<Visit>, accounts: &Accounts, claims: &Arc<Claims>) -> Account {
     visit.showed_credentials();
     let account = accounts.of(claims);
+    account.seat(visit);
     let mut notes = visit.notes.lock();
-    notes.remove::<LastCaller>();
-    let _seat = Arc::new(account.seat(visit));
-    notes.insert(LastCaller { claims: claims.clone(), account: account.clone(), _seat });
+    notes.insert(LastCaller { claims: claims.clone(), account: account.clone() });
     if let Some(Tally(tally)) = notes.remove() {
         let taken_over = Unsent::new(account.clone());
         taken_over.hold(tally.close(), visit);

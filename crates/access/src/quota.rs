@@ -2,18 +2,18 @@
 //!
 //! Tokens that allow the same are one caller, or a party could make itself many by signing in again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::num::NonZero;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use api::token::{Claims, Parties};
 use ledger::{Code, Problem};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shell::Visit;
+use shell::{Seats, Visit};
 use stream::{LeakyBucket, Quota, Timestamp};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -124,14 +124,7 @@ struct Usage {
     max_unfinished_bytes: AtomicU64,
     unsent_bytes: AtomicU64,
     reads: Arc<Semaphore>,
-    connections: Mutex<Connections>,
-}
-
-#[derive(Default)]
-struct Connections {
-    calls: u64,
-    /// By the number of each one's last call.
-    open: BTreeMap<u64, Weak<Visit>>,
+    connections: Seats,
 }
 
 impl Usage {
@@ -144,7 +137,7 @@ impl Usage {
 
 impl Account {
     fn new(quota: TokenQuota) -> Self {
-        let (buckets, unfinished_bytes, unsent_bytes, connections) = Default::default();
+        let (buckets, unfinished_bytes, unsent_bytes) = Default::default();
         let (opened, reads) = (Instant::now(), Arc::new(Semaphore::new(CONCURRENT_READS)));
         Self(Some(Arc::new(Usage {
             quota,
@@ -154,7 +147,7 @@ impl Account {
             max_unfinished_bytes: quota.unfinished_bytes.get().into(),
             unsent_bytes,
             reads,
-            connections,
+            connections: Seats::new(quota.connections.get() as usize),
         })))
     }
 
@@ -172,19 +165,10 @@ impl Account {
     }
 
     /// Counts a connection on which a call has just come, and closes another if there are too many.
-    ///
-    /// If the newest were refused, connections whose other end has gone would shut the caller out.
-    pub(crate) fn seat(&self, visit: &Arc<Visit>) -> Seat {
-        let Some(usage) = &self.0 else { return Seat { account: self.clone(), call: 0 } };
-        let mut connections = usage.connections.lock();
-        connections.calls += 1;
-        let call = connections.calls;
-        connections.open.insert(call, Arc::downgrade(visit));
-        let is_over = connections.open.len() as u64 > usage.quota.connections.get();
-        let idlest = if is_over { connections.open.pop_first() } else { None };
-        drop(connections);
-        idlest.and_then(|(_, visit)| visit.upgrade()).inspect(|visit| visit.dismiss());
-        Seat { account: self.clone(), call }
+    pub(crate) fn seat(&self, visit: &Arc<Visit>) {
+        if let Some(usage) = &self.0 {
+            usage.connections.take(visit);
+        }
     }
 
     fn is_idle(&self) -> bool {
@@ -251,20 +235,6 @@ impl Account {
     /// For one request's body. `None` if there is no quota.
     pub(crate) fn begin_request(&self) -> Option<Unfinished> {
         self.0.clone().map(|usage| Unfinished { usage, bytes: 0 })
-    }
-}
-
-/// One of a caller's connections.
-pub(crate) struct Seat {
-    account: Account,
-    call: u64,
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        if let Some(usage) = &self.account.0 {
-            usage.connections.lock().open.remove(&self.call);
-        }
     }
 }
 

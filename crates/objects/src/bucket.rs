@@ -19,10 +19,12 @@ use tokio::sync::RwLock;
 use tokio::time::timeout;
 
 use crate::metrics::METRICS;
-use crate::quota::FolderQuota;
+use crate::quota::{FolderQuota, Unsent};
 
 /// Longer than a node waits. An upload whose sender was cut off must give its folder's memory back.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
+/// What a listing counts for, since its size is not known until it has been made.
+const LISTING_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Bucket {
     store: Arc<dyn ObjectStore>,
@@ -48,7 +50,9 @@ impl Bucket {
         let folder = credentials.and_then(|it| self.folders.get(&it.access_key));
         let folder = folder.ok_or_else(|| s3_error!(AccessDenied))?;
         let visit = request.extensions.get::<Arc<Visit>>();
-        visit.expect("each request has its connection's").showed_credentials();
+        let visit = visit.expect("each request has its connection's");
+        visit.showed_credentials();
+        self.quotas[folder].begin_call(visit);
         Ok(folder)
     }
 
@@ -57,6 +61,12 @@ impl Bucket {
         let is_own = path.prefix_matches(self.folder_of(request)?);
         if is_own { Ok(path) } else { Err(s3_error!(AccessDenied)) }
     }
+}
+
+fn holding<T>(unsent: Unsent, output: T) -> S3Response<T> {
+    let mut response = S3Response::new(output);
+    response.extensions.insert(unsent);
+    response
 }
 
 /// Refuses `.` and `..`, so that a prefix cannot be left again.
@@ -118,15 +128,20 @@ impl S3 for Bucket {
         let options = GetOptions::new().with_range(range.clone());
         let found = self.store.get_opts(&path, options).await.map_err(failed)?;
         let (part, size) = (found.range.clone(), found.meta.size);
+        let quota = &self.quotas[self.folder_of(&request)?];
+        let unsent = quota.begin_answer(part.end.saturating_sub(part.start)).await;
         let content = found.bytes().await.map_err(failed)?;
         METRICS.got_bytes.inc_by(content.len() as u64);
         let last = part.end.saturating_sub(1);
-        Ok(S3Response::new(GetObjectOutput {
-            content_length: Some(content.len() as i64),
-            content_range: range.map(|_| format!("bytes {}-{last}/{size}", part.start)),
-            body: Some(StreamingBlob::from(Body::from(content))),
-            ..GetObjectOutput::default()
-        }))
+        Ok(holding(
+            unsent,
+            GetObjectOutput {
+                content_length: Some(content.len() as i64),
+                content_range: range.map(|_| format!("bytes {}-{last}/{size}", part.start)),
+                body: Some(StreamingBlob::from(Body::from(content))),
+                ..GetObjectOutput::default()
+            },
+        ))
     }
 
     /// In one page. A prefix is a whole folder, and any delimiter is taken for a slash.
@@ -140,6 +155,7 @@ impl S3 for Bucket {
             true => own.clone(),
             false => self.path(&request, asked)?,
         };
+        let unsent = self.quotas[own].begin_answer(LISTING_BYTES).await;
         let (found, folders) = if request.input.delimiter.is_some() {
             let listed = self.store.list_with_delimiter(Some(&folder)).await.map_err(failed)?;
             (listed.objects, listed.common_prefixes)
@@ -154,12 +170,15 @@ impl S3 for Bucket {
         }));
         let folders = folders.iter().map(|it| CommonPrefix { prefix: Some(format!("{it}/")) });
         objects.sort_by(|a, b| a.key.cmp(&b.key));
-        Ok(S3Response::new(ListObjectsV2Output {
-            contents: Some(objects),
-            common_prefixes: Some(folders.collect()),
-            is_truncated: Some(false),
-            ..ListObjectsV2Output::default()
-        }))
+        Ok(holding(
+            unsent,
+            ListObjectsV2Output {
+                contents: Some(objects),
+                common_prefixes: Some(folders.collect()),
+                is_truncated: Some(false),
+                ..ListObjectsV2Output::default()
+            },
+        ))
     }
 
     async fn delete_objects(

@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
@@ -36,7 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::bucket::Bucket;
 use self::labelling::label_if_new;
-use self::quota::{FolderQuota, Limit};
+use self::quota::{FolderQuota, Limit, Unsent};
 
 /// The only bucket, and the name of its folder in the data directory.
 pub const BUCKET: &str = "ledger";
@@ -45,6 +46,8 @@ const MAX_STRANGERS: usize = 1024;
 /// S3 allows a quarter of an hour. Here one wrong clock, this server's, would then stop all backups.
 /// A request that is played again does little harm, as a name is never used for other contents.
 const MAX_CLOCK_ERROR_S: u32 = 24 * 3600;
+/// A deletion is held whole before it is carried out. This is enough for S3's thousand names.
+const MAX_DELETION_BYTES: usize = 256 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +142,7 @@ impl Service {
         service.set_auth(auth);
         let mut settings = S3Config::default();
         settings.presigned_url_max_skew_time_secs = MAX_CLOCK_ERROR_S;
+        settings.xml_max_body_size = MAX_DELETION_BYTES;
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(settings))));
         Ok(Self { s3: service.build(), proof_keys })
     }
@@ -152,11 +156,25 @@ impl Service {
         }
         let key = screen::key_id(&request).and_then(|key_id| self.proof_keys.get(key_id));
         let answer = self.s3.call(HttpRequest::from_parts(request, body)).await?;
-        let Some((key, challenge)) = key.zip(challenge) else { return Ok(answer) };
         let (mut answer, mut body) = answer.into_parts();
         let body = body.store_all_limited(usize::MAX).await.map_err(HttpError::new)?;
-        key.prove(&challenge, &mut answer, &body);
+        if let Some((key, challenge)) = key.zip(challenge) {
+            key.prove(&challenge, &mut answer, &body);
+        }
+        let body = Bytes::from_owner(Counted { body, _unsent: answer.extensions.remove() });
         Ok(HttpResponse::from_parts(answer, body.into()))
+    }
+}
+
+/// The connection drops it once it is written.
+struct Counted {
+    body: Bytes,
+    _unsent: Option<Unsent>,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
     }
 }
 
@@ -174,8 +192,9 @@ async fn accept(listener: TcpListener, service: Arc<Service>) -> Result<(), Node
         });
         while connections.try_join_next().is_some() {}
         connections.spawn(async move {
-            let (http, service) =
-                (Builder::new(TokioExecutor::new()), TowerToHyperService::new(service));
+            // So a connection has one call at a time, and the bound on connections is one on calls.
+            let http = Builder::new(TokioExecutor::new()).http1_only();
+            let service = TowerToHyperService::new(service);
             if let Err(error) = http.serve_connection(TokioIo::new(connection), service).await {
                 tracing::debug!(%error, "a connection ended");
             }

@@ -9,13 +9,17 @@
 //! threshold, it would grow until the disk was full.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use shell::{Seats, Visit};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-/// Twice the largest segment of the log. A folder's uploads in progress share this much memory.
+/// Twice the largest segment of the log. A folder's uploads in progress share this much memory, and
+/// its answers as much again.
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
+const MAX_CONNECTIONS: usize = 512;
 const FREE_SPACE_FACTOR: u64 = 2;
 /// A member needs few files, so it gets only a small part of the inodes that are still free.
 const FREE_INODES_DIVISOR: u64 = 4;
@@ -37,8 +41,17 @@ pub struct FolderQuota {
     limit: Limit,
     /// A permit for each byte of the uploads in progress.
     memory: Semaphore,
+    /// The same for answers that have yet to be written.
+    answers: Arc<Semaphore>,
+    connections: Seats,
     count: Mutex<Count>,
     archive: Option<PathBuf>,
+}
+
+/// The memory of one answer, which is given back when the last clone goes.
+#[derive(Clone)]
+pub struct Unsent {
+    _permit: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 /// Deletions are not subtracted. The folder is counted again when it seems to be full.
@@ -82,12 +95,31 @@ impl Room {
 impl FolderQuota {
     pub fn new(path: PathBuf, limit: Limit) -> Self {
         let memory = Semaphore::new(MAX_OBJECT_BYTES);
-        Self { path, limit, memory, count: Mutex::default(), archive: None }
+        let answers = Arc::new(Semaphore::new(MAX_OBJECT_BYTES));
+        let connections = Seats::new(MAX_CONNECTIONS);
+        Self { path, limit, memory, answers, connections, count: Mutex::default(), archive: None }
     }
 
     /// The archive is in that folder, on the same disk.
     pub fn beside_archive(self, archive: PathBuf) -> Self {
         Self { archive: Some(archive), ..self }
+    }
+
+    /// Closes the folder's idlest connection if it has too many.
+    pub fn begin_call(&self, visit: &Arc<Visit>) {
+        if !matches!(self.limit, Limit::None) {
+            self.connections.take(visit);
+        }
+    }
+
+    /// Waits until the folder's other answers leave room in memory.
+    pub async fn begin_answer(&self, bytes: u64) -> Unsent {
+        if matches!(self.limit, Limit::None) {
+            return Unsent { _permit: None };
+        }
+        let permits = bytes.min(MAX_OBJECT_BYTES as u64) as u32;
+        let permit = self.answers.clone().acquire_many_owned(permits).await;
+        Unsent { _permit: Some(permit.expect("it is never closed").into()) }
     }
 
     /// Waits until the folder's other uploads leave room in memory. Keep the permit until it is stored.

@@ -108,3 +108,58 @@ async fn no_mutation_of_a_request_goes_unanswered_before_or_after_its_signing() 
         }
     }
 }
+
+/// Reads no more of the answer than its status.
+async fn begin(address: &str, request: &str, status: u16) -> TcpStream {
+    let mut connection = TcpStream::connect(address).await.unwrap();
+    connection.write_all(request.as_bytes()).await.unwrap();
+    let mut line = [0; 12];
+    connection.read_exact(&mut line).await.unwrap();
+    assert_eq!(str::from_utf8(&line[9..]).unwrap(), status.to_string());
+    connection
+}
+
+/// Bug 419. Four such objects fill the folder's memory for answers.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_waits_while_its_tenants_unread_ones_fill_their_memory() {
+    let (dir, address, store) = start().await;
+    store.put(&"own/large".into(), "".into()).await.unwrap();
+    let file = fs::File::create(dir.path().join(BUCKET).join("own/large")).unwrap();
+    file.set_len(128 << 20).unwrap();
+    let get = signed("GET", "/ledger/own/large", ("range", "bytes=0-"), "").unwrap();
+    let mut unread = Vec::new();
+    for _ in 0..4 {
+        unread.push(begin(&address, &get, 206).await);
+    }
+    let mut fifth = std::pin::pin!(begin(&address, &get, 206));
+    let early = tokio::time::timeout(Duration::from_secs(3), &mut fifth).await;
+    assert!(early.is_err(), "the server holds every download");
+    store.put(&"own/backup".into(), "ours".into()).await.unwrap();
+    drop(unread);
+    tokio::time::timeout(Duration::from_secs(60), fifth).await.unwrap();
+}
+
+/// Bug 419.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_has_only_so_many_connections_and_no_huge_deletion_on_any() {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let (_dir, address, _) = start().await;
+    let get = signed("GET", "/ledger/own/none", ("range", "bytes=0-"), "").unwrap();
+    let mut open = Vec::new();
+    for _ in 0..=512 {
+        open.push(begin(&address, &get, 404).await);
+    }
+    let rest = &mut Vec::new();
+    let closed = tokio::time::timeout(Duration::from_secs(60), open[0].read_to_end(rest)).await;
+    assert!(closed.is_ok(), "the server keeps every connection");
+
+    // Only its last byte is missing.
+    let padded = format!("{DELETION}{}", " ".repeat(300 << 10));
+    let delete = signed("POST", "/ledger?delete", ("content-type", "application/xml"), &padded);
+    let delete = delete.unwrap();
+    let mut connection = TcpStream::connect(&address).await.unwrap();
+    let _ = connection.write_all(&delete.as_bytes()[..delete.len() - 1]).await;
+    let answered = tokio::time::timeout(Duration::from_secs(60), connection.read(&mut [0])).await;
+    assert!(answered.is_ok(), "the server waits for all of it");
+}
