@@ -20,6 +20,11 @@ const COUNT_ON_AFTER: Duration = Duration::from_millis(100);
 /// Well under the quarter of an hour beyond which S3 refuses a request.
 const FAR_APART: Duration = Duration::from_secs(300);
 const LATELY: Duration = Duration::from_secs(1);
+/// By how much the times that messages take may differ, without any of them being late.
+const USUAL_DELAY: Duration = Duration::from_millis(100);
+/// Late messages are not all equally late. Those that were held up together arrive together.
+const SET_BACK_AFTER: Duration = Duration::from_millis(500);
+const SET_BACK_MESSAGES: u32 = 5;
 
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
@@ -42,17 +47,34 @@ pub struct Clock {
     /// `None` until this run has seen the log alive.
     log: Option<Reading>,
     peers: Vec<Option<Reading>>,
+    /// By peer, a much earlier time than its reading, and how many messages in a row have kept to that.
+    set_back: Vec<Option<(Reading, u32)>>,
 }
 
 impl Clock {
     pub fn new(seat: Seat) -> Self {
-        Self { log: None, peers: vec![None; seat.replica_count.into()] }
+        let count = seat.replica_count.into();
+        Self { log: None, peers: vec![None; count], set_back: vec![None; count] }
     }
 
+    /// A message that was long on its way looks like one from a clock that has been set back. So an
+    /// earlier time is believed only once the peer has kept to it for a while.
     pub fn heard(&mut self, now: Now, peer: u8, wall_clock: Timestamp) {
-        if let Some(reading) = self.peers.get_mut(usize::from(peer)) {
-            *reading = Some(Reading { time: wall_clock, at: now.monotonic });
+        let Some(reading) = self.peers.get_mut(usize::from(peer)) else { return };
+        let new = Reading { time: wall_clock, at: now.monotonic };
+        let set_back = &mut self.set_back[usize::from(peer)];
+        if reading.is_some_and(|it| it.projected(now).since(wall_clock) > USUAL_DELAY) {
+            set_back.take_if(|(first, _)| {
+                let expected = first.projected(now);
+                expected.max(wall_clock).since(expected.min(wall_clock)) > USUAL_DELAY
+            });
+            let (first, count) = set_back.get_or_insert((new, 0));
+            *count = count.saturating_add(1);
+            if *count < SET_BACK_MESSAGES || first.elapsed(now) < SET_BACK_AFTER {
+                return;
+            }
         }
+        (*reading, *set_back) = (Some(new), None);
     }
 
     /// Whether a majority of the replicas, all heard lately, agree on a time far from our own.
@@ -111,6 +133,24 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_message_does_not_start_the_log_in_the_past_but_a_clock_that_was_set_back_does() {
+        let time = |ms| Timestamp::ZERO.plus(Duration::from_millis(ms));
+        let at = |ms| Now { monotonic: Duration::from_millis(ms), wall: time(60_000 + ms) };
+        let start_after = |messages: &[(u64, u64)]| {
+            let mut clock = Clock::new(Seat { replica: 0, replica_count: 3 });
+            messages.iter().for_each(|(ms, shown)| clock.heard(at(*ms), 1, time(*shown)));
+            clock.read(at(2_000), time(1))
+        };
+        let late_by = |delay: fn(u64) -> u64| {
+            let late = (10..20).map(|tenth| (100 * tenth, 60_000 + 100 * tenth - delay(tenth)));
+            start_after(&Vec::from_iter([(0, 60_000)].into_iter().chain(late)))
+        };
+        assert_eq!(start_after(&[(0, 60_000), (1_900, 35_000)]), time(62_000));
+        assert_eq!(late_by(|tenth| 1_000 + 700 * (tenth % 3)), time(62_000));
+        assert_eq!(late_by(|_| 25_000), time(37_000));
+    }
 
     #[test]
     fn a_busy_leader_neither_loses_fractions_of_a_microsecond_nor_gains_its_bursts() {
