@@ -20,7 +20,7 @@ use stream::Timestamp;
 
 use super::entries::{Entries, to_raft};
 use super::marks::Marks;
-use super::message::{Body, PeerMessage};
+use super::message::{Body, Call, PeerMessage};
 use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
@@ -96,6 +96,18 @@ impl Consensus {
         self.synced = stamped;
         self.rewind(start);
         true
+    }
+
+    /// Whether `call` would overwrite stamped entries, for a leader that has a majority without this
+    /// replica. If that leader's log is still in doubt they must stay, since this may be a disk that has
+    /// been put back, and a witness may yet show that they were committed. A resumed log has given them up.
+    pub(super) fn would_lose_stamps_to(&self, call: &Call) -> bool {
+        let Call::Append { commit, entries, .. } = call else { return false };
+        let (stamped, stamp) = self.stamped_at(u64::MAX);
+        let log = &self.node.raft.raft_log;
+        let differs = entries.iter().map(|it| it.id).find(|it| !log.match_term(it.index, it.term));
+        stamp.resumed.at >= self.resumed_at()
+            && differs.is_some_and(|it| it.index <= stamped.index.min(*commit))
     }
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {

@@ -216,6 +216,34 @@ fn real_disks_that_are_put_back_are_preferred_to_old_ones_that_have_held_an_elec
     }
 }
 
+/// No mark on that disk says yet that its last entry was committed, so only a witness can.
+#[test]
+fn a_disk_that_is_put_back_keeps_its_last_commit_until_the_leaders_log_has_been_checked() {
+    let (mut world, member) = running_with_two_members();
+    let follower = (world.leader() + 1) % 3;
+    world.run_ms(1500);
+    let copies = copy_disks(&world);
+    world.say(member, "paid");
+    world.run_ms(10);
+    let (real, paid) = (copy_disks(&world), world.members[member].position.offset);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(3000);
+    roll_back(&mut world, &real, follower..follower + 1);
+    world.run_ms(3000);
+
+    world.members[member].cannot_subscribe = true;
+    (world.members[member].is_frozen, world.store_is_away) = (false, false);
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid, "a commit is given up that a disk had");
+    world.members[member].cannot_subscribe = false;
+    assert!(
+        world
+            .whole_log()
+            .starts_with(&["founding", "ready", "admission", "paid"].map(String::from))
+    );
+}
+
 /// It lists members 2 and 3 for the replicas, which wait only for members that they know.
 fn admission(policy: Policy) -> Submission {
     let terms = [2, 3].map(|member| (MemberId(member), Terms::default())).into();
