@@ -10,7 +10,7 @@
 //! the right label, after they were written. So a write that landed in a share's empty mount point
 //! counts for nothing, whenever the share went away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -123,6 +123,8 @@ pub struct Guard {
     seen: Mutex<Marks>,
     /// By serial number, the highest mark that this process has set out to write.
     attempted: Mutex<BTreeMap<u64, u64>>,
+    /// The serial numbers and offsets of those that it has set out to write, from its mark in `seen` on.
+    recent: Mutex<BTreeSet<(u64, u64)>>,
     /// The most that the writer has said it has written, since one check may overtake another.
     written: AtomicU64,
 }
@@ -137,6 +139,7 @@ impl Guard {
             writer,
             seen: Mutex::default(),
             attempted: Mutex::default(),
+            recent: Mutex::default(),
             written: AtomicU64::default(),
         }
     }
@@ -202,6 +205,7 @@ impl Guard {
             .entry(serial)
             .and_modify(|it| *it = offset.max(*it))
             .or_insert(offset);
+        self.recent.lock().insert((serial, offset));
         store.put(&self.mark(serial, offset), "".into()).await?;
         self.check_unchanged(store, serial).await?;
         let marks = self.look(store, serial, objects).await?;
@@ -238,7 +242,13 @@ impl Guard {
         // Under a guard that only reads, that mark goes in the ordinary way, by another guard's writes.
         let has_written = self.attempted.lock().contains_key(&serial);
         let own = seen_before.of(self.writer).filter(|own| seen.of(self.writer) == Some(*own));
-        let own = own.filter(|_| has_written);
+        // So it does while a machine that has been replaced still writes under this number.
+        let mut recent = self.recent.lock();
+        let is_overtaken = |own: &u64| {
+            let mut offsets = marks.by_writer.get(&self.writer).into_iter().flatten();
+            offsets.any(|it| it > own && !recent.contains(&(serial, *it)))
+        };
+        let own = own.filter(|own| has_written && !is_overtaken(own));
         let lacks_own =
             seen_before.serial == serial && own.is_some_and(|own| !marks.has(self.writer, own));
         if lacks_own || marks.is_older_than(&seen_before) {
@@ -246,6 +256,7 @@ impl Guard {
         }
         if !marks.is_older_than(&seen) {
             seen.clone_from(&marks);
+            recent.retain(|it| *it >= (serial, marks.of(self.writer).unwrap_or_default()));
         }
         Ok(marks)
     }
@@ -321,6 +332,17 @@ mod tests {
         block_on(running.check_against(&store, 9, 9)).unwrap();
         block_on(guard().check_against(&store, 9, 9)).unwrap();
         assert!(refusal(&running, &store, 10).contains("older copy"));
+    }
+
+    #[test]
+    fn a_mark_that_the_writers_old_machine_has_tidied_away_does_not_make_an_older_copy() {
+        let (store, new, old) = (labelled("ours"), guard(), guard());
+        block_on(new.confirm(&store, 0, 5, &[])).unwrap();
+        [7, 9]
+            .into_iter()
+            .for_each(|offset| block_on(old.confirm(&store, 0, offset, &[])).unwrap());
+        block_on(new.check_against(&store, 5, 5)).unwrap();
+        block_on(new.confirm(&store, 0, 11, &[])).unwrap();
     }
 
     #[test]
