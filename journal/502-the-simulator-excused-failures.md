@@ -1,16 +1,24 @@
-# 502 and 503: the simulator excused failures, and its default left most kinds of run out
+# 502: the simulator excused failures, and its default left most kinds of run out
 
 **How it showed.** By reading. Any loss that `resume-log` proposed was accepted. A damaged disk counted as holding every entry. Runs with a disaster judged neither mandates nor the states
 of instructions. A ledger passed as wholly lost on the sequencers' own word. And `harbourline simulate` ran seeds from 0, which have no rotations, settle-by times, thieves, quorums or disasters.
 
 **What caused it.** Each was the simplest way to get a new kind of run to pass, and each new kind was given a range of seeds of its own, so that old seeds kept their runs.
 
-**How it was fixed.** In part.
+**How it was fixed.**
 
 - The operator may not be asked to give up what the archive holds, or what the disks that were spared can show to be committed. A ledger counts as wholly lost only if no such disk was spared.
 - A damaged disk counts only for the entries that it had synced before the damage.
 - After a disaster, mandates and the final states of instructions are judged, once what was said of lost offsets is struck out.
 - Without `--first-seed`, `simulate` takes the seeds of all kinds in turn. With it, seeds are consecutive as before, so any seed can still be replayed.
+- Nor may the operator be asked to give up more than the last segment and 2 s, unless the object store has lost something. A ledger that is wholly lost fails the run if its first segment was due. Otherwise its disks are put back, and
+  the run is judged to the end.
+- A member that does not come back after a disaster fails the run.
+- The simulated node vouches for its backups as a real one does, and so does `new-keys`. An operator vouches only where [the guide](../docs/recovery.md#after-a-rotation) says that one must, and any other wait for one fails the run.
+- Every run with instructions ends with one that nothing stands in the way of, and that must settle within 5 s. During [an outage that does not end](503-faults-that-were-never-drawn.md) five such must settle.
+- A plain instruction that was told `REFUSED` must never settle. `ID_CONFLICT` is accepted of one only if its node shows, at that moment, that the party's other role stands for longer. The fix of
+  [bug 219](219-smaller-wrong-answers.md) had accepted it whenever the party had merely planned a later time.
+- A new kind of run prunes history while legs are hidden. The runs that never ended were those in which the only other node had pruned the legs, for which governance has a waiver.
 
 A first form of the rule on losses demanded all that a spared disk held, and failed 8 of 370 disasters, by up to 0.56 s of the log. That is the cost which
 [bug 106](106-resume-log-names-the-wrong-offset.md) records: a lone disk cannot always tell that its last entries were committed. The rule allows that much, and no more.
@@ -20,6 +28,6 @@ The stricter rules found no bug in 2,800 disasters and 1,800 other runs. Two of 
 
 **What it cost.** Plain `simulate` runs other seeds than it did.
 
-**What stays open.** A member that a disaster leaves without a backup still passes, and one of those runs had one. Disasters wait for backups first, and the streams of instructions' changes are not judged in them.
-The run still vouches for backups and labels a lost store. An instruction that expires counts as finished, and no history is pruned while legs are hidden. None of the faults that 503 lists has been added, and the
-shells are still mirrored by hand.
+**What the run still does for the product, and why.** It labels an object store that was lost, since only an operator may accept that. If the store has lost backups, a disaster waits until every member has a new
+one within the archive, since a member that loses both is lost. An instruction with a short time that expires amid faults counts as finished, since nothing promises more. The streams of instructions' changes are
+not judged after a disaster, and the shells are still mirrored by hand.

@@ -81,6 +81,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 160: [a follower that was behind deleted a checkpoint that it could not read](160-a-follower-that-is-behind-deletes-a-checkpoint.md)
 - 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
 - 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
+- 170: [a late message started the log in the past](170-a-late-message-set-the-time-back.md)
+- 171: [a disk that was put back lost its last commits](171-a-disk-put-back-lost-its-last-commits.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
 - 180: [a waiver gave up legs that an honest node had](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)
 - 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
@@ -172,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 368: [`harbourline run` started a replaced sequencer again](368-a-replaced-sequencer-is-started-again.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
+- 377: [a replica's old machine made the object store look like an older copy](377-an-old-machine-made-the-store-look-old.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
@@ -212,6 +215,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 - 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
 - 502: [the simulator excused failures, and its default left most kinds of run out](502-the-simulator-excused-failures.md)
+- 503: [the simulator never drew the faults that mattered](503-faults-that-were-never-drawn.md)
 - 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
 - 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)

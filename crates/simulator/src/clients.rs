@@ -277,7 +277,7 @@ impl Clients {
             }
         }
         self.mandates.forget(&lost);
-        self.back_offices.forget_since(lost.start);
+        self.back_offices.forget(&lost);
         self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));
         self.streams.iter_mut().for_each(|it| it.batches.retain(|batch| !is_lost(batch.offset)));
         for deal in self.deals.iter_mut().filter(|deal| lost.contains(&deal.offsets.1)) {

@@ -95,9 +95,8 @@ impl Consortium {
         Self { world, names, registry, governance, signers, founding, additions, founders, keys }
     }
 
-    pub fn approve_resumption(&self, lost_after: Timestamp) -> Approval {
-        let (mut approval, order) =
-            (Approval::until(Timestamp::MAX), Order::ResumeLog { lost_after });
+    pub fn approve(&self, order: Order) -> Approval {
+        let mut approval = Approval::until(Timestamp::MAX);
         self.signers.iter().for_each(|keys| seal::sign(&mut approval, order.digest(LEDGER), keys));
         approval
     }

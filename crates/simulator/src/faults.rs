@@ -1,11 +1,15 @@
 //! What goes wrong, and when. Every fault has ended by the scenario's `calm_at`, but for a node that
 //! limps. That may last for ever, and the run must come to its end all the same.
 
+mod machines;
+
 use std::time::Duration;
 
+pub use self::machines::{Retirements, retire};
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, narrate};
 use crate::nodes::{Loss, Nodes};
+use crate::objects::Damaged;
 use crate::schedule::{self, Life, ProcessId, State, Step};
 use crate::tally::Group;
 
@@ -17,11 +21,12 @@ const STUTTER_PERIOD: Duration = millis(100);
 const LASTING_LIMP_PERCENT: u32 = 40;
 
 macro_rules! faults {
-    ($($variant:ident $name:literal,)* ; $($swap:ident $swap_name:literal,)*) => {
+    ($($variant:ident $name:literal,)* ; $($swap:ident $swap_name:literal,)* ; $($rare:ident $rare_name:literal,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Fault {
             $(#[doc = $name] $variant,)*
             $(#[doc = $swap_name] $swap,)*
+            $(#[doc = $rare_name] $rare,)*
         }
 
         impl Fault {
@@ -31,7 +36,7 @@ macro_rules! faults {
             pub const SWAPS: &[Self] = &[$(Self::$swap,)*];
 
             pub fn name(self) -> &'static str {
-                match self { $(Self::$variant => $name,)* $(Self::$swap => $swap_name,)* }
+                match self { $(Self::$variant => $name,)* $(Self::$swap => $swap_name,)* $(Self::$rare => $rare_name,)* }
             }
         }
     };
@@ -62,6 +67,17 @@ faults! {
     ForeignStore "another ledger's object store",
     StoreLost "object store lost",
     StoreRolledBack "object store back from an older copy",
+    ;
+    // Each of the rest is in one kind of seed.
+    Move "sequencer moved while its old machine is there",
+    Retirement "sequencer retired",
+    NarrowLink "large packets lost",
+    StoreAwayFromOne "object store away from one node",
+    StoreFull "object store full",
+    ObjectAltered "objects altered",
+    ObjectCutShort "objects cut short",
+    ParticipantDiskFull "participant's disk full",
+    LongOutage "long outage everywhere",
 }
 
 pub enum Event {
@@ -79,6 +95,11 @@ pub enum Event {
     Exit(Life, Duration),
     /// An operator accepts the object store as it is.
     LabelStore,
+    PutBack(Vec<Damaged>),
+    /// An operator switches off the machine that a replica was moved from, if that was this move.
+    Scrap(u64),
+    /// An operator goes on with retiring a replica, or with reinstating it.
+    Retire,
 }
 
 /// Schedules a run's faults, and returns the moments at which they begin and end.
@@ -89,11 +110,20 @@ pub fn plan(env: &mut Environment) -> Vec<Duration> {
     let scenario = env.scenario;
     let first = if env.dice.chance(10) { Duration::ZERO } else { WARM_UP };
     let mut moments = Vec::new();
+    if !scenario.long_outage.is_zero() {
+        let begins = WARM_UP + env.dice.up_to(millis(1_500));
+        env.schedule.at(
+            begins,
+            schedule::Event::Fault(Event::Strike(Fault::LongOutage, scenario.long_outage)),
+        );
+        moments.extend([begins, begins + scenario.long_outage]);
+    }
     for _ in 0..scenario.fault_count {
         let begins = match moments.len() {
             known if known > 0 && env.dice.chance(50) => {
                 moments[known - 1 - env.dice.below(2)] + env.dice.span(micros(100), millis(600))
             }
+            _ if !scenario.long_outage.is_zero() => moments[1] + env.dice.up_to(millis(1_500)),
             _ => first + env.dice.up_to(scenario.calm_at - first),
         };
         if let Some(left) = scenario.calm_at.checked_sub(begins) {
@@ -165,6 +195,9 @@ pub fn handle(
             narrate!(env, "the object store is labelled afresh");
             env.objects.label_afresh();
         }
+        Event::PutBack(objects) => objects.into_iter().for_each(Damaged::put_back),
+        Event::Scrap(number) => machines::scrap(env, nodes, number),
+        Event::Retire => machines::go_on_retiring(env, nodes)?,
     }
     Ok(Vec::new())
 }
@@ -256,6 +289,46 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
             env.objects.lose(now, fault == Fault::StoreRolledBack, head);
             env.schedule.at(until, schedule::Event::Fault(Event::LabelStore));
         }
+        Fault::Move => machines::move_replica(env, nodes, sequencer, lasts),
+        Fault::Retirement => machines::retire(env, nodes, sequencer, until),
+        Fault::NarrowLink => {
+            let (outbound, inbound) = env.dice.pick(&[(100, 0), (100, 100), (0, 100), (50, 50)]);
+            narrate!(env, "the link of {} drops large packets", nodes.get(victim).name());
+            for other in 0..env.schedule.process_count() {
+                env.dice.chance(outbound).then(|| env.network.narrow(victim, other, until));
+                env.dice.chance(inbound).then(|| env.network.narrow(other, victim, until));
+            }
+        }
+        Fault::StoreAwayFromOne => _ = env.objects.away_from.insert(victim, until),
+        Fault::StoreFull => env.objects.fill(&mut env.dice, until),
+        Fault::ObjectAltered | Fault::ObjectCutShort => {
+            let (cuts_short, head) =
+                (fault == Fault::ObjectCutShort, env.witness.log.head().offset);
+            let mut damaged = env.objects.damage(&mut env.dice, cuts_short, head);
+            narrate!(
+                env,
+                "damaged: {:?}",
+                Vec::from_iter(damaged.iter().map(|it| it.path.as_ref()))
+            );
+            // Only an operator can label a store, or give a member back the last copy of its data.
+            let loses_disks = env.scenario.faults.contains(&Fault::WipedDisk);
+            damaged.retain(|it| loses_disks || it.path.as_ref() == "label");
+            env.schedule.at(until, schedule::Event::Fault(Event::PutBack(damaged)));
+        }
+        Fault::ParticipantDiskFull => {
+            let chosen = env.dice.below(nodes.participants.len());
+            nodes.participants[chosen].disk_full_until = until;
+        }
+        Fault::LongOutage => {
+            let frozen_percent = env.dice.pick(&[0, 30, 70]);
+            for process in 0..env.schedule.process_count() {
+                let lasts = lasts + env.dice.up_to(millis(300));
+                match env.dice.chance(frozen_percent) {
+                    true => pause(env, process, env.now() + lasts),
+                    false => crash(env, nodes, process, Loss::Unsynced, lasts),
+                }
+            }
+        }
     }
     if env.scenario.faults.contains(&Fault::StoreRolledBack) && env.dice.chance(50) {
         env.objects.copy(env.schedule.now);
@@ -294,12 +367,18 @@ fn end_of_limp(env: &mut Environment, until: Duration) -> Duration {
 }
 
 /// The leader, as often as not.
-fn pick_sequencer(env: &mut Environment, nodes: &Nodes) -> ProcessId {
+pub fn pick_sequencer(env: &mut Environment, nodes: &Nodes) -> ProcessId {
     let leader = nodes.sequencers.iter().position(|sequencer| sequencer.is_leader());
     leader.filter(|_| env.dice.chance(35)).unwrap_or_else(|| env.dice.below(nodes.sequencers.len()))
 }
 
-fn crash(env: &mut Environment, nodes: &mut Nodes, victim: ProcessId, loss: Loss, lasts: Duration) {
+pub fn crash(
+    env: &mut Environment,
+    nodes: &mut Nodes,
+    victim: ProcessId,
+    loss: Loss,
+    lasts: Duration,
+) {
     nodes.crash(env, victim, loss);
     env.schedule.after(lasts, schedule::Event::Fault(Event::Start(victim)));
 }

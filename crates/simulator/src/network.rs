@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use commit::codec::with_encoded;
 use sequencer::{ConnectionId, PeerMessage};
 use stream::MemberId;
 use stream::wire::{Reply, Request};
@@ -15,6 +16,8 @@ use crate::tally::Group;
 
 const RETRANSMIT: Duration = millis(200);
 const LONGEST_DELAY: Duration = millis(3_000);
+/// The most that gets through a link which drops large packets.
+const SMALL_PACKET_BYTES: usize = 1_200;
 const BAD_WEATHER_PERCENT: u32 = 20;
 
 pub enum Packet {
@@ -25,6 +28,17 @@ pub enum Packet {
     /// Replies of this much weight have arrived.
     Acknowledge(usize),
     Close,
+}
+
+impl Packet {
+    fn is_large(&self) -> bool {
+        let bytes = match self {
+            Self::Request(request) => with_encoded(request, <[u8]>::len),
+            Self::Reply(reply, _) => with_encoded(reply, <[u8]>::len),
+            Self::Open(_) | Self::Acknowledge(_) | Self::Close => 0,
+        };
+        bytes > SMALL_PACKET_BYTES
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +70,10 @@ pub struct Network {
     cut_until: Vec<Vec<Duration>>,
     /// The same for paths that keep what is sent on them, and deliver it all when they open.
     jammed_until: Vec<Vec<Duration>>,
+    /// The same for paths that lose every large packet.
+    narrow_until: Vec<Vec<Duration>>,
+    /// By process, a replica whose old machine it reaches in place of the new one, and until when.
+    misrouted: Vec<(ProcessId, Duration)>,
     /// By sender, how late all that it sends is, and until when.
     slow: Vec<(Duration, Duration)>,
     pub bad_weather_until: Duration,
@@ -68,6 +86,8 @@ impl Network {
         let slow = vec![Default::default(); process_count];
         Self {
             connections: Vec::new(),
+            narrow_until: cut_until.clone(),
+            misrouted: vec![Default::default(); process_count],
             cut_until,
             jammed_until,
             slow,
@@ -81,6 +101,21 @@ impl Network {
 
     pub fn jam(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
         self.jammed_until[from][to] = until.max(self.jammed_until[from][to]);
+    }
+
+    pub fn narrow(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
+        self.narrow_until[from][to] = until.max(self.narrow_until[from][to]);
+    }
+
+    pub fn misroute(&mut self, from: ProcessId, replica: ProcessId, until: Duration) {
+        self.misrouted[from] = (replica, until);
+    }
+
+    /// A life keeps its connections when it becomes that of another process.
+    pub fn transplant(&mut self, before: Life, after: Life) {
+        for socket in self.connections.iter_mut().flatten().filter(|it| it.life == Some(before)) {
+            (socket.process, socket.life) = (after.process, Some(after));
+        }
     }
 
     pub fn slow_down(&mut self, from: ProcessId, delay: Duration, until: Duration) {
@@ -107,6 +142,17 @@ impl Environment<'_> {
         self.now() < self.network.cut_until[from][to]
     }
 
+    fn is_narrow(&self, from: ProcessId, to: ProcessId) -> bool {
+        self.now() < self.network.narrow_until[from][to]
+    }
+
+    /// The process that answers when `from` calls this replica.
+    fn route(&self, from: ProcessId, replica: u8) -> ProcessId {
+        let (moved, until) = self.network.misrouted[from];
+        let is_misrouted = moved == usize::from(replica) && self.now() < until;
+        if is_misrouted { self.scenario.old_machine() } else { replica.into() }
+    }
+
     fn travel_time(&mut self, from: ProcessId) -> Duration {
         let (delay, until) = self.network.slow[from];
         self.jitter(self.scenario.network_delay) + delay * u32::from(self.now() < until)
@@ -119,7 +165,16 @@ impl Environment<'_> {
         percent > 0 && !self.is_calm() && self.dice.chance(percent)
     }
 
-    pub fn send_datagram(&mut self, from: ProcessId, to: ProcessId, message: PeerMessage) {
+    pub fn send_datagram(
+        &mut self,
+        (from, replica): (ProcessId, u8),
+        to: u8,
+        message: PeerMessage,
+    ) {
+        let to = self.route(from, to);
+        if self.is_narrow(from, to) && with_encoded(&message, <[u8]>::len) > SMALL_PACKET_BYTES {
+            return self.tally.count(Group::Faults, "message lost for its size");
+        }
         let jam = self.network.jammed_until[from][to].saturating_sub(self.now());
         let mut delay = jam + self.travel_time(from);
         if self.has_mishap() {
@@ -132,22 +187,22 @@ impl Environment<'_> {
                 }
                 _ => {
                     let message = message.clone();
-                    self.schedule.after(late, Event::Datagram { from, to, message });
+                    self.schedule.after(late, Event::Datagram { from, replica, to, message });
                     "message repeated"
                 }
             };
             self.tally.count(Group::Faults, mishap);
         }
-        self.schedule.after(delay, Event::Datagram { from, to, message });
+        self.schedule.after(delay, Event::Datagram { from, replica, to, message });
     }
 
     pub fn land_datagram(
         &self,
-        from: ProcessId,
+        (from, replica): (ProcessId, u8),
         to: ProcessId,
         message: PeerMessage,
     ) -> Option<(Life, Step)> {
-        let step = Step::Peer { from: from as u8, message };
+        let step = Step::Peer { from: replica, message };
         (!self.is_cut(from, to)).then(|| (self.schedule.life(to), step))
     }
 
@@ -161,7 +216,8 @@ impl Environment<'_> {
         };
         let connection = ConnectionId(self.network.connections.len() as u64);
         let life = self.schedule.life(process);
-        self.network.connections.push([socket(process, Some(life)), socket(replica.into(), None)]);
+        let sockets = [socket(process, Some(life)), socket(self.route(process, replica), None)];
+        self.network.connections.push(sockets);
         self.send(connection, End::Member, Packet::Open(member));
         connection
     }
@@ -196,7 +252,15 @@ impl Environment<'_> {
         let socket = self.network.socket(connection, to);
         socket.is_scheduled = false;
         let receiver = socket.process;
-        if self.is_cut(sender, receiver) || self.schedule.state(receiver) == State::Dark {
+        let is_stuck = self.is_narrow(sender, receiver)
+            && self
+                .network
+                .socket(connection, to)
+                .inbound
+                .front()
+                .is_some_and(|(_, it)| it.is_large());
+        if is_stuck || self.is_cut(sender, receiver) || self.schedule.state(receiver) == State::Dark
+        {
             self.keep_carrying(connection, to, self.now() + RETRANSMIT);
             return None;
         }

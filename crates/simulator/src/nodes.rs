@@ -22,6 +22,7 @@ pub use self::participant::ParticipantNode;
 pub use self::sequencer::{EPOCH, SequencerNode};
 pub use self::thief::ThiefNode;
 use crate::environment::{Checked, Environment, narrate};
+use crate::faults::Retirements;
 use crate::objects::Bucket;
 use crate::schedule::{ProcessId, State, Step};
 
@@ -55,6 +56,8 @@ pub struct Nodes {
     pub governance: GovernanceNode,
     pub hostile: Option<HostileNode>,
     thieves: Vec<ThiefNode>,
+    pub old_machine: Option<SequencerNode>,
+    pub retirements: Retirements,
     pub archive: Bucket,
     pub backups: Bucket,
 }
@@ -66,7 +69,9 @@ impl Nodes {
         let mut processes = 0..;
         let sequencers = processes.by_ref().take(scenario.sequencers);
         let sequencers = sequencers.map(|it| SequencerNode::found(env, it, archive.clone()));
-        let sequencers = sequencers.collect::<Checked<_>>()?;
+        let sequencers: Vec<_> = sequencers.collect::<Checked<_>>()?;
+        let old_machine =
+            scenario.moves_replicas().then(|| sequencers[0].scrapped(scenario.old_machine()));
         let mediators =
             processes.by_ref().take(scenario.mediators).map(MediatorNode::new).collect();
         let twins = world.participant_ids().flat_map(|participant| {
@@ -84,6 +89,8 @@ impl Nodes {
         let thieves = thieves.map(|(it, victim)| ThiefNode::new(env, it, victim)).collect();
         Ok(Self {
             thieves,
+            old_machine,
+            retirements: Retirements::default(),
             sequencers,
             mediators,
             participants,
@@ -104,9 +111,20 @@ impl Nodes {
             _ if process < first_participant => &mut self.mediators[process - first_mediator],
             _ if process < governance => &mut self.participants[process - first_participant],
             _ if process == governance => &mut self.governance,
+            _ if process == first_thief + self.thieves.len() => {
+                self.old_machine.as_mut().expect("it is the last process")
+            }
             _ if process >= first_thief => &mut self.thieves[process - first_thief],
             _ => self.hostile.as_mut().expect("it is the only process left"),
         }
+    }
+
+    pub fn step(&mut self, env: &mut Environment, process: ProcessId, step: Step) -> Checked {
+        self.get(process).step(env, step)?;
+        if process == self.governance.process {
+            self.participants.iter_mut().for_each(|node| node.vouch_with_new_keys(env));
+        }
+        Ok(())
     }
 
     pub fn participant(&mut self, process: ProcessId) -> Option<&mut ParticipantNode> {

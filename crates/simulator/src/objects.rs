@@ -1,6 +1,7 @@
 //! The object store. Each request takes a turn of its own, so that errands interleave, a process
 //! can die halfway through one, and between two requests the store can go away, or be replaced by
-//! one that is empty, older or another ledger's.
+//! one that is empty, older or another ledger's. It can also run out of room, and its objects can be
+//! altered or cut short.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use object_store::{
 use shell::objects::Label;
 use stream::Timestamp;
 
-use crate::dice::millis;
+use crate::dice::{Dice, millis};
 use crate::environment::Environment;
 use crate::schedule::{ProcessId, Step};
 
@@ -37,6 +38,9 @@ pub const LEDGER: &str = "simulated";
 #[derive(Default)]
 pub struct Objects {
     pub away_until: Duration,
+    /// For processes that alone cannot reach it.
+    pub away_from: BTreeMap<ProcessId, Duration>,
+    full_until: Duration,
     /// Until then requests go to a stand-in, as they do when a share is not mounted.
     replaced_until: Duration,
     is_away: Arc<AtomicBool>,
@@ -56,6 +60,55 @@ impl Objects {
         if now >= self.replaced_until {
             self.buckets.iter().for_each(|bucket| bucket.volumes().stand_in = None);
         }
+        if now >= self.full_until {
+            self.buckets.iter().for_each(|bucket| bucket.volumes().capacity_bytes = None);
+        }
+    }
+
+    /// The same before a request of this process.
+    pub fn set_time_for(&self, process: ProcessId, now: Duration) {
+        self.set_time(now);
+        if self.away_from.get(&process).is_some_and(|until| now < *until) {
+            self.is_away.store(true, Relaxed);
+        }
+    }
+
+    /// Leaves some of the buckets no room, or less than they have used, or not even enough for a name.
+    pub fn fill(&mut self, dice: &mut Dice, until: Duration) {
+        self.full_until = until;
+        for bucket in &self.buckets {
+            let used = used_bytes(&bucket.real());
+            bucket.volumes().capacity_bytes =
+                dice.pick(&[None, Some(0), Some(used / 2), Some(used)]);
+        }
+    }
+
+    /// Flips a bit in some objects, or cuts them short. The log is at `head`.
+    pub fn damage(&mut self, dice: &mut Dice, cuts_short: bool, head: Timestamp) -> Vec<Damaged> {
+        let bucket = dice.pick(&self.buckets);
+        let mut objects = bucket.objects();
+        // A second fault must not keep the first from being undone.
+        objects.retain(|object| !object.1.is_empty() && !bucket.volumes().damaged.contains(object));
+        let count = dice.pick(&[1, 1, 3, 10]).min(objects.len());
+        self.has_lost = true;
+        bucket.volumes().lost_through = head;
+        let damage = |_| {
+            let (name, sound) = objects.swap_remove(dice.below(objects.len()));
+            let (mut left, place) = (sound.clone(), dice.below(sound.len()));
+            match cuts_short {
+                true => left.truncate(dice.pick(&[0, place, place])),
+                false => left[place] ^= 1 << dice.below(8),
+            }
+            let path = Path::from(name.as_str());
+            bucket.volumes().damaged.push((name, left.clone()));
+            block_on(bucket.real().put(&path, left.clone().into())).expect("memory does not fail");
+            Damaged { bucket: bucket.clone(), path, sound, left }
+        };
+        (0..count).map(damage).collect()
+    }
+
+    pub fn has_been_full(&self) -> bool {
+        !self.full_until.is_zero()
     }
 
     pub fn bucket(&mut self) -> Bucket {
@@ -102,6 +155,42 @@ impl Objects {
     }
 }
 
+/// An object as it was, and as a fault has left it.
+pub struct Damaged {
+    bucket: Bucket,
+    pub path: Path,
+    sound: Vec<u8>,
+    left: Vec<u8>,
+}
+
+impl Damaged {
+    /// As an operator does from a bucket's versions, unless a node has replaced or deleted it.
+    pub fn put_back(self) {
+        let real = self.bucket.real();
+        let found = block_on(async { real.get(&self.path).await?.bytes().await });
+        let serial = |label: &[u8]| {
+            str::from_utf8(label)
+                .ok()?
+                .strip_prefix(LEDGER)?
+                .strip_prefix(' ')?
+                .trim()
+                .parse::<u64>()
+                .ok()
+        };
+        // A label that has only got a higher number passes for a new one, and raises no alarm.
+        let passes = self.path.as_ref() == "label" && serial(&self.left) > serial(&self.sound);
+        if !passes && found.is_ok_and(|bytes| bytes == self.left) {
+            block_on(real.put(&self.path, self.sound.into())).expect("memory does not fail");
+        }
+    }
+}
+
+/// Each object takes up a byte for its name.
+fn used_bytes(store: &InMemory) -> u64 {
+    let sum = store.list(None).try_fold(0, async |sum, object| Ok(sum + object.size + 1));
+    block_on(sum).expect("memory does not fail")
+}
+
 fn label(store: &InMemory, ledger: &str, serial: u64) {
     let label = Label { ledger: ledger.to_owned(), serial };
     block_on(label.write(store, "")).expect("memory does not fail");
@@ -112,6 +201,9 @@ struct Volumes {
     real: Arc<InMemory>,
     stand_in: Option<Arc<InMemory>>,
     copy: InMemory,
+    capacity_bytes: Option<u64>,
+    /// Each object as a fault has left it.
+    damaged: Vec<(String, Vec<u8>)>,
     lost_through: Timestamp,
 }
 
@@ -202,7 +294,12 @@ impl fmt::Display for Bucket {
 impl ObjectStore for Bucket {
     /// It may take effect and still fail.
     async fn put_opts(&self, at: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        let result = self.travel().await?.put_opts(at, data, how).await;
+        let mounted = self.travel().await?;
+        let capacity = self.volumes().capacity_bytes;
+        if capacity.is_some_and(|it| used_bytes(&mounted) + data.content_length() as u64 >= it) {
+            return Err(object_store::Error::Generic { store: "simulated", source: "full".into() });
+        }
+        let result = mounted.put_opts(at, data, how).await;
         self.travel().await?;
         result
     }
@@ -251,7 +348,7 @@ pub type Stall = Rc<Cell<Duration>>;
 
 /// What one life of one process has under way at the object store.
 pub struct Errands<T> {
-    process: ProcessId,
+    pub process: ProcessId,
     started: u64,
     running: BTreeMap<u64, (LocalBoxFuture<'static, T>, Stall)>,
 }
@@ -279,7 +376,7 @@ impl<T> Errands<T> {
 
     /// For [`Step::Objects`].
     pub fn advance(&mut self, env: &mut Environment, number: u64) -> Option<T> {
-        env.objects.set_time(env.now());
+        env.objects.set_time_for(self.process, env.now());
         let (errand, stall) = self.running.get_mut(&number)?;
         if let Poll::Ready(outcome) = errand.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             self.running.remove(&number);

@@ -15,6 +15,7 @@ use stream::Quota;
 use crate::dice::{Dice, micros, millis};
 use crate::faults::Fault;
 use crate::hostile::Attack;
+use crate::schedule::ProcessId;
 
 /// A restore fetches nothing before the node starts, and merged runs are stored a table at a time.
 const LAZY_BACKUPS: Limits = Limits {
@@ -77,8 +78,25 @@ pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
 /// and restore members, parties and instruments.
 pub const COUNCIL_SEEDS: Range<u64> = 31_000_000_000..32_000_000_000;
 
+/// In these seeds replicas are moved while their old machines still run, and one of five is retired and reinstated.
+pub const MOVING_SEEDS: Range<u64> = 50_000_000_000..51_000_000_000;
+/// In these the object store is full or away from one node, participants' disks are full, and large packets are lost.
+pub const CRAMPED_SEEDS: Range<u64> = 51_000_000_000..52_000_000_000;
+/// In these objects are altered or cut short.
+pub const DAMAGE_SEEDS: Range<u64> = 52_000_000_000..53_000_000_000;
+/// These end with an outage of one node, link or disk, or of the object store, that outlasts every instruction.
+pub const OUTAGE_SEEDS: Range<u64> = 53_000_000_000..54_000_000_000;
+/// In these every process is down or frozen for many seconds, with right clocks, and faults follow as they come back.
+pub const LONG_OUTAGE_SEEDS: Range<u64> = 54_000_000_000..55_000_000_000;
+/// In these disasters the lost disks are put back, before the operator's order or after it.
+pub const PUT_BACK_SEEDS: Range<u64> = 55_000_000_000..56_000_000_000;
+/// In these one disaster follows another.
+pub const SECOND_DISASTER_SEEDS: Range<u64> = 56_000_000_000..57_000_000_000;
+/// In these the thieves keep legs from the real nodes while history is pruned.
+pub const PRUNED_HIDING_SEEDS: Range<u64> = 57_000_000_000..58_000_000_000;
+
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 18] = [
+const KINDS: [u64; 26] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -97,6 +115,14 @@ const KINDS: [u64; 18] = [
     COUNCIL_SEEDS.start,
     RECYCLING_SEEDS.start,
     PREVIEW_SEEDS.start,
+    MOVING_SEEDS.start,
+    CRAMPED_SEEDS.start,
+    DAMAGE_SEEDS.start,
+    OUTAGE_SEEDS.start,
+    LONG_OUTAGE_SEEDS.start,
+    PUT_BACK_SEEDS.start,
+    SECOND_DISASTER_SEEDS.start,
+    PRUNED_HIDING_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -175,6 +201,11 @@ pub struct Scenario {
     pub hinders_the_resumption: bool,
     /// If they come back old, and every other witness is away or has been rolled back too.
     pub sole_witness: Option<SoleWitness>,
+    pub aftermath: Option<Aftermath>,
+    /// What fails after the calm, and is not mended while any instruction can still settle.
+    pub outage: Option<Outage>,
+    /// For how long every process is down or frozen, early in the run.
+    pub long_outage: Duration,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
     pub longest_fault: Duration,
@@ -199,6 +230,36 @@ pub enum SoleWitness {
     Latecomer,
 }
 
+/// What follows a disaster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aftermath {
+    /// Some or all of the lost disks are back before the operator gives any order.
+    DisksPutBack,
+    /// One is back once the ledger has gone on without it.
+    DiskTurnsUp,
+    /// Old disks may then be from before the first, and hold what was given up.
+    SecondDisaster,
+}
+
+/// All but `Member` and `Store` befall one sequencer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    /// It is dead, frozen or cut off.
+    Sequencer,
+    /// The same for one of five, which is retired. The other four then lose power.
+    Retired,
+    Mute,
+    Deaf,
+    /// No large packet leaves it.
+    NarrowLink,
+    FullDisk,
+    HungDisk,
+    StoreAwayFromOne,
+    Store,
+    /// One process of a mediator or a participant is dead, frozen or cut off.
+    Member,
+}
+
 impl Scenario {
     pub fn process_count(&self) -> usize {
         let participants: usize = self.twins.iter().copied().map(usize::from).sum();
@@ -209,6 +270,20 @@ impl Scenario {
             + governance
             + usize::from(self.has_hostile_member())
             + 2 * usize::from(self.has_thieves)
+            + usize::from(self.moves_replicas())
+    }
+
+    pub fn moves_replicas(&self) -> bool {
+        self.faults.contains(&Fault::Move)
+    }
+
+    /// The process of the machine that a replica has been moved from.
+    pub fn old_machine(&self) -> ProcessId {
+        self.process_count() - 1
+    }
+
+    pub fn damages_objects(&self) -> bool {
+        self.faults.contains(&Fault::ObjectAltered)
     }
 
     /// A slow restore is a fault too. One may be under way at the calm, fail, and begin again.
@@ -221,6 +296,9 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
+        if (MOVING_SEEDS.start..PRUNED_HIDING_SEEDS.end).contains(&seed) {
+            return Self::draw_on_an_earlier_kind(seed, dice);
+        }
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
             let storm = Self::draw(seed - FIRST_GOVERNED_DISASTER_SEED + FIRST_STORAGE_SEED, dice);
             return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority() };
@@ -328,6 +406,9 @@ impl Scenario {
             loses_a_majority: false,
             hinders_the_resumption: false,
             sole_witness: None,
+            aftermath: None,
+            outage: None,
+            long_outage: Duration::ZERO,
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
             lingering_percent: dice.pick(&[0, 0, 8, 25]),
@@ -342,6 +423,123 @@ impl Scenario {
             return scenario.strand_a_mediator();
         }
         if dice.chance(25) { scenario.besiege_the_sequencers(dice) } else { scenario }
+    }
+
+    /// These kinds add their faults to the storm of another seed.
+    fn draw_on_an_earlier_kind(seed: u64, dice: &mut Dice) -> Self {
+        let mut storm = |kinds: &[u64]| Self::draw(dice.pick(kinds) + seed % 100_000_000, dice);
+        let ordinary = [0, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED];
+        let disasters = [DISASTER_SEEDS.start, OLD_DISK_SEEDS.start, FIRST_GOVERNED_DISASTER_SEED];
+        match seed {
+            _ if MOVING_SEEDS.contains(&seed) => storm(&ordinary).move_replicas(dice),
+            _ if CRAMPED_SEEDS.contains(&seed) => storm(&ordinary).cramp(dice),
+            _ if DAMAGE_SEEDS.contains(&seed) => storm(&ordinary).damage_objects(dice),
+            _ if OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).end_with_an_outage(dice),
+            _ if LONG_OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).stop_everything(dice),
+            _ if PUT_BACK_SEEDS.contains(&seed) => {
+                let (storm, back) =
+                    (storm(&disasters), [Aftermath::DisksPutBack, Aftermath::DiskTurnsUp]);
+                Self { aftermath: Some(dice.pick(&back)), ..storm }
+            }
+            _ if SECOND_DISASTER_SEEDS.contains(&seed) => {
+                Self { aftermath: Some(Aftermath::SecondDisaster), ..storm(&disasters) }
+            }
+            _ => {
+                let storm = storm(&[HIDING_SEEDS.start]);
+                Self { history: dice.pick(&HISTORIES[..2]), ..storm }
+            }
+        }
+    }
+
+    /// Makes these about half of the run's faults.
+    fn add_faults(&mut self, faults: &[Fault]) {
+        self.faults.extend(faults.repeat(self.faults.len().div_ceil(faults.len()).max(1)));
+    }
+
+    fn move_replicas(mut self, dice: &mut Dice) -> Self {
+        self.faults.extend([Fault::Partition, Fault::Kill]);
+        match self.sequencers {
+            5 => self.add_faults(&[Fault::Move, Fault::Retirement]),
+            _ => self.add_faults(&[Fault::Move]),
+        }
+        self.sequencer_percent = dice.pick(&[50, 100]);
+        if dice.chance(50) { self.that_must_heal(dice) } else { self }
+    }
+
+    fn cramp(mut self, dice: &mut Dice) -> Self {
+        self.add_faults(&[
+            Fault::NarrowLink,
+            Fault::StoreAwayFromOne,
+            Fault::StoreFull,
+            Fault::ParticipantDiskFull,
+        ]);
+        self.that_must_heal(dice)
+    }
+
+    /// Either no node loses its disk, and they must mend the damage by themselves, or the objects are put back.
+    fn damage_objects(mut self, dice: &mut Dice) -> Self {
+        let disks = [Fault::WipedDisk, Fault::OldDisk, Fault::RottenDisk];
+        self.faults.retain(|fault| !disks.contains(fault));
+        if dice.chance(50) {
+            self.add_faults(&[Fault::WipedDisk, Fault::OldDisk]);
+        }
+        self.add_faults(&[Fault::ObjectAltered, Fault::ObjectCutShort]);
+        let loses_disks = self.faults.contains(&Fault::WipedDisk);
+        self.retention.spare_bytes = if loses_disks { 0 } else { 1 << 30 };
+        self.retention.backlog_bytes = 1 << 30;
+        // A node reads two parts back with each backup, and must get round all of them within the run.
+        if self.store_limits.table_bytes < 20_000 {
+            self.backup_interval = millis(100);
+        }
+        Self { sequencer_percent: 15, ..self.that_must_heal(dice) }
+    }
+
+    fn that_must_heal(self, dice: &mut Dice) -> Self {
+        let segment_bytes = dice.pick(&[1 << 10, 3 << 10]);
+        let retention = Retention {
+            segment_bytes,
+            local_bytes: segment_bytes * dice.pick(&[0, 1]),
+            backlog_bytes: self.retention.backlog_bytes.max(8 * segment_bytes),
+            archive_ms: dice.pick(&[0, 1_000]),
+            ..self.retention
+        };
+        let backup_interval = self.backup_interval.min(millis(700));
+        Self { retention, must_heal: true, backup_interval, ..self }
+    }
+
+    /// The storm before it is short, and the sequencers have room for all that the store does not take.
+    fn end_with_an_outage(self, dice: &mut Dice) -> Self {
+        use Outage::*;
+        let of_a_sequencer =
+            [Sequencer, Retired, Mute, Deaf, NarrowLink, FullDisk, HungDisk, StoreAwayFromOne];
+        let outage = dice.pick(&[&of_a_sequencer[..], &[Store, Member, Member, Member]].concat());
+        Self {
+            outage: Some(outage),
+            sequencers: if outage == Retired { 5 } else { self.sequencers },
+            mediators: 2,
+            retention: Retention { backlog_bytes: 1 << 30, ..self.retention },
+            calm_at: millis(2_500),
+            longest_fault: self.longest_fault.min(millis(1_000)),
+            fault_count: self.fault_count.min(4),
+            ..self
+        }
+    }
+
+    fn stop_everything(mut self, dice: &mut Dice) -> Self {
+        self.faults.retain(|fault| *fault != Fault::ClockJump);
+        self.add_faults(&[Fault::Pause, Fault::Kill, Fault::Jam, Fault::Partition]);
+        let long_outage = millis(dice.pick(&[5_000, 25_000]));
+        Self {
+            long_outage,
+            clock_skew: Duration::ZERO,
+            strands_a_mediator: false,
+            calm_at: long_outage + millis(6_000),
+            longest_fault: millis(1_000),
+            lingering_percent: 0,
+            fault_count: dice.between(2, 10),
+            sequencer_percent: 90,
+            ..self
+        }
     }
 
     /// A run loses either the object store or the nodes' disks, since losing both may lose trades.

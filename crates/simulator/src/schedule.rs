@@ -9,8 +9,8 @@ use sequencer::{ConnectionId, PeerMessage};
 use crate::network::{End, Packet};
 use crate::{clients, faults};
 
-/// The sequencers come first, in replica order, then the mediators, the participants, governance
-/// and the hostile member.
+/// The sequencers come first, in replica order, then the mediators, the participants, governance,
+/// the hostile member, the thieves and the machine that a replica has been moved from.
 pub type ProcessId = usize;
 
 /// One life of a process, from a start to a crash.
@@ -27,6 +27,8 @@ pub enum Event {
     /// It reaches whichever life is current, however long ago it was sent.
     Datagram {
         from: ProcessId,
+        /// The replica that the sender is a process of.
+        replica: u8,
         to: ProcessId,
         message: PeerMessage,
     },
@@ -171,6 +173,25 @@ impl Schedule {
     /// Drops all that was meant for the process so far. It keeps running, and so does its clock.
     pub fn renew(&mut self, process: ProcessId) {
         self.processes[process].lives += 1;
+    }
+
+    /// The present life of `from` goes on as one of `to`, with all that is meant for it, and leaves
+    /// `from` dark. Returns that life, as it was and as it is.
+    pub fn transplant(&mut self, from: ProcessId, to: ProcessId) -> (Life, Life) {
+        let (before, lives) = (self.life(from), self.processes[to].lives + 1);
+        let dark = Process { state: State::Dark, lives: before.number, ..Process::default() };
+        self.processes[to] =
+            Process { lives, ..std::mem::replace(&mut self.processes[from], dark) };
+        let after = self.life(to);
+        for event in self.events.iter_mut().flatten() {
+            if let Event::Step(life, _)
+            | Event::Fault(faults::Event::Resume(life) | faults::Event::Exit(life, _)) = event
+                && *life == before
+            {
+                *life = after;
+            }
+        }
+        (before, after)
     }
 
     pub fn stop(&mut self, process: ProcessId, state: State) {

@@ -1,6 +1,7 @@
 //! One run: a storm of faults and trades, then calm, in which everything must come to an end.
 
 mod disaster;
+mod outage;
 
 use std::time::Duration;
 
@@ -9,12 +10,12 @@ use rand::RngExt;
 use stream::{MemberId, Timestamp};
 
 use crate::clients::Clients;
-use crate::consortium::Consortium;
+use crate::consortium::{Consortium, member_of};
 use crate::dice::{Dice, millis};
 use crate::environment::{Checked, Environment, narrate, require};
 use crate::faults;
 use crate::network::Network;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, Process};
 use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, Schedule, Step};
@@ -23,6 +24,10 @@ use crate::witness::{Ballots, TrueLog, Witness, check_quota};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
 const TIME_TO_END: Duration = millis(30_000);
+/// For an instruction that nothing stands in the way of. It covers an attempt that times out.
+const TIME_TO_SETTLE: Duration = millis(5_000);
+/// Longer than any run keeps its history.
+const TIME_TO_GET_LEGS: Duration = millis(3_000);
 const LOOK_EVERY: Duration = millis(50);
 /// Far more than any run needs, so only a loop in which no time passes gets here.
 const MAX_EVENTS: u64 = 5_000_000;
@@ -37,6 +42,8 @@ struct Simulation<'a> {
     env: Environment<'a>,
     nodes: Nodes,
     clients: Clients,
+    /// When the last fault ends.
+    calm_at: Duration,
 }
 
 pub fn simulate(seed: u64) -> Checked<Run> {
@@ -69,20 +76,23 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let moments = faults::plan(&mut env);
     let clients = Clients::new(&mut env, &moments);
 
-    let mut simulation = Simulation { env, nodes, clients };
+    let mut simulation = Simulation { env, nodes, clients, calm_at: scenario.calm_at };
     if scenario.loses_a_majority {
-        let has_recovered = simulation.run_through_a_disaster()?;
-        let Simulation { mut env, mut nodes, clients } = simulation;
+        simulation.run_through_a_disaster()?;
+        let Simulation { mut env, mut nodes, clients, .. } = simulation;
         audit_verdicts(&mut env)?;
-        if has_recovered {
-            clients.close_after_a_loss(&mut env, &mut nodes)?;
-            env.tally.count(Group::Recovery, "disasters after which the clients' record holds");
-        }
+        clients.close_after_a_loss(&mut env, &mut nodes)?;
+        env.tally.count(Group::Recovery, "disasters after which the clients' record holds");
         count_the_run(&mut env, &nodes);
         return Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally });
     }
-    let ended = simulation.run_to_the_end();
-    let Simulation { mut env, mut nodes, clients } = simulation;
+    let ended = simulation.run_to_the_end().and_then(|()| match scenario.outage {
+        Some(outage) => {
+            simulation.run_through_an_outage(outage).and_then(|()| simulation.run_to_the_end())
+        }
+        None => Ok(()),
+    });
+    let Simulation { mut env, mut nodes, clients, .. } = simulation;
     narrate!(env, "the run is over");
     ended?;
     audit_verdicts(&mut env)?;
@@ -108,10 +118,13 @@ pub fn simulate(seed: u64) -> Checked<Run> {
 
 impl Simulation<'_> {
     fn run_to_the_end(&mut self) -> Checked {
-        self.run_until(self.env.scenario.calm_at)?;
+        self.run_until(self.calm_at)?;
         narrate!(self.env, "the faults are over");
+        if self.env.scenario.thieves_hide_legs && self.env.scenario.history.is_some() {
+            self.waive_pruned_legs()?;
+        }
         self.wait_for(|it| it.node_behind(Timestamp::ZERO))?;
-        let readiness = match (self.env.now() - self.env.scenario.calm_at).as_secs() {
+        let readiness = match (self.env.now() - self.calm_at).as_secs() {
             0 => "all ready after the last fault in 0-1 s",
             1..3 => "all ready after the last fault in 1-3 s",
             3..6 => "all ready after the last fault in 3-6 s",
@@ -132,8 +145,16 @@ impl Simulation<'_> {
             }
             self.env.tally.count(Group::Recovery, "fresh trades that had to be placed again");
         }
+        if self.env.scenario.plan_count > 0 {
+            self.clients.plan_what_must_settle(&mut self.env, None, TIME_TO_SETTLE);
+        }
         // The nodes may make another attempt at any time, such as with funds that have since left.
-        let unsettled = |it: &mut Self| it.clients.unsettled(&it.env, &it.nodes);
+        let unsettled = |it: &mut Self| {
+            // A node finds a damaged part only when its turn comes to be read back.
+            let is_damaged = it.env.scenario.damages_objects();
+            let unsettled = it.clients.unsettled(&it.env, &it.nodes);
+            unsettled.or_else(|| is_damaged.then(|| it.lost_backup())?)
+        };
         loop {
             self.wait_for(unsettled)?;
             let head = self.env.witness.log.head().offset;
@@ -144,9 +165,31 @@ impl Simulation<'_> {
         }
     }
 
+    /// A node can get its legs only from another that still has them in its history. If it has waited
+    /// in vain for longer than that is kept, governance must waive them, as the runbook says.
+    fn waive_pruned_legs(&mut self) -> Checked {
+        let held =
+            |it: &Self| Vec::from_iter(it.nodes.participants.iter().map(|node| node.held_at()));
+        let (deadline, mut waived) = (self.calm_at + TIME_TO_END, Vec::new());
+        while self.env.now() < deadline && self.node_behind(Timestamp::ZERO).is_some() {
+            let before = held(self);
+            self.run_until(self.env.now() + TIME_TO_GET_LEGS)?;
+            for (index, after) in held(self).into_iter().enumerate() {
+                let member = member_of(self.nodes.participants[index].node.participant);
+                if after.is_some() && after == before[index] && !waived.contains(&member) {
+                    self.nodes.governance.waive_legs(&mut self.env, member)?;
+                    waived.push(member);
+                    self.calm_at = self.env.now();
+                    self.env.witness.log.disaster_ended_at = self.calm_at + TIME_TO_END;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Runs until `obstacle` finds none.
     fn wait_for(&mut self, obstacle: impl Fn(&mut Self) -> Option<String>) -> Checked {
-        self.wait_until(self.env.scenario.calm_at + TIME_TO_END, obstacle)
+        self.wait_until(self.calm_at + TIME_TO_END, obstacle)
     }
 
     fn wait_until(
@@ -166,12 +209,13 @@ impl Simulation<'_> {
 
     /// Describes what keeps the object store from being in order, with the log pruned past `offset`.
     fn unhealed(&mut self, offset: Timestamp) -> Option<String> {
-        if self.nodes.archive.latest("pruned") < Some(offset) {
-            return Some("the archive to be pruned".to_owned());
-        }
         let mut sequencers = self.nodes.sequencers.iter();
         if let Some(alarm) = sequencers.find_map(|node| node.archive_alarm(&self.env)) {
             return Some(format!("an alarm to clear: {alarm}"));
+        }
+        let pruned = self.nodes.archive.latest("pruned").unwrap_or_default();
+        if pruned < offset {
+            return Some(format!("the archive to be pruned from {pruned} to {offset}"));
         }
         self.lost_backup()
     }
@@ -185,6 +229,10 @@ impl Simulation<'_> {
 
     /// Describes a node that is not ready, or has not read as far as `offset`.
     fn node_behind(&mut self, offset: Timestamp) -> Option<String> {
+        if self.nodes.retirements.is_under_way() {
+            let health = self.nodes.sequencers.iter().map(|it| it.health(&self.env));
+            return Some(format!("a retired sequencer to be back: {:?}", Vec::from_iter(health)));
+        }
         (0..self.env.schedule.process_count()).find_map(|process| {
             let node = self.nodes.get(process);
             match node.health(&self.env) {
@@ -204,7 +252,9 @@ impl Simulation<'_> {
             let step = match event {
                 Event::Step(life, step) => Some((life, step)),
                 Event::Carry(connection, to) => env.carry(connection, to),
-                Event::Datagram { from, to, message } => env.land_datagram(from, to, message),
+                Event::Datagram { from, replica, to, message } => {
+                    env.land_datagram((from, replica), to, message)
+                }
                 Event::Client(event) => self.clients.handle(env, nodes, event).map(|()| None)?,
                 Event::Fault(event) => {
                     for (life, step) in faults::handle(env, nodes, event)? {
@@ -219,12 +269,12 @@ impl Simulation<'_> {
     }
 
     fn step(&mut self, life: Life, step: Step) -> Checked {
-        let Self { env, nodes, clients } = self;
+        let Self { env, nodes, clients, .. } = self;
         match env.schedule.admit(life, step) {
             None => Ok(()),
             Some(Step::Call(call)) => clients.arrive(env, nodes, call),
             Some(step) => {
-                nodes.get(life.process).step(env, step)?;
+                nodes.step(env, life.process, step)?;
                 clients.wake(env, nodes, life.process)
             }
         }

@@ -2,6 +2,7 @@
 
 mod ballots;
 mod canaries;
+mod clocks;
 mod log;
 pub mod mandates;
 mod quotas;

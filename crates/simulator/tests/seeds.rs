@@ -1,13 +1,15 @@
 //! The seeds that every change must pass. `harbourline simulate` runs many more.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 
 use harbourline_simulator::{
-    COUNCIL_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED,
-    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
-    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    OLD_DISK_SEEDS, PREVIEW_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
-    sweep,
+    COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
+    FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
+    FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
+    Group, HIDING_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS,
+    PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
+    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -15,6 +17,14 @@ fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
     let sweep = sweep(&Vec::from_iter(seeds), threads, |_| {});
     assert!(sweep.failures.is_empty(), "{:#?}", sweep.failures);
     sweep
+}
+
+/// Runs the first `count` of these seeds, which must have exercised all that is `named`.
+fn exercising(seeds: Range<u64>, count: usize, named: &[(Group, &'static str)]) {
+    let tally = passing(seeds.take(count), 4).tally;
+    for (group, name) in named {
+        assert!(tally.get(*group, name) > 0, "no run exercised: {name}");
+    }
 }
 
 #[test]
@@ -241,7 +251,7 @@ fn after_most_disks_are_lost_the_ledger_stops_loudly_and_an_operator_brings_all_
         assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
     }
     let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
-    assert!(recovered > 120, "too few recovered: {tally:?}");
+    assert_eq!(recovered, 150);
 }
 
 #[test]
@@ -268,5 +278,68 @@ fn a_resumed_log_goes_on_through_pauses_and_losses_of_power_without_a_second_ord
 fn all_agree_after_a_disaster_that_follows_faults_of_the_object_store_and_undoes_a_rotation() {
     let tally = passing((FIRST_GOVERNED_DISASTER_SEED..).take(50), 4).tally;
     let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
-    assert!(recovered > 40, "too few recovered: {tally:?}");
+    assert_eq!(recovered, 50);
+}
+
+#[test]
+fn a_replica_that_is_moved_or_retired_while_it_runs_makes_no_second_majority() {
+    let named = [
+        (Group::Faults, Fault::Move.name()),
+        (Group::Recovery, "orders to retire or reinstate that took effect"),
+    ];
+    exercising(MOVING_SEEDS, 40, &named);
+}
+
+#[test]
+fn nodes_recover_from_want_of_room_and_from_links_that_drop_large_packets() {
+    let named = [
+        (Group::Faults, Fault::StoreFull.name()),
+        (Group::Faults, Fault::StoreAwayFromOne.name()),
+        (Group::Faults, "message lost for its size"),
+        (Group::Recovery, "stores closed for want of room"),
+    ];
+    exercising(CRAMPED_SEEDS, 30, &named);
+}
+
+#[test]
+fn no_damaged_object_is_believed_and_the_archive_and_the_backups_heal() {
+    let named = [
+        (Group::Faults, Fault::ObjectAltered.name()),
+        (Group::Faults, Fault::ObjectCutShort.name()),
+        (Group::Recovery, "backups restored"),
+    ];
+    exercising(DAMAGE_SEEDS, 30, &named);
+}
+
+#[test]
+fn instructions_settle_in_time_during_an_outage_that_does_not_end() {
+    exercising(OUTAGE_SEEDS, 24, &[(Group::Instructions, "that had to settle in time")]);
+}
+
+#[test]
+fn the_time_is_right_after_every_process_has_been_down_or_frozen() {
+    exercising(LONG_OUTAGE_SEEDS, 30, &[(Group::Faults, Fault::LongOutage.name())]);
+}
+
+#[test]
+fn a_disk_that_is_put_back_saves_what_it_holds_unless_that_has_been_given_up() {
+    let named = [
+        (Group::Faults, "disasters in which lost disks were put back"),
+        (Group::Recovery, "disks of an abandoned history turned away"),
+    ];
+    exercising(PUT_BACK_SEEDS, 30, &named);
+}
+
+#[test]
+fn a_second_disaster_brings_back_nothing_that_the_first_gave_up() {
+    exercising(SECOND_DISASTER_SEEDS, 16, &[(Group::Recovery, "disasters that lost commits")]);
+}
+
+#[test]
+fn nodes_get_their_legs_or_a_waiver_while_history_is_pruned() {
+    let named = [
+        (Group::Attacks, "holds for missing legs"),
+        (Group::Recovery, "steps that pruned history"),
+    ];
+    exercising(PRUNED_HIDING_SEEDS, 20, &named);
 }

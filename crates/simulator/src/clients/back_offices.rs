@@ -3,15 +3,16 @@
 //! until another has brought the funds. Some ids are also handed in by the other ways.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset,
+    Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset, Party,
     Problem, Term, TradeKey, TradeState,
 };
 use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
 use workload::check::{self, Answer, Request, Said};
-use workload::trace::{PartyId, Trade, TradeIndex};
+use workload::trace::{ParticipantId, PartyId, Trade, TradeIndex};
 
 use super::intentions::Intention;
 use super::orders::to_ledger;
@@ -40,6 +41,8 @@ struct Plan {
     parties: Vec<PartyId>,
     /// The earliest that anybody gave.
     settle_by: Offset,
+    /// Whether nothing stands in its way, so that it may neither expire nor fail.
+    must_settle: bool,
     /// Whether some party has been told that it can never settle.
     is_cancelled: bool,
     /// Whether some party has been shown that it has ended for good, unsettled.
@@ -77,19 +80,39 @@ enum Task {
     Look,
 }
 
-impl Chore {
-    fn deadline(&self) -> Option<Offset> {
-        match &self.task {
-            Task::Instruct(_, term) | Task::Coordinate(_, term) => Some(term.end()),
-            Task::Cancel | Task::Submit(..) | Task::Look => None,
+impl Plan {
+    fn new(deal: TradeIndex, key: TradeKey, parties: Vec<PartyId>, settle_by: Offset) -> Self {
+        Self {
+            deal,
+            key,
+            parties,
+            settle_by,
+            must_settle: false,
+            is_cancelled: false,
+            is_over: false,
+            ended_by: Offset::ZERO,
+            mixed_until: None,
+            instructed: BTreeMap::new(),
         }
     }
+}
 
-    /// Its own time, if its party has a later one in its other role under the same id. The node must
-    /// not say `REFUSED` while that stands.
-    fn outlasted_from(&self, all: &[Self]) -> Option<Offset> {
-        let mut own = all.iter().filter(|it| (it.plan, it.party) == (self.plan, self.party));
-        self.deadline().filter(|end| own.any(|it| it.deadline() > Some(*end)))
+impl Chore {
+    /// Whether its own time has passed, while the node shows that its party, which is both the
+    /// coordinator and a side, has something under the id that stands for longer. The call must then
+    /// fail with `ID_CONFLICT`, since `REFUSED` would invite a new id.
+    fn is_outlasted(&self, node: &ParticipantNode, party: &Party, key: &TradeKey) -> Checked<bool> {
+        let (Task::Instruct(_, own) | Task::Coordinate(_, own)) = &self.task else {
+            return Ok(false);
+        };
+        let shown =
+            node.ask(|desk| Ok((desk.offset(), desk.instruction(party, key, &|_| false)?)))?;
+        Ok(shown.is_ok_and(|(now, other)| {
+            *party == key.submitter
+                && own.end() <= now
+                && !other.state.is_final()
+                && other.term.is_some_and(|it| now < it.end())
+        }))
     }
 }
 
@@ -110,9 +133,9 @@ impl ChoreCall {
 }
 
 impl BackOffices {
-    /// What was said of a plan's end from this offset on may have been lost with the log.
-    pub fn forget_since(&mut self, lost: Offset) {
-        for plan in self.plans.iter_mut().filter(|plan| plan.ended_by >= lost) {
+    /// What was said of a plan's end at these offsets has been lost with the log.
+    pub fn forget(&mut self, lost: &Range<Offset>) {
+        for plan in self.plans.iter_mut().filter(|plan| lost.contains(&plan.ended_by)) {
             (plan.is_cancelled, plan.is_over) = (false, false);
         }
     }
@@ -126,7 +149,7 @@ impl BackOffices {
 
 impl Clients {
     /// A trade of the market's, or one that has to wait for the issue that is planned with it.
-    pub(super) fn plan_something(&mut self, env: &mut Environment) {
+    pub fn plan_something(&mut self, env: &mut Environment) {
         if env.dice.chance(50) {
             let count = env.dice.pick(&[1, 1, 3]);
             for trade in self.market.burst(env, count) {
@@ -137,6 +160,40 @@ impl Clients {
             let delay = env.dice.span(millis(5), millis(3_000));
             self.plan(env, unfunded, Duration::ZERO);
             self.plan(env, funding, delay);
+        }
+    }
+
+    /// A trade that needs every participant but the `absent` one, and that must settle `within` this time.
+    pub fn plan_what_must_settle(
+        &mut self,
+        env: &mut Environment,
+        absent: Option<ParticipantId>,
+        within: Duration,
+    ) {
+        let Some(trade) = self.market.fresh_trade_without(env, absent) else { return };
+        let (names, settle_by) =
+            (&env.consortium.names, env.witness.log.head().offset.plus(within));
+        let (intention, key) = (Intention::draw(env, &trade, false), names.key(&trade));
+        let term = Term::SettleBy(settle_by);
+        let mut tasks = Vec::from_iter(trade.sides().into_iter().map(|party| {
+            let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
+            let (legs, sides) =
+                (own.map(|leg| to_ledger(env, leg)).collect(), intention.named_by(party));
+            let side = Instruction { party: names.party(party), key: key.clone(), legs, sides };
+            (party, Task::Instruct(side, term))
+        }));
+        let coordination = Coordination { key: key.clone(), sides: intention.coordinated };
+        tasks.push((trade.submitter, Task::Coordinate(coordination, term)));
+
+        narrate!(env, "{} is planned, and must settle by {settle_by}: {trade:?}", trade.id);
+        let parties = tasks.iter().map(|(party, _)| *party).collect();
+        let (deal, plan) = (self.add_deal(&key, trade, false), self.back_offices.plans.len());
+        self.back_offices
+            .plans
+            .push(Plan { must_settle: true, ..Plan::new(deal, key, parties, settle_by) });
+        for (party, task) in tasks {
+            Event::Chore(self.back_offices.chores.len()).after(env, Duration::ZERO);
+            self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
         }
     }
 
@@ -198,18 +255,9 @@ impl Clients {
         narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
         let (deal, plan) =
             (self.add_deal(&key, trade, is_forbidden), self.back_offices.plans.len());
-        let plans = &mut self.back_offices.plans;
-        plans.push(Plan {
-            deal,
-            key,
-            parties,
-            settle_by,
-            is_cancelled: false,
-            is_over: false,
-            ended_by: Offset::ZERO,
-            mixed_until,
-            instructed: BTreeMap::new(),
-        });
+        self.back_offices
+            .plans
+            .push(Plan { mixed_until, ..Plan::new(deal, key, parties, settle_by) });
         for (after, party, task) in mixed {
             Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
             self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
@@ -251,7 +299,6 @@ impl Clients {
         index: usize,
     ) -> Checked {
         let BackOffices { plans, chores } = &mut self.back_offices;
-        let outlasted_from = chores[index].outlasted_from(chores);
         let chore = &mut chores[index];
         let plan = &mut plans[chore.plan];
         let ending = (plan.is_cancelled, plan.is_over);
@@ -297,6 +344,9 @@ impl Clients {
                     {
                         plan.instructed.entry(chore.party).or_insert(env.now());
                     }
+                    // The caller may then take a new id, so this one must never settle.
+                    plan.is_over |= plan.mixed_until.is_none()
+                        && matches!(&answer, Ok(Some(it)) if matches!(it.status.state, TradeState::Refused | TradeState::Overloaded));
                     answer.map(|answer| answer.map(|it| it.is_complete))
                 }
                 Ok(Some(ChoreCall::Cancel(call, began))) => {
@@ -333,10 +383,7 @@ impl Clients {
                     if matches!(problem.code, Code::TooLate | Code::Cancelled)
                         || problem.code == Code::IdConflict
                             && (plan.mixed_until.is_some()
-                                || outlasted_from.is_some_and(|end| {
-                                    answer(node, |desk| Ok(desk.offset()))
-                                        .is_ok_and(|now| end <= now)
-                                })) =>
+                                || chore.is_outlasted(node, &party, &plan.key)?) =>
                 {
                     env.tally.count(Group::Instructions, problem.code.as_str());
                     chore.is_done = true;
@@ -448,6 +495,16 @@ impl Clients {
             env.tally.add(Group::Instructions, "seen to be over", plan.is_over.into());
             require!(commit.is_none() || !plan.is_cancelled, "{id} settled, though cancelled");
             let shown = statuses(env, nodes, plan)?;
+            require!(
+                commit.is_some() || !plan.must_settle,
+                "{id} has not settled, though nothing stood in its way: {:?}",
+                Vec::from_iter(shown.iter().map(|(_, it)| (&it.party, it.state, &it.attempts)))
+            );
+            env.tally.add(
+                Group::Instructions,
+                "that had to settle in time",
+                plan.must_settle.into(),
+            );
             for (_, status) in &shown {
                 let is_settled = status.state == InstructionState::Settled;
                 // Its own instruction came after the trade, and so was turned away.

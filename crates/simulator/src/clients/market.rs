@@ -1,7 +1,7 @@
 //! Thinks of trades. Most can settle. Some cannot be paid, and some want the same contracts.
 
 use rand::RngExt;
-use workload::trace::{InstrumentId, Leg, LegKind, LotName, PartyId, Trade};
+use workload::trace::{InstrumentId, Leg, LegKind, LotName, ParticipantId, PartyId, Trade};
 
 use crate::environment::Environment;
 
@@ -81,6 +81,21 @@ impl Market {
         let one_on_each_node = world.party_ids().take(world.participants().len());
         let legs = one_on_each_node.map(|to| issue(env, to, instrument, 1)).collect();
         self.trade(any_party(env), true, legs)
+    }
+
+    /// The same without the parties of one participant. `None` if that one hosts every issuer.
+    pub fn fresh_trade_without(
+        &mut self,
+        env: &mut Environment,
+        absent: Option<ParticipantId>,
+    ) -> Option<Trade> {
+        let world = &env.consortium.world;
+        let is_present = |party: &PartyId| Some(world[*party].participant) != absent;
+        let instrument = world.instrument_ids().find(|it| is_present(&world[*it].issuer))?;
+        let parties =
+            Vec::from_iter(world.party_ids().take(world.participants().len()).filter(is_present));
+        let legs = parties.iter().map(|to| issue(env, *to, instrument, 1)).collect();
+        Some(self.trade(env.dice.pick(&parties), true, legs))
     }
 
     /// Trades whose first legs tend to draw on one account, or on one lot.

@@ -19,7 +19,7 @@ use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 
 pub struct GovernanceNode {
-    process: ProcessId,
+    pub process: ProcessId,
     /// In the order in which they are to be made, each not before its time.
     agenda: VecDeque<(Duration, Item)>,
     running: Option<(Governor, Link)>,
@@ -80,6 +80,24 @@ impl GovernanceNode {
         let members = env.consortium.world.participant_ids().map(member_of);
         let member = env.dice.pick(&Vec::from_iter(members.chain([MemberId::MEDIATOR])));
         self.agenda.extend(rotation(env, member, env.now(), env.now()));
+        self.wake(env)
+    }
+
+    /// Lets a member go on without those of its legs that no node has any more.
+    pub fn waive_legs(&mut self, env: &mut Environment, member: MemberId) -> Checked {
+        let (name, requested_at) = (member.to_string(), env.witness.log.head().offset);
+        // A waiver waits for every member to say that it has none of them, unless it is suspended.
+        let subject = Subject::Member(HostileNode::MEMBER.to_string());
+        let suspension = env
+            .scenario
+            .has_hostile_member()
+            .then_some(Change::Suspend { subject, is_suspended: true });
+        let changes = suspension.into_iter().chain([Change::WaiveLegs { name, requested_at }]);
+        self.agenda.extend(changes.map(|change| (env.now(), Item::Change(change.into()))));
+        self.wake(env)
+    }
+
+    fn wake(&mut self, env: &mut Environment) -> Checked {
         env.begin_again(self.process);
         self.start(env).map(drop)
     }

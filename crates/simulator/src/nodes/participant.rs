@@ -10,7 +10,7 @@ use backup::{
 };
 use commit::Keyring;
 use ledger::{Code, Problem};
-use participant::{Desk, DeskError, Fault, Participant, Reconciler, Sweep, Topic};
+use participant::{Context, Desk, DeskError, Fault, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use store::{LsmStore, MemoryDisk, Row, Store, StoreError};
@@ -39,6 +39,8 @@ enum Phase {
     Restoring(Timestamp),
     /// Its store needs a table that is still in the object store alone, which is away.
     Stalled,
+    /// It has closed its store, which it could not write.
+    OutOfRoom,
     Reading(Box<Reading>),
 }
 
@@ -58,7 +60,7 @@ struct Reading {
 }
 
 impl Reading {
-    /// No disk here is ever altered, so any difference is a false alarm.
+    /// No disk here is ever altered, so any difference is a false alarm, unless a node has had to do without legs.
     fn reconcile(&mut self, env: &mut Environment) -> Checked {
         let Some(interval) = env.scenario.reconcile_interval else { return Ok(()) };
         let failed = |error| Breach(format!("a reconciliation failed: {error}"));
@@ -73,7 +75,11 @@ impl Reading {
             let _ = self.link.send(env, statement);
         }
         for comparison in done.found.into_iter().flat_map(|(_, found)| found) {
-            require!(comparison.agrees, "{} raises a false alarm: {comparison:?}", keyring.me());
+            require!(
+                comparison.agrees || env.witness.log.has_a_waiver(),
+                "{} raises a false alarm: {comparison:?}",
+                keyring.me()
+            );
             env.tally.count(Group::Checked, "accounts reconciled");
         }
         Ok(())
@@ -128,6 +134,9 @@ pub struct ParticipantNode {
     pub process: ProcessId,
     pub node: Node,
     pub disk: StoreDisk,
+    pub disk_full_until: Duration,
+    /// Whether it checks every part of a backup before it uses any, having met one that was damaged.
+    distrusts_backups: bool,
     vault: Vault,
     /// `None` while it is at work.
     holder: Option<Holder>,
@@ -136,8 +145,11 @@ pub struct ParticipantNode {
     phase: Phase,
     /// The histories that this run of the process has found itself on.
     abandoned: AbandonedHistories,
-    /// Whether its last restore found no backup that reaches far enough.
-    lacks_a_backup: bool,
+    /// For each seed after its first, the line that `new-keys` added to the file of vouchers, if any, and
+    /// whether the disk was an old one then.
+    vouchers: Vec<(Option<String>, bool)>,
+    /// Whether it has been given an old disk, and has taken no backup since.
+    has_an_old_disk: bool,
     /// When its last restore ended, or the end of time while one is under way.
     pub restored_at: Duration,
     errands: Errands<Done>,
@@ -154,12 +166,15 @@ impl ParticipantNode {
             process,
             node,
             disk: StoreDisk::default(),
+            disk_full_until: Duration::ZERO,
+            distrusts_backups: false,
             vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
             holder: None,
             operator_vouches: false,
             phase: Phase::Down,
             abandoned: Default::default(),
-            lacks_a_backup: false,
+            vouchers: Vec::new(),
+            has_an_old_disk: false,
             restored_at: Duration::ZERO,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
@@ -190,6 +205,12 @@ impl ParticipantNode {
         matches!(&self.phase, Phase::Reading(reading) if !reading.store.is_whole())
     }
 
+    /// When the commit was decided of which it lacks some legs, if it is held at one.
+    pub fn held_at(&self) -> Option<Timestamp> {
+        let Phase::Reading(reading) = &self.phase else { return None };
+        reading.core.missing_legs().map(|it| it.committed_at)
+    }
+
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Problem> {
         let Phase::Reading(reading) = &mut self.phase else { return Err(Code::NotReady.into()) };
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
@@ -205,9 +226,14 @@ impl ParticipantNode {
         Some(reading.core.position())
     }
 
-    /// Whether the log has been pruned beyond its last backup from before an abandoned history.
-    pub fn is_beyond_recovery(&self) -> bool {
-        self.lacks_a_backup && !self.abandoned.ranges().is_empty()
+    /// What `new-keys` does beside adding a seed.
+    pub fn vouch_with_new_keys(&mut self, env: &Environment) {
+        let keys = &env.seed_files[&member_of(self.node.participant)];
+        for next in keys.iter().skip(1 + self.vouchers.len()) {
+            let label = self.disk.files.clone().and_then(|files| LsmStore::label_on(files).ok());
+            let voucher = label.and_then(|it| backup::voucher_for_last_backup(&it, next));
+            self.vouchers.push((voucher, self.has_an_old_disk));
+        }
     }
 
     pub fn flush(&self) -> Checked {
@@ -267,7 +293,7 @@ impl ParticipantNode {
     }
 
     fn open(&mut self, env: &mut Environment) -> Checked {
-        let Some(files) = self.disk.files.clone() else {
+        let Some(files) = self.disk.mount() else {
             self.restore(env, Timestamp::ZERO);
             return Ok(());
         };
@@ -276,8 +302,11 @@ impl ParticipantNode {
             (env.seed_files[&member].clone(), env.consortium.governance.public());
         let remote = Arc::new(Inline(self.vault(env)));
         let store = LsmStore::open(files, env.scenario.store_limits, Some(remote));
-        let store = Arc::new(store.map_err(|error| self.halted(error))?);
-        env.objects.set_time(env.now());
+        let store = match store {
+            Ok(store) => Arc::new(store),
+            Err(error) => return self.recover_from(env, error.into(), true),
+        };
+        env.objects.set_time_for(self.process, env.now());
         env.tally.add(
             Group::Recovery,
             "stores used before they were whole",
@@ -285,7 +314,7 @@ impl ParticipantNode {
         );
         let core = match Participant::open(member, keys, governance, self.disk.watch(&store)) {
             Ok(core) => core,
-            Err(fault) => return self.recover_from(env, fault, &store),
+            Err(fault) => return self.recover_from(env, fault, store.is_whole()),
         };
         let link = Link::open(env, self.process, member, Start::After(core.position()));
         let keeper = Some(Keeper::new(env.scenario.backup_limits, HOLD_LAPSES_AFTER));
@@ -310,22 +339,30 @@ impl ParticipantNode {
         Ok(())
     }
 
-    /// Only a store that is being restored may fail: the object store can be away, or have lost a table.
-    fn recover_from(&mut self, env: &mut Environment, fault: Fault, store: &LsmStore) -> Checked {
-        let (Fault::Store(error), false) = (&fault, store.is_whole()) else {
-            return Err(self.halted(fault));
-        };
+    /// A store may fail only on a full disk, or while it is being restored: the object store can be away,
+    /// or have lost a table.
+    fn recover_from(&mut self, env: &mut Environment, fault: Fault, is_whole: bool) -> Checked {
+        let Fault::Store(error) = &fault else { return Err(self.halted(fault)) };
         narrate!(env, "{} closes its store: {error}", self.name());
         env.begin_again(self.process);
         self.errands = Errands::new(self.process);
         self.begin_holding(env);
         match error {
+            StoreError::Unavailable(_) if env.now() < self.disk_full_until => {
+                env.tally.count(Group::Recovery, "stores closed for want of room");
+                self.phase = Phase::OutOfRoom;
+                env.schedule.step_after(RETRY_RESTORE, self.process, Step::Reopen);
+            }
+            _ if is_whole => return Err(self.halted(error)),
             StoreError::NotRestored(_) => {
                 env.tally.count(Group::Recovery, "restores that the object store interrupted");
                 self.phase = Phase::Stalled;
                 env.schedule.step_after(RETRY_RESTORE, self.process, Step::Reopen);
             }
-            StoreError::Damaged(why) if why.contains("is missing") => {
+            StoreError::Damaged(why)
+                if why.contains("is missing") || env.scenario.damages_objects() =>
+            {
+                self.distrusts_backups = true;
                 env.tally.count(Group::Recovery, "restores whose backup had gone");
                 self.disk.files = None;
                 self.restore(env, Timestamp::ZERO);
@@ -344,14 +381,17 @@ impl ParticipantNode {
         env.schedule.step_after(delay, self.process, Step::Backups);
     }
 
-    fn visit_backups(&mut self, env: &mut Environment) {
+    fn visit_backups(&mut self, env: &mut Environment) -> Checked {
         let (vault, abandoned) = (self.vault(env), self.abandoned.clone());
         match &mut self.phase {
             &mut Phase::Restoring(at_least) => {
                 let is_vouched_for = std::mem::take(&mut self.operator_vouches);
-                let vault = vault.vouching_for(move |_| is_vouched_for);
+                let vouchers =
+                    Vec::from_iter(self.vouchers.iter().filter_map(|it| it.0.clone())).join("\n");
+                let vault = vault.with_vouchers(&vouchers).vouching_for(move |_| is_vouched_for);
                 let (stall, restore_time) = (Stall::default(), env.scenario.restore_time);
                 let limits = env.scenario.backup_limits;
+                let limits = if self.distrusts_backups { limits.thorough() } else { limits };
                 self.errands.start_with_stalls(env, stall.clone(), async move {
                     // The time passes after it has chosen a backup, and before it has read any of it.
                     let empty_disk = || {
@@ -375,23 +415,32 @@ impl ParticipantNode {
                 // A backup or a restore that takes many turns must not hold the reports up.
                 if !keeper.is_midway() || env.schedule.now >= reading.report_at {
                     reading.report_at = env.schedule.now + env.scenario.backup_interval;
-                    reading.core.state().flush().expect("memory does not fail");
-                    reading.store.sync().expect("memory does not fail");
+                    if let Err(error) =
+                        reading.core.state().flush().and_then(|()| reading.store.sync())
+                    {
+                        let is_whole = reading.store.is_whole();
+                        return self.recover_from(env, error.into(), is_whole);
+                    }
                     self.disk.note_report();
                     reading.link.synced(env, decided_through);
                 }
                 let decision_timeout = reading.core.context().keyring.roster().decision_timeout;
                 keeper.follow_log(reading.link.archived_through(), decision_timeout);
                 let (store, now) = (reading.store.clone(), env.now());
-                let vault = vault.without(&reading.core.context().abandoned);
+                let Context { keyring, abandoned, .. } = reading.core.context();
+                let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
+                let later = env.seed_files[&keyring.me()].iter().skip(1).rev();
+                let next_keys = later.filter(|it| !announced.contains(&&it.public()));
+                let vault = vault.with_next_keys(next_keys).without(abandoned);
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
                     let turn = keeper.take_turn(now, Ok(&vault), &store, decided_through).await;
                     Done::Backup(keeper.into(), turn)
                 });
             }
-            Phase::Down | Phase::Stalled => {}
+            Phase::Down | Phase::Stalled | Phase::OutOfRoom => {}
         }
+        Ok(())
     }
 
     /// For each life of the process.
@@ -402,7 +451,7 @@ impl ParticipantNode {
 
     fn renew_hold(&mut self, env: &mut Environment) {
         let need = match &self.phase {
-            Phase::Down => Need::Nothing,
+            Phase::Down | Phase::OutOfRoom => Need::Nothing,
             Phase::Restoring(_) | Phase::Stalled => Need::Backups,
             Phase::Reading(it) => {
                 let (position, head) = (it.core.position().offset, it.link.log_time());
@@ -418,17 +467,14 @@ impl ParticipantNode {
     }
 
     fn come_back(&mut self, env: &mut Environment, done: Done) -> Checked {
-        if let Done::Restore(Ok(Restored { backup, .. })) = &done {
-            self.lacks_a_backup =
-                backup.is_none() && !matches!(self.phase, Phase::Restoring(Timestamp::ZERO));
-        }
         match (done, &mut self.phase) {
             (Done::Restore(Err(BackupError::Store(error))), _) => return Err(self.halted(error)),
             (Done::Backup(_, Err(error)), Phase::Reading(reading)) => {
-                let store = reading.store.clone();
-                self.recover_from(env, error.into(), &store)?;
+                let is_whole = reading.store.is_whole();
+                self.recover_from(env, error.into(), is_whole)?;
             }
-            (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
+            (Done::Restore(Ok(Restored { backup: Some((store, offset)), damage })), _) => {
+                self.distrusts_backups &= !damage.is_empty();
                 narrate!(env, "{} has restored a backup of {offset}", self.name());
                 env.tally.count(Group::Recovery, "backups restored");
                 self.disk.install(store);
@@ -439,11 +485,7 @@ impl ParticipantNode {
                 self.open(env)?;
             }
             (Done::Restore(Ok(restored)), _) if restored.damage.contains(&Damage::Unvouched) => {
-                require!(
-                    env.keyring(member_of(self.node.participant)).key_epoch() > 0,
-                    "{} waits for its operator, though its keys have never been rotated",
-                    self.name()
-                );
+                self.check_need_of_an_operator(env)?;
                 env.tally.count(Group::Recovery, "backups that an operator had to vouch for");
                 self.operator_vouches = true;
                 self.wake_after(env, RETRY_RESTORE);
@@ -463,6 +505,7 @@ impl ParticipantNode {
                     Turn::BackedUp { through, promise }
                     | Turn::Refused { through, promise, .. } => {
                         reading.reports.backed_up(env, through)?;
+                        self.has_an_old_disk &= !matches!(turn, Turn::BackedUp { .. });
                         self.disk.note_report();
                         env.tally.add(
                             Group::Recovery,
@@ -477,6 +520,23 @@ impl ParticipantNode {
             }
             (Done::Backup(..), _) => {}
         }
+        Ok(())
+    }
+
+    /// Only an operator can tell a backup from a forgery if `new-keys` found an old disk or none named
+    /// on it, or if the one that it vouched for has been lost since.
+    fn check_need_of_an_operator(&self, env: &Environment) -> Checked {
+        let key_epoch = env.keyring(member_of(self.node.participant)).key_epoch() as usize;
+        let Some((voucher, was_old)) = key_epoch.checked_sub(1).map(|it| &self.vouchers[it]) else {
+            return Err(
+                self.halted("it waits for its operator, though its keys have never been rotated")
+            );
+        };
+        require!(
+            voucher.is_none() || *was_old || env.objects.has_lost,
+            "{} waits for its operator, though its new keys vouched for {voucher:?}",
+            self.name()
+        );
         Ok(())
     }
 
@@ -520,7 +580,7 @@ impl ParticipantNode {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
         let store = reading.store.clone();
         let Reading { core, link, reconciler, .. } = &mut **reading;
-        env.objects.set_time(env.now());
+        env.objects.set_time_for(self.process, env.now());
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
         let own_votes = own_votes(&env.witness.log.submissions, member_of(self.node.participant));
@@ -533,7 +593,7 @@ impl ParticipantNode {
         drop(own_votes);
         let effects = match applied {
             Ok(effects) => effects,
-            Err(fault) => return self.recover_from(env, fault, &store),
+            Err(fault) => return self.recover_from(env, fault, store.is_whole()),
         };
         for notice in effects.notices {
             let (member, held_at) = (core.context().me(), core.missing_legs());
@@ -561,7 +621,12 @@ impl ParticipantNode {
         }
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
         let unseen = effects.thefts.iter().find(|theft| !theft.is_whole);
-        require!(unseen.is_none(), "a commit was applied without all of its legs: {unseen:?}");
+        let is_waived =
+            env.witness.log.roster.terms_of(core.context().me()).waived_request.is_some();
+        require!(
+            unseen.is_none() || is_waived,
+            "a commit was applied without all of its legs: {unseen:?}"
+        );
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
@@ -572,7 +637,7 @@ impl ParticipantNode {
             link.send(env, submission).map_err(|busy| stream::Shut::Overloaded(busy.retry_after))
         });
         link.set_quiet(env, !core.waits_for_time());
-        followed.or_else(|fault| self.recover_from(env, fault, &store))
+        followed.or_else(|fault| self.recover_from(env, fault, store.is_whole()))
     }
 }
 
@@ -583,13 +648,15 @@ impl Process for ParticipantNode {
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
         self.vault = self.vault.clone().guarded(LEDGER);
+        self.disk.set_full(env.now() < self.disk_full_until);
         self.begin_holding(env);
         self.open(env).map(|()| true)
     }
 
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        self.disk.set_full(env.now() < self.disk_full_until);
         match (step, &mut self.phase) {
-            (Step::Backups, _) => self.visit_backups(env),
+            (Step::Backups, _) => self.visit_backups(env)?,
             (Step::Reopen, _) => self.open(env)?,
             (Step::Hold, _) => self.renew_hold(env),
             (Step::Objects(errand), _) => {
@@ -603,7 +670,8 @@ impl Process for ParticipantNode {
                     reading.reconcile(env)?;
                 }
                 if let Err(error) = reading.look_after_its_store(env) {
-                    return Err(self.halted(error));
+                    let is_whole = reading.store.is_whole();
+                    self.recover_from(env, error.into(), is_whole)?;
                 }
             }
             (Step::Packet(connection, packet), Phase::Reading(reading)) => {
@@ -616,13 +684,15 @@ impl Process for ParticipantNode {
 
     fn crash(&mut self, env: &mut Environment, loss: Loss) {
         (self.phase, self.errands) = (Phase::Down, Errands::new(self.process));
-        self.abandoned = AbandonedHistories::default();
+        (self.abandoned, self.distrusts_backups) = (AbandonedHistories::default(), false);
+        self.has_an_old_disk |= loss == Loss::Recent;
         self.disk.suffer(loss, &mut env.dice);
     }
 
     fn health(&self, _: &Environment) -> Result<Timestamp, String> {
         match &self.phase {
             Phase::Down => Err("a start".into()),
+            Phase::OutOfRoom => Err("room on its disk".into()),
             Phase::Stalled => Err("the object store".into()),
             Phase::Restoring(at_least) => Err(format!("a backup that reaches {at_least}")),
             Phase::Reading(it) if !it.link.is_connected => Err("a sequencer".into()),

@@ -1,9 +1,13 @@
 //! A participant's disk, beneath its real store. A crash may come in the middle of a sync or a merge,
-//! and lose or tear whatever had not been synced.
+//! and lose or tear whatever had not been synced. It may also be full for a while.
 
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use store::{Change, LsmStore, MemoryDisk, Read, Store, StoreError};
+use store::{Change, Disk, LsmStore, MemoryDisk, Read, Store, StoreError};
 
 use super::Loss;
 use crate::dice::Dice;
@@ -21,6 +25,40 @@ pub struct StoreDisk {
     all: Vec<(Arc<MemoryDisk>, usize)>,
     /// Every value that was given to any of them. One that is soon deleted may never reach a file.
     values: Arc<Mutex<Vec<u8>>>,
+    is_full: Arc<AtomicBool>,
+}
+
+/// While it is full, a write leaves half of its file, and fails.
+struct Mounted(Arc<MemoryDisk>, Arc<AtomicBool>);
+
+impl Disk for Mounted {
+    fn list(&self) -> io::Result<BTreeMap<String, u64>> {
+        self.0.list()
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.0.read(name, range)
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if !self.1.load(Relaxed) {
+            return self.0.write(name, bytes);
+        }
+        self.0.write(name, &bytes[..bytes.len() / 2])?;
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
 }
 
 struct Watched(Arc<LsmStore>, Arc<Mutex<Vec<u8>>>);
@@ -43,6 +81,15 @@ impl StoreDisk {
     pub fn install(&mut self, files: Arc<MemoryDisk>) {
         self.reported_age = files.age();
         self.all.push((self.files.insert(files).clone(), self.reported_age));
+    }
+
+    /// `None` if it has no store.
+    pub fn mount(&self) -> Option<Arc<dyn Disk>> {
+        Some(Arc::new(Mounted(self.files.clone()?, self.is_full.clone())))
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.is_full.store(is_full, Relaxed);
     }
 
     /// What the core is given, so that [`Self::all_written`] has its writes.

@@ -12,11 +12,12 @@ use stream::{Position, Timestamp};
 
 use super::{LOOK_EVERY, Simulation};
 use crate::dice::millis;
+use crate::disk::Platter;
 use crate::environment::{Breach, Checked, narrate, require};
 use crate::faults::Event::Start;
 use crate::faults::pause;
-use crate::nodes::Loss;
-use crate::scenario::SoleWitness;
+use crate::nodes::{EPOCH, Loss};
+use crate::scenario::{Aftermath, SoleWitness};
 use crate::schedule::{Event, ProcessId};
 use crate::tally::Group;
 
@@ -26,42 +27,128 @@ const TIME_TO_HALT: Duration = millis(3_000);
 const TIME_TO_NOTE: Duration = millis(2_500);
 /// For a replica to hear another's mark, and to sync it.
 const TIME_TO_REMEMBER: Duration = millis(1_500);
+/// From when a segment is due to be closed until the archive has it, on a slow disk and after an election.
+const TIME_TO_ARCHIVE: Duration = millis(2_000);
 const TIME_TO_RECOVER: Duration = millis(40_000);
 
+/// What a disaster has taken.
+struct Wreck {
+    /// The head of the log at that moment.
+    head: Position,
+    /// The disks as they were, by replica.
+    disks: Vec<(ProcessId, Platter)>,
+}
+
 impl Simulation<'_> {
-    /// Returns whether every node has recovered, and every trade has its outcome.
-    pub(super) fn run_through_a_disaster(&mut self) -> Checked<bool> {
+    /// Ends when every node has recovered, and every trade has its outcome.
+    pub(super) fn run_through_a_disaster(&mut self) -> Checked {
         self.run_until(self.env.scenario.calm_at)?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
-        // A participant's disk must not be lost together with its backups.
-        self.wait_for(|it| it.lost_backup())?;
-        let (read_furthest, straggler) = match self.env.scenario.sole_witness {
+        let wreck = self.suffer_and_recover()?;
+        match self.env.scenario.aftermath {
+            Some(Aftermath::DiskTurnsUp) => self.start_on_a_lost_disk(wreck),
+            Some(Aftermath::SecondDisaster) => self.suffer_and_recover().map(drop),
+            Some(Aftermath::DisksPutBack) | None => Ok(()),
+        }
+    }
+
+    /// A lost disk is put back although the ledger has gone on without it. Nothing more may be lost.
+    fn start_on_a_lost_disk(&mut self, mut wreck: Wreck) -> Checked {
+        let Some((replica, platter)) = wreck.disks.pop() else { return Ok(()) };
+        narrate!(self.env, "the lost disk of sequencer-{replica} turns up");
+        self.env.tally.count(Group::Faults, "lost disks that turned up after the recovery");
+        self.env.witness.log.before_damage(replica);
+        self.env.witness.log.strays.insert(replica);
+        self.nodes.crash(&mut self.env, replica, Loss::Nothing);
+        self.nodes.sequencers[replica].put_back(&mut self.env, platter);
+        self.start_within(millis(500), [replica].into_iter())?;
+        self.trade_for(millis(500))?;
+        self.wait_for_the_last_outcome()
+    }
+
+    fn suffer_and_recover(&mut self) -> Checked<Wreck> {
+        if self.env.objects.has_lost {
+            self.wait_for_new_anchors()?;
+        }
+        let (mut wreck, straggler) = match self.env.scenario.sole_witness {
             Some(witness) => (self.roll_back(witness)?, None),
             None => self.strike()?,
         };
-        if !self.recover(straggler)? {
-            return Ok(false);
+        if self.env.scenario.aftermath == Some(Aftermath::DisksPutBack) {
+            let span = self.env.dice.span(millis(20), millis(3_000));
+            self.run_until(self.env.now() + span)?;
+            // If old disks have gone on unnoticed, taking them out would be another disaster.
+            if self.env.witness.log.head() == wreck.head {
+                self.env.tally.count(Group::Faults, "disasters in which lost disks were put back");
+                let count = self.env.dice.between(1, wreck.disks.len());
+                self.put_back(&mut wreck, count)?;
+            }
         }
+        self.recover(&mut wreck, straggler)?;
         if let Some(straggler) = straggler {
             // Long enough, in most runs, for the archive to be pruned past the loss.
             self.trade_for(millis(3_000))?;
             self.nodes.start(&mut self.env, straggler)?;
-            self.recover(None)?;
+            self.recover(&mut wreck, None)?;
         }
         if self.env.scenario.rotations > 0 {
             self.nodes.governance.rotate_now(&mut self.env)?;
-            self.recover(None)?;
+            self.recover(&mut wreck, None)?;
         }
-        self.require_agreement(read_furthest)?;
-        if self.nodes.participants.iter().any(|node| node.is_beyond_recovery()) {
-            return Ok(false);
-        }
-        self.settle_what_is_left(read_furthest).map(|()| true)
+        self.require_agreement(wreck.head)?;
+        self.settle_what_is_left(wreck.head).map(|()| wreck)
     }
 
-    /// Puts old disks under most of the sequencers, and leaves only `witness` to tell. Returns the head
-    /// of the log at that moment.
-    fn roll_back(&mut self, witness: SoleWitness) -> Checked<Position> {
+    /// A member is lost with its disk and its backups, and a store of an abandoned history is as good as
+    /// lost. So once the object store has lost backups, each member needs a new one that the archive reaches.
+    fn wait_for_new_anchors(&mut self) -> Checked {
+        let deadline = self.env.now() + TIME_TO_RECOVER;
+        self.wait_until(deadline, |it| it.lost_backup())?;
+        let head = self.env.witness.log.head().offset;
+        self.wait_until(deadline, |it| {
+            (it.nodes.archive.latest("ends") < Some(head)).then(|| "the archive".to_owned())
+        })
+    }
+
+    /// Call it just before the `victims` lose their disks.
+    fn wreck(&mut self, victims: &[ProcessId]) -> Wreck {
+        if self.env.witness.log.has_had_a_disaster() {
+            self.env.witness.log.strays.extend(victims);
+        }
+        let disks = victims.iter().map(|it| (*it, self.nodes.sequencers[*it].platter()));
+        Wreck { head: self.env.witness.log.head(), disks: disks.collect() }
+    }
+
+    /// The first step of the operator's guide, for this many of the lost disks.
+    fn put_back(&mut self, wreck: &mut Wreck, count: usize) -> Checked {
+        let disks = Vec::from_iter(wreck.disks.drain(..count));
+        let replicas = Vec::from_iter(disks.iter().map(|(replica, _)| *replica));
+        narrate!(self.env, "the lost disks of {replicas:?} are put back");
+        for (replica, platter) in disks {
+            self.nodes.crash(&mut self.env, replica, Loss::Nothing);
+            self.nodes.sequencers[replica].put_back(&mut self.env, platter);
+        }
+        let still_lost = Vec::from_iter(wreck.disks.iter().map(|(replica, _)| *replica));
+        self.env.witness.log.put_back_all_but(&still_lost);
+        self.start_within(millis(500), replicas.into_iter())
+    }
+
+    /// The archive lacks only the last segment, so whatever disks are lost, no more of the log is.
+    fn must_be_archived(&self, wreck: &Wreck) -> Timestamp {
+        let segment = millis(self.env.scenario.retention.segment_ms);
+        let due = wreck.head.offset.minus(segment + TIME_TO_ARCHIVE);
+        // The store may have been away until the calm, and what it has lost stays lost.
+        let has_had_time =
+            self.env.scenario.calm_at + TIME_TO_ARCHIVE <= wreck.head.offset.since(EPOCH);
+        if due > EPOCH && has_had_time && !self.env.objects.has_lost {
+            due
+        } else {
+            Timestamp::ZERO
+        }
+    }
+
+    /// Puts old disks under most of the sequencers, and leaves only `witness` to tell.
+    fn roll_back(&mut self, witness: SoleWitness) -> Checked<Wreck> {
         self.env.witness.log.disaster_ended_at = Duration::MAX;
         let count = self.nodes.sequencers.len();
         let mut victims = Vec::from_iter(0..count);
@@ -75,8 +162,8 @@ impl Simulation<'_> {
         self.trade_for(span)?;
 
         narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
-        let head = self.env.witness.log.head();
-        self.env.witness.log.expect_loss(victims.clone(), true, head);
+        let wreck = self.wreck(&victims);
+        self.env.witness.log.expect_loss(victims.clone(), true, wreck.head);
         self.clients.write_off();
         victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
         let outage = millis(500);
@@ -104,7 +191,7 @@ impl Simulation<'_> {
             SoleWitness::Latecomer => "halts for old disks, after waiting for a witness",
         };
         self.env.tally.count(Group::Recovery, halts);
-        self.start_within(outage, processes).map(|()| head)
+        self.start_within(outage, processes).map(|()| wreck)
     }
 
     fn start_within(
@@ -119,8 +206,8 @@ impl Simulation<'_> {
         self.run_until(self.env.now() + span)
     }
 
-    /// Returns the head of the log at that moment, and a participant that stays down for a long time.
-    fn strike(&mut self) -> Checked<(Position, Option<ProcessId>)> {
+    /// Also returns a participant that stays down for a long time.
+    fn strike(&mut self) -> Checked<(Wreck, Option<ProcessId>)> {
         // Replicas fail from here on, so the calm in which nobody may be silent is over.
         self.env.witness.log.disaster_ended_at = Duration::MAX;
         let count = self.nodes.sequencers.len();
@@ -161,7 +248,7 @@ impl Simulation<'_> {
         }
 
         narrate!(self.env, "disaster: {victims:?} lose {losses:?}");
-        let head = self.env.witness.log.head();
+        let wreck = self.wreck(&victims);
         let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
         let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
         let log = &mut self.env.witness.log;
@@ -188,7 +275,7 @@ impl Simulation<'_> {
             self.require_a_loud_stop()?;
             self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
         }
-        Ok((head, straggler))
+        Ok((wreck, straggler))
     }
 
     fn require_a_loud_stop(&mut self) -> Checked {
@@ -213,8 +300,8 @@ impl Simulation<'_> {
     }
 
     /// Plays the operator until every node but the `absent` one has read as far as the log reached
-    /// at some moment. Returns false if nothing is left to go on from.
-    fn recover(&mut self, absent: Option<ProcessId>) -> Checked<bool> {
+    /// at some moment.
+    fn recover(&mut self, wreck: &mut Wreck, absent: Option<ProcessId>) -> Checked {
         let deadline = self.env.now() + TIME_TO_RECOVER;
         let (mut replica, mut proposed, mut calm_since) = (0, None, self.env.now());
         let mut mishaps = self.env.dice.pick(&[0, 0, 2]);
@@ -238,6 +325,11 @@ impl Simulation<'_> {
                             lost_after >= archived,
                             "the operator is asked to give up all after {lost_after}, though the archive has the log through {archived}"
                         );
+                        let due = self.must_be_archived(wreck);
+                        require!(
+                            lost_after >= due || self.env.witness.log.cut_at().is_some(),
+                            "the operator is asked to give up all after {lost_after}, though the log through {due} was due to be archived"
+                        );
                         proposed = Some(lost_after);
                         let source = match from_archive {
                             true => "offers to resume from the archive",
@@ -246,8 +338,16 @@ impl Simulation<'_> {
                         self.env.tally.count(Group::Recovery, source);
                     }
                     Some(Reply::Resumption(Resumption::Waiting(_))) if self.is_all_lost() => {
-                        self.env.tally.count(Group::Recovery, "ledgers lost before any archiving");
-                        return Ok(false);
+                        let due = self.must_be_archived(wreck);
+                        require!(
+                            due == Timestamp::ZERO,
+                            "the whole ledger is lost, though the log through {due} was due to be archived"
+                        );
+                        self.env.tally.count(
+                            Group::Recovery,
+                            "ledgers that only their lost disks could bring back",
+                        );
+                        self.put_back(wreck, wreck.disks.len())?;
                     }
                     Some(Reply::Resumption(Resumption::Begun { .. }))
                         if self.env.scenario.hinders_the_resumption =>
@@ -269,7 +369,7 @@ impl Simulation<'_> {
                 calm_since = self.env.now();
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Once the `chosen` replica has the order on its disk, the log must go on without another.
@@ -309,18 +409,14 @@ impl Simulation<'_> {
             && self.nodes.sequencers.iter().all(is_empty)
     }
 
-    /// A node that is not ready, or stands on a position that the log does not have. A participant
-    /// that no backup can take back to before the loss has stopped loudly, which is all that it can do.
+    /// A node that is not ready, or stands on a position that the log does not have.
     fn unrecovered(&mut self, absent: Option<ProcessId>) -> Option<String> {
         let processes = (0..self.env.schedule.process_count()).filter(|it| Some(*it) != absent);
         processes.into_iter().find_map(|process| {
             let log = &self.env.witness.log;
-            match self.nodes.participant(process) {
-                Some(node) if node.is_beyond_recovery() => return None,
-                Some(node) if node.position().is_some_and(|position| !log.contains(position)) => {
-                    return Some(format!("process {process}, which holds a lost history"));
-                }
-                _ => {}
+            let position = self.nodes.participant(process).and_then(|node| node.position());
+            if position.is_some_and(|position| !log.contains(position)) {
+                return Some(format!("process {process}, which holds a lost history"));
             }
             let node = self.nodes.get(process);
             let what = node.health(&self.env).err()?;
@@ -332,6 +428,10 @@ impl Simulation<'_> {
         let cut_at = self.env.witness.log.cut_at().unwrap_or(read_furthest.offset);
         let lost = Timestamp(cut_at.0 + 1)..Timestamp(read_furthest.offset.0 + 1);
         self.clients.carry_on_without(&mut self.env, lost);
+        self.wait_for_the_last_outcome()
+    }
+
+    fn wait_for_the_last_outcome(&mut self) -> Checked {
         let deadline = self.env.now() + TIME_TO_RECOVER;
         self.wait_until(deadline, |it| it.clients.waiting_for())?;
         let head = self.env.witness.log.head().offset;
@@ -345,23 +445,19 @@ impl Simulation<'_> {
 
     fn require_agreement(&mut self, read_furthest: Position) -> Checked {
         self.clients.write_off();
-        if self.nodes.participants.iter().any(|node| node.is_beyond_recovery()) {
-            self.env.tally.count(Group::Recovery, "disasters that left a member without a backup");
-        } else {
-            self.env.witness.log.disaster_ended_at = self.env.now();
-            let deadline = self.env.now() + TIME_TO_RECOVER;
-            let mut trades = Vec::new();
-            while !trades.iter().any(|trade| self.clients.is_committed(*trade)) {
-                require!(self.env.now() < deadline, "no trade commits after the disaster");
-                trades.push(self.clients.place_fresh_trade(&mut self.env));
-                self.run_until(self.env.now() + millis(500))?;
-            }
-            self.env.tally.count(Group::Recovery, "disasters after which trades commit");
+        self.env.witness.log.end_the_disaster(self.env.now());
+        let deadline = self.env.now() + TIME_TO_RECOVER;
+        let mut trades = Vec::new();
+        while !trades.iter().any(|trade| self.clients.is_committed(*trade)) {
+            require!(self.env.now() < deadline, "no trade commits after the disaster");
+            trades.push(self.clients.place_fresh_trade(&mut self.env));
+            self.run_until(self.env.now() + millis(500))?;
         }
+        self.env.tally.count(Group::Recovery, "disasters after which trades commit");
         let (env, log) = (&self.env, &self.env.witness.log);
         let is_given_up = log.was_given_up(read_furthest);
         env.objects.set_time(env.now());
-        for node in self.nodes.participants.iter().filter(|node| !node.is_beyond_recovery()) {
+        for node in &self.nodes.participants {
             node.flush()?;
             node.audit(env)?;
             let answer =

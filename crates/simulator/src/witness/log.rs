@@ -15,6 +15,7 @@ use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Log, Seat, Sequenced, Stamp};
 use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Premise, Timestamp};
 
+use super::clocks::Clocks;
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
 use crate::schedule::ProcessId;
@@ -30,6 +31,8 @@ fn key(position: Position) -> Key {
 
 struct Proposed {
     stamp: Stamp,
+    /// The true time at which its author began to write it.
+    stamped_at: Timestamp,
     author: ProcessId,
     follows: Position,
     predates_the_disaster: bool,
@@ -53,8 +56,18 @@ struct Disaster {
 
 pub struct TrueLog {
     pub disks: Vec<SimulatedDisk>,
+    pub clocks: Clocks,
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
+    /// Until then an old machine may take that replica's seat, so that its disk is not yet repaired.
+    pub seat_contested_until: Duration,
+    /// The disks of machines that replicas have been moved from.
+    left_behind: Vec<(ProcessId, SimulatedDisk)>,
+    /// Replicas whose disks may be of a history that has been given up.
+    pub strays: BTreeSet<ProcessId>,
+    /// What has been lost with a disaster, and what of that must stay lost, since the disaster is over.
+    lost: BTreeSet<Key>,
+    abandoned: BTreeSet<Key>,
     /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
     once_synced: BTreeSet<(ProcessId, Key)>,
     disaster: Option<Disaster>,
@@ -82,7 +95,13 @@ impl TrueLog {
     pub fn new(replica_count: usize, governance: PublicKeys) -> Self {
         Self {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
+            clocks: Clocks::new(replica_count),
             damaged: None,
+            seat_contested_until: Duration::ZERO,
+            left_behind: Vec::new(),
+            strays: BTreeSet::new(),
+            lost: BTreeSet::new(),
+            abandoned: BTreeSet::new(),
             once_synced: BTreeSet::new(),
             disaster: None,
             disaster_ended_at: Duration::ZERO,
@@ -135,6 +154,7 @@ impl TrueLog {
         let spared_through = self.provable_without(&victims);
         self.disaster =
             Some(Disaster { spared_through, may_pass_unseen, witnessed, ..Disaster::default() });
+        self.proposed.values_mut().for_each(|it| it.predates_the_disaster = true);
         // Old disks go through old terms again.
         self.named.clear();
     }
@@ -176,6 +196,13 @@ impl TrueLog {
         last.map_or(Timestamp::MAX, |stamp| stamp.position.offset)
     }
 
+    /// Every disk is back as the disaster found it, but for those of the `victims`.
+    pub fn put_back_all_but(&mut self, victims: &[ProcessId]) {
+        let provable = self.provable_without(victims);
+        let disaster = self.disaster.as_mut().expect("only a lost disk is put back");
+        disaster.spared_through = disaster.spared_through.max(provable);
+    }
+
     /// Zero if the disaster has spared no disk that can show anything.
     pub fn spared_through(&self) -> Timestamp {
         self.disaster.as_ref().map_or(Timestamp::ZERO, |it| it.spared_through)
@@ -188,6 +215,24 @@ impl TrueLog {
             self.proposed.values().map(|it| it.stamp.position).filter(|it| !self.contains(*it));
         let synced = Vec::from_iter(uncommitted.filter(|it| disk.has_synced(&it.mac)));
         self.once_synced.extend(synced.into_iter().map(|it| (replica, key(it))));
+    }
+
+    /// A replica is moved, and its old machine keeps the disk that it had.
+    pub fn replace_disk(&mut self, replica: ProcessId, new: SimulatedDisk) {
+        self.left_behind.push((replica, std::mem::replace(&mut self.disks[replica], new)));
+    }
+
+    pub fn has_been_moved(&self, replica: ProcessId) -> bool {
+        self.left_behind.iter().any(|(moved, _)| *moved == replica)
+    }
+
+    /// Every node has recovered. What the log has lost by now must never count again.
+    pub fn end_the_disaster(&mut self, now: Duration) {
+        self.disaster_ended_at = now;
+        let lost = std::mem::take(&mut self.lost).into_iter();
+        let lost =
+            Vec::from_iter(lost.filter(|it| !self.contains(self.proposed[it].stamp.position)));
+        self.abandoned.extend(lost);
     }
 
     pub fn give_up_after(&mut self, offset: Timestamp) {
@@ -225,7 +270,7 @@ impl TrueLog {
             });
         if let Some(disaster) = self.disaster.as_mut().filter(|_| is_allowed) {
             disaster.cut_at = Some(fork.offset.min(disaster.cut_at.unwrap_or(Timestamp::MAX)));
-            self.positions.retain(|position| position.offset <= fork.offset);
+            self.lost.extend(self.positions.extract_if(.., |it| it.offset > fork.offset).map(key));
             self.submissions.retain(|sequenced| sequenced.timestamp <= fork.offset);
             self.tags.retain(|_, at| *at <= fork.offset);
             self.verdicts.retain(|_, at| *at <= fork.offset);
@@ -236,6 +281,10 @@ impl TrueLog {
             }
         }
         is_allowed
+    }
+
+    pub fn has_a_waiver(&self) -> bool {
+        self.roster.terms.values().any(|terms| terms.waived_request.is_some())
     }
 
     pub fn last_verdict_at(&self) -> Timestamp {
@@ -286,7 +335,7 @@ impl TrueLog {
     }
 
     /// A replica is about to write these. The first that does is their author.
-    pub fn proposed(&mut self, author: ProcessId, entries: &[Entry]) -> Checked {
+    pub fn proposed(&mut self, author: ProcessId, entries: &[Entry], now: Timestamp) -> Checked {
         for entry in entries {
             let Some(stamp @ Stamp { position, .. }) = entry.stamp() else { continue };
             require!(
@@ -310,7 +359,14 @@ impl TrueLog {
             });
             let submissions = submissions.collect();
             let predates_the_disaster = self.disaster.is_none();
-            let proposed = Proposed { stamp, author, follows, predates_the_disaster, submissions };
+            let proposed = Proposed {
+                stamp,
+                stamped_at: now,
+                author,
+                follows,
+                predates_the_disaster,
+                submissions,
+            };
             self.proposed.insert(key(position), proposed);
         }
         Ok(())
@@ -319,7 +375,9 @@ impl TrueLog {
     /// A replica holds the log to be committed up to `position`.
     pub fn committed(&mut self, replica: ProcessId, position: Position) -> Checked {
         let head = self.head();
-        if position == head || self.contains(position) {
+        // A stray disk has that on it. Nothing of it may be served, which each reader's witness sees to.
+        let is_stray = self.strays.contains(&replica) && self.abandoned.contains(&key(position));
+        if position == head || self.contains(position) || is_stray {
             return Ok(());
         }
         let (mut new, mut reached) = (Vec::new(), position);
@@ -329,6 +387,11 @@ impl TrueLog {
             new.push(reached);
             reached = entry.follows;
         }
+        require!(
+            !new.iter().any(|it| self.abandoned.contains(&key(*it))),
+            "sequencer-{replica} committed {}, and so brought back what had been given up",
+            position.offset
+        );
         require!(
             !new.is_empty() && (reached == head || self.lose_after(reached)),
             "sequencer-{replica} committed {}, which lacks what was committed through {}",
@@ -345,6 +408,9 @@ impl TrueLog {
         let holders = self.disks.iter().enumerate().filter(|(replica, disk)| {
             self.once_synced.contains(&(*replica, key(position)))
                 || disk.0.borrow().has_synced(&position.mac)
+                || (self.left_behind.iter()).any(|(moved, old)| {
+                    moved == replica && old.0.borrow().has_synced(&position.mac)
+                })
         });
         let holders = holders.count();
         require!(
@@ -357,6 +423,10 @@ impl TrueLog {
 
     fn extend(&mut self, position: Position) -> Checked {
         let mut latest = self.head().offset;
+        let times = |it: Position| Some((it.offset, self.proposed.get(&key(it))?.stamped_at));
+        if let Some((earlier, this)) = times(self.head()).zip(times(position)) {
+            self.clocks.check(earlier, this)?;
+        }
         let entry = self.proposed.get_mut(&key(position)).expect("the caller has just found it");
         for sequenced in entry.submissions.drain(..) {
             let Sequenced { timestamp, sender, ref submission } = sequenced;
@@ -438,6 +508,7 @@ mod tests {
             let stamp = Stamp { position, ..Stamp::default() };
             let entry = Proposed {
                 stamp,
+                stamped_at: position.offset,
                 author: 0,
                 follows,
                 predates_the_disaster: true,

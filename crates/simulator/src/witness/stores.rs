@@ -61,7 +61,14 @@ pub fn check_state(
         pruned_rows(db, env.scenario.history)
             .map_err(|error| Breach(format!("{member} cannot be pruned: {error}")))
     });
-    require!(held? == due?, "the store of {member} is not what its stream makes");
+    let (held, due) = (held?, due?);
+    let only_in = |one: &[Row], other: &[Row]| one.iter().find(|row| !other.contains(row)).cloned();
+    require!(
+        held == due,
+        "the store of {member} is not what its stream makes: it has {:?}, and lacks {:?}",
+        only_in(&held, &due),
+        only_in(&due, &held)
+    );
     Ok(())
 }
 

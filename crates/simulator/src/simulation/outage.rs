@@ -1,0 +1,116 @@
+//! An outage that does not end: after an ordinary storm, one thing fails that the ledger must do without.
+//!
+//! Instructions among the other nodes must settle in time while it lasts. It is mended only once their
+//! time has run out, so that the checker can read every node.
+
+use std::time::Duration;
+
+use workload::trace::ParticipantId;
+
+use super::Simulation;
+use crate::dice::millis;
+use crate::environment::{Checked, narrate};
+use crate::faults::{self, Event, crash, pause};
+use crate::nodes::Loss;
+use crate::scenario::Outage;
+use crate::schedule::{self, ProcessId};
+use crate::tally::Group;
+
+/// A leader whose disk hangs gives way after 6 s, and then an attempt may have to time out.
+const TIME_TO_SETTLE: Duration = millis(12_000);
+const PLAN_EVERY: Duration = millis(1_500);
+const PLAN_COUNT: u32 = 4;
+const TIME_TO_RETIRE: Duration = millis(3_000);
+
+impl Simulation<'_> {
+    pub(super) fn run_through_an_outage(&mut self, outage: Outage) -> Checked {
+        self.env.witness.log.disaster_ended_at = Duration::MAX;
+        let until = self.env.now() + TIME_TO_RETIRE + PLAN_COUNT * PLAN_EVERY + TIME_TO_SETTLE;
+        let victim = match outage {
+            Outage::Member => {
+                let members = self.nodes.mediators.len() + self.nodes.participants.len();
+                self.nodes.sequencers.len() + self.env.dice.below(members)
+            }
+            _ => faults::pick_sequencer(&mut self.env, &self.nodes),
+        };
+        let absent = self.participant_that_needs(victim);
+        self.plan_around(absent);
+        let round_trip = self.env.scenario.network_delay + self.env.scenario.disk_delay;
+        let span = self.env.dice.up_to(20 * round_trip);
+        self.run_until(self.env.now() + span)?;
+
+        narrate!(self.env, "outage: {outage:?}, at {}", self.nodes.get(victim).name());
+        self.env.tally.count(Group::Faults, "outages that outlast every instruction");
+        self.begin(outage, victim, until)?;
+        for _ in 0..PLAN_COUNT {
+            self.plan_around(absent);
+            self.run_until(self.env.now() + PLAN_EVERY)?;
+        }
+        self.run_until(until)?;
+        (self.calm_at, self.env.witness.log.disaster_ended_at) = (until, until);
+        Ok(())
+    }
+
+    /// The participant that has no other process than this.
+    fn participant_that_needs(&mut self, process: ProcessId) -> Option<ParticipantId> {
+        let participant = self.nodes.participant(process)?.node.participant;
+        (self.nodes.twins(participant).len() == 1).then_some(participant)
+    }
+
+    /// Whatever waits for the `absent` participant must not hold up what does not.
+    fn plan_around(&mut self, absent: Option<ParticipantId>) {
+        self.clients.plan_something(&mut self.env);
+        self.clients.plan_what_must_settle(&mut self.env, absent, TIME_TO_SETTLE);
+    }
+
+    fn begin(&mut self, outage: Outage, victim: ProcessId, until: Duration) -> Checked {
+        let Self { env, nodes, .. } = self;
+        let processes = 0..env.schedule.process_count();
+        match outage {
+            Outage::Sequencer | Outage::Member => self.take_away(victim, until),
+            Outage::Retired => {
+                self.take_away(victim, until);
+                self.restart_the_rest(victim, until)?;
+            }
+            Outage::Mute => processes.for_each(|other| env.network.cut(victim, other, until)),
+            Outage::Deaf => processes.for_each(|other| env.network.cut(other, victim, until)),
+            Outage::NarrowLink => {
+                processes.for_each(|other| env.network.narrow(victim, other, until))
+            }
+            Outage::FullDisk => nodes.sequencers[victim].disk_full_until = until,
+            Outage::HungDisk => nodes.sequencers[victim].disk_slow_until = until,
+            Outage::StoreAwayFromOne => _ = env.objects.away_from.insert(victim, until),
+            Outage::Store => env.objects.away_until = until,
+        }
+        Ok(())
+    }
+
+    fn take_away(&mut self, victim: ProcessId, until: Duration) {
+        let Self { env, nodes, .. } = self;
+        let lasts = until - env.now();
+        match env.dice.below(4) {
+            0 => crash(env, nodes, victim, Loss::Nothing, lasts),
+            1 => crash(env, nodes, victim, Loss::Unsynced, lasts),
+            2 => pause(env, victim, until),
+            _ => (0..env.schedule.process_count()).for_each(|other| {
+                env.network.cut(victim, other, until);
+                env.network.cut(other, victim, until);
+            }),
+        }
+    }
+
+    /// Once the one that is `gone` has been retired, the other four must be able to restart without it.
+    fn restart_the_rest(&mut self, gone: ProcessId, until: Duration) -> Checked {
+        faults::retire(&mut self.env, &mut self.nodes, gone, until);
+        let deadline = self.env.now() + TIME_TO_RETIRE;
+        self.wait_until(deadline, |it| {
+            (!it.nodes.retirements.has_retired_one()).then(|| "a retirement".to_owned())
+        })?;
+        for other in (0..self.nodes.sequencers.len()).filter(|other| *other != gone) {
+            self.nodes.crash(&mut self.env, other, Loss::Unsynced);
+            let delay = self.env.dice.up_to(millis(300));
+            self.env.schedule.after(delay, schedule::Event::Fault(Event::Start(other)));
+        }
+        Ok(())
+    }
+}
