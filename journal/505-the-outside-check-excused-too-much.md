@@ -29,6 +29,11 @@ On later builds the check found three new bugs: 175 (rule O1), 275 (Q1) and 375 
 Three faults of its own showed too, and each could have failed the short form by chance. It waited for a deal whose coordinator had never got its own instruction through.
 The forgery of I8 could be undone by a later receipt of the same id, and that of I15 could choose a deal which the rule does not judge. Both were then caught in the very records that had missed them.
 
+Two floods only set up their episodes, and on a busy machine they ran out of time before the backlog was full. That failed S11 in three runs, and left F6 untested in one. Their trades now have sixteen legs, and no limit has changed.
+The scenario *way-on-past-changes-of-governance* took the word of `resume-log` for what had been lost. It now reads that from the archive and the surviving replica first.
+
+Most promises that nothing had checked now have a scenario. Those for L6 and I29 found [bug 290](290-the-real-store-does-not-halt-old-disks.md) and [bug 390](390-taken-instructions-starve-behind-new-ones.md).
+
 **Which tests show it.** Each new rule has a forgery of the record, which it must catch in every run.
 
 **What it cost.** A harsh run takes a quarter of an hour. The short form has three more episodes.

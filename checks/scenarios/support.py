@@ -15,7 +15,7 @@ def scenario(function):
 
 def must(held, *words):
     if not held:
-        raise Broken(" ".join(map(str, words))[:1500])
+        raise Broken(" ".join(" ".join(map(str, words)).split())[:1500])
 
 
 def say(*words):
@@ -230,6 +230,7 @@ def repeating(function, threads=1, pause_s=0.02):
 
 def other_build():
     """$OTHER_BUILD, and whether its format version is that of the build under test."""
+    assert os.environ.get("OTHER_BUILD"), "OTHER_BUILD must name a second binary"
     other = os.path.abspath(os.environ["OTHER_BUILD"])
     versions = {subprocess.check_output([binary, "--version"], text=True).split("format version")[1] for binary in (BINARY, other)}
     return other, len(versions) == 1
