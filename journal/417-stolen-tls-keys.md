@@ -62,9 +62,9 @@ set of places, shared out by certificate. To remember the addresses of members w
 ## No token could be revoked alone
 
 **Fix.** `harbourline token --revoke` adds a hash of the token's signed part to `keys/revoked-tokens`, which the node reads twice a second. A token's claims refer to that list, so open streams follow it.
-Each token now has a random `jti`.
+Each token now has a random `jti`. Its connections are closed too. A first version left them open, where a thief's idle exchanges went on using the quota that its successor shares.
 
-**Test.** `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` failed with a node that did not read the list.
+**Test.** `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` failed with a node that did not read the list, and with that first version.
 
 **Cost.** The list is each replica's own, so the command must be run on both machines.
 

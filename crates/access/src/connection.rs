@@ -45,3 +45,12 @@ pub(crate) fn stranger(visit: &Visit) -> Account {
     }
     account.clone()
 }
+
+/// What a revoked token has left open would go on counting against the tokens that allow the same.
+pub(crate) fn close_those_of_revoked_tokens(accounts: &Accounts) {
+    for visit in accounts.visits() {
+        if visit.notes.lock().get::<LastCaller>().is_some_and(|it| it.claims.is_revoked()) {
+            visit.dismiss();
+        }
+    }
+}

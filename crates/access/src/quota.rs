@@ -97,6 +97,12 @@ impl Accounts {
         Self { quota, all_parties_quota, by_caller: Mutex::default() }
     }
 
+    /// The connections on which a token has been shown.
+    pub(crate) fn visits(&self) -> Vec<Arc<Visit>> {
+        let by_caller = self.by_caller.lock();
+        by_caller.values().flat_map(|it| &it.0).flat_map(|it| it.connections.visits()).collect()
+    }
+
     pub(crate) fn of(&self, claims: &Claims) -> Account {
         let quota = if claims.act == Parties::All { self.all_parties_quota } else { self.quota };
         let mut by_caller = self.by_caller.lock();

@@ -1,10 +1,13 @@
 //! The file of revoked tokens, which the node follows while it runs.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::token::Revocations;
 use shell::NodeError;
+
+use crate::{Accounts, connection};
 
 /// In the folder of the token key. Each line is the id of a token.
 pub const REVOKED_TOKENS_FILE: &str = "revoked-tokens";
@@ -12,18 +15,25 @@ pub const REVOKED_TOKENS_FILE: &str = "revoked-tokens";
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Fails if the file is there and cannot be used, since a stolen token would then hold again.
-pub async fn follow_revocations(token_key: &Path) -> Result<Revocations, NodeError> {
+pub async fn follow_revocations(
+    token_key: &Path,
+    accounts: Arc<Accounts>,
+) -> Result<Revocations, NodeError> {
     let (file, revocations) =
         (token_key.with_file_name(REVOKED_TOKENS_FILE), Revocations::default());
     read(&file, &revocations).await?;
-    tokio::spawn(keep_reading(file, revocations.clone()));
+    tokio::spawn(keep_reading(file, revocations.clone(), accounts));
     Ok(revocations)
 }
 
-async fn keep_reading(file: PathBuf, revocations: Revocations) {
-    let mut was_failing = false;
+async fn keep_reading(file: PathBuf, revocations: Revocations, accounts: Arc<Accounts>) {
+    let (mut was_failing, mut closed) = (false, revocations.count());
     loop {
         tokio::time::sleep(READ_INTERVAL).await;
+        // Those of the last reading, whose streams have had time to say why they end.
+        if std::mem::replace(&mut closed, revocations.count()) < revocations.count() {
+            connection::close_those_of_revoked_tokens(&accounts);
+        }
         let failure = read(&file, &revocations).await.err();
         if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
             tracing::warn!(%error, "cannot read all of the revoked tokens");

@@ -98,6 +98,10 @@ impl Revocations {
         result
     }
 
+    pub fn count(&self) -> usize {
+        self.0.read().len()
+    }
+
     /// From now on the `claims` of that token hold only while it is not in this list.
     pub fn watch(&self, token: &str, mut claims: Claims) -> Claims {
         claims.signer.token = Some((id_of(token), self.clone()));
@@ -112,10 +116,6 @@ impl Signer {
 
     fn is_withdrawn(&self) -> bool {
         self.is_withdrawn.load(Ordering::Relaxed)
-    }
-
-    fn has_revoked_the_token(&self) -> bool {
-        self.token.as_ref().is_some_and(|(id, revoked)| revoked.0.read().contains(id))
     }
 }
 
@@ -156,11 +156,15 @@ impl Claims {
         Err(Problem::new(Code::PermissionDenied, format!("This token may not {verb} {party}")))
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.signer.token.as_ref().is_some_and(|(id, revoked)| revoked.0.read().contains(id))
+    }
+
     pub fn check_live(&self) -> Result<(), Problem> {
         if self.signer.is_withdrawn() {
             return Err(rejected("The identity provider has withdrawn the token's key"));
         }
-        if self.signer.has_revoked_the_token() {
+        if self.is_revoked() {
             return Err(rejected("The token has been revoked"));
         }
         if jsonwebtoken::get_current_timestamp() < self.expires_at_s {

@@ -32,6 +32,10 @@ impl Seats {
         Self { limit, taken: Arc::default() }
     }
 
+    pub fn visits(&self) -> Vec<Arc<Visit>> {
+        self.taken.lock().visits.values().filter_map(Weak::upgrade).collect()
+    }
+
     /// For each call. A connection counts for the last caller that it was used by.
     pub fn take(&self, visit: &Arc<Visit>) {
         visit.notes.lock().remove::<Arc<Seat>>();

@@ -136,6 +136,9 @@ async fn a_stolen_token_can_be_revoked_alone() {
     let mut batches = stolen.follow(&party("bank-b"), Offset::ZERO);
     in_time(batches.try_next()).await.unwrap();
 
+    let raw = Raw::connect(Profile { token: token.clone(), ..test.profile("bank-b") }).await;
+    let mut idle = raw.stub().exchange(raw.request(futures::stream::pending())).await.unwrap();
+
     let revoke = |token: &str| {
         let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_harbourline"));
         command.arg("token").arg(&file).args(["--revoke", token]).output().unwrap().status.success()
@@ -144,6 +147,7 @@ async fn a_stolen_token_can_be_revoked_alone() {
     assert!(revoke(&token));
     let end = in_time(batches.collect::<Vec<_>>()).await.pop().unwrap();
     assert_eq!(failed(end), Code::Unauthenticated);
+    in_time(idle.get_mut().message()).await.unwrap_err();
 
     let is_refused = async |client: &Client| match client.offset().await {
         Ok(_) => Some(false),

@@ -43,7 +43,9 @@ pub async fn serve(
 ) -> Result<(), NodeError> {
     let tokens = Secret::read(&config.token_key)?.text.parse::<TokenKey>();
     let tokens = tokens.map_err(|error| NodeError::bad_key_file(&config.token_key, error))?;
-    let tokens = tokens.heeding(access::follow_revocations(&config.token_key).await?);
+    let accounts = Arc::new(Accounts::new(config.quota, config.all_parties_quota));
+    let revocations = access::follow_revocations(&config.token_key, accounts.clone()).await?;
+    let tokens = tokens.heeding(revocations);
     let provider = config.identity_provider.clone().map(|config| Provider::new(*config));
     let provider = provider.transpose()?.map(Arc::new);
     if let Some(provider) = provider.clone() {
@@ -65,7 +67,6 @@ pub async fn serve(
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
     let ledger = Guard::new(ledger, refused);
     let issuers = Arc::new(Issuers { own: tokens, provider });
-    let accounts = Arc::new(Accounts::new(config.quota, config.all_parties_quota));
 
     // A gRPC call is routed by its service's name, and never meets the gateway.
     let web = gateway::router(ledger.clone()).merge(console::routes(&[]));

@@ -48,6 +48,9 @@ impl Handshakes {
             let hello = turn.run(tls.hear(socket)).await?;
             if let Some(certificate) = hello.knock {
                 turn = nodes.lock().expect("nothing panics under the lock").begin(certificate);
+            } else if turn.0.try_recv() == Err(oneshot::error::TryRecvError::Closed) {
+                // The answer is the dear half, and would hold up those who still have places.
+                return Err(displaced());
             }
             turn.run(tls.answer(hello)).await
         }
@@ -87,9 +90,13 @@ impl Turn {
         tokio::select! {
             biased;
             done = handshake => done,
-            _ = &mut self.0 => Err(io::Error::other("later callers have taken its place")),
+            _ = &mut self.0 => Err(displaced()),
         }
     }
+}
+
+fn displaced() -> io::Error {
+    io::Error::other("later callers have taken its place")
 }
 
 #[cfg(test)]
