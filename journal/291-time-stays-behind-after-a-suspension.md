@@ -1,10 +1,18 @@
-# Bug 291: time stays behind after the sequencers' machines were suspended
+# Bug 291: time stayed behind after the sequencers' machines were suspended
 
-**This bug is open.**
+**How it showed.** A virtual machine that ran a whole ledger was suspended for 22 s. Its wall clock was right when it woke, but the ledger's time stayed 22 s behind, and the scenario *archive-keeps-up* failed for that.
+When the same was done on purpose (`checks/breaches/291-time-stays-behind-after-a-suspension.py`), a mandate that had ended 15 s before moved cash. That broke promises N1 and U1.
 
-**How it shows.** A virtual machine that ran a whole ledger was suspended for 22 s. Its wall clock was right when it woke, but the ledger's time stayed 22 s behind, and the scenario *archive-keeps-up* failed for that.
-When the same was done on purpose, a mandate that had ended 15 s before moved cash. That breaks promises N1 and U1.
+**What caused it.** A suspended machine's monotonic clock stands still, and the sequencers made up a difference from their wall clocks at one per cent, as in [bug 104](104-time-stayed-behind-after-an-outage.md).
 
-**What causes it.** This was found from outside. A suspended machine's monotonic clock stands still, and the sequencers make up a difference from their wall clocks at one per cent, as in [bug 104](104-time-stayed-behind-after-an-outage.md).
+**How it was fixed.** A leader whose wall clock has stepped ahead stamps nothing until a majority has answered it again (`replica/lost_time.rs`). If every replica's clock is then more than a second ahead of the log, time jumps to the earliest.
+Wall clocks that have all been stepped by mistake look just the same. So if the gap is over five minutes, or a replica is away, the leader first lets the log stand still until the members have dialled again.
+Time jumps if the clocks of most are nearer to the new time than to the old, and within two hours of it. If not, it goes on as before.
 
-**Which test shows it.** `checks/breaches/291-time-stays-behind-after-a-suspension.py` found the promise broken in two runs of two. It holds if the processes are only stopped.
+**Which tests show it.** `nothing_is_stamped_at_the_old_time_after_the_machines_have_been_suspended`, in `sequencer/src/tests/ordering.rs`, fails without the fix, and the script now holds.
+`clocks_that_step_move_no_time_while_one_replicas_or_for_a_long_step_the_members_do_not` holds the other side.
+
+**What it cost.** If all sequencers' clocks are stepped ahead by mistake, by up to five minutes, time now follows, and what is in flight expires. A longer step holds the log up for a few seconds, and a step of most clocks for 1.2 s.
+
+**What is left.** If the members must be asked, and half of them lie or have clocks that are behind, a suspension cannot be told from a wrong step. The log then goes on, as it must after a wrong step, and expiries are late.
+A machine whose wall clock is still behind when it wakes has a wrong clock, and time is made up once that has been set.

@@ -1,10 +1,11 @@
 //! Sequencer time.
 //!
-//! **Invariant.** While the log is alive, time runs within one per cent of real speed, whatever the
-//! wall clocks say. It holds because a leader counts on from the last timestamp that it saw, on its
-//! monotonic clock. Wall clocks only steer, by their median. Time jumps in two cases alone: after
-//! every replica has been down, to a time that all their clocks agree has passed, and when an operator
-//! resumes the log. A long jump also needs [witnesses](super::clock_witnesses).
+//! **Invariant.** While the log is alive, time runs within one per cent of real speed, whatever any one
+//! wall clock says. It holds because a leader counts on from the last timestamp that it saw, on its
+//! monotonic clock. Wall clocks only steer, by their median. Time jumps in three cases alone: after
+//! every replica has been down, to a time that all their clocks agree has passed; when they have all got
+//! [ahead of it](super::lost_time); and when an operator resumes the log.
+//! A long jump also needs [witnesses](super::clock_witnesses).
 
 use std::time::Duration;
 
@@ -18,8 +19,8 @@ const STEERING_DIVISOR: u32 = 100;
 const COUNT_ON_AFTER: Duration = Duration::from_millis(100);
 
 /// Well under the quarter of an hour beyond which S3 refuses a request.
-const FAR_APART: Duration = Duration::from_secs(300);
-const LATELY: Duration = Duration::from_secs(1);
+pub const FAR_APART: Duration = Duration::from_secs(300);
+pub const LATELY: Duration = Duration::from_secs(1);
 /// By how much the times that messages take may differ, without any of them being late.
 const USUAL_DELAY: Duration = Duration::from_millis(100);
 /// Late messages are not all equally late. Those that were held up together arrive together.
@@ -106,6 +107,17 @@ impl Clock {
     pub fn latest(&self, now: Now) -> Timestamp {
         let walls = self.walls(now);
         walls[walls.len() / 2].max(self.log.map_or(Timestamp::ZERO, |log| log.projected(now)))
+    }
+
+    /// The time by the monotonic clock alone, if this run has seen the log alive.
+    pub fn counted(&self, now: Now) -> Option<Timestamp> {
+        self.log.map(|log| log.projected(now))
+    }
+
+    /// With this replica's own.
+    pub fn walls_heard_lately(&self, now: Now) -> Vec<Timestamp> {
+        let lately = self.peers.iter().flatten().filter(|peer| peer.elapsed(now) < LATELY);
+        lately.map(|peer| peer.projected(now)).chain([now.wall]).collect()
     }
 
     /// The time to which a new leader would jump, unless this run has seen the log alive.

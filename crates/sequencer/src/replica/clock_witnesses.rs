@@ -3,8 +3,8 @@
 //! To the replicas, clocks that are all far ahead look like an outage, and time can never go back. So
 //! before time jumps by more than [`TOLERANCE`], most members must agree that it has got that far.
 //!
-//! **Invariant.** A member's clock can make the log wait, and can never choose its time. So no member, however
-//! wrong or hostile, makes an expiry late. A dispute lasts until one side's clocks are set right.
+//! **Invariant.** After an outage, a member's clock can make the log wait, and can never choose its time. So no
+//! member, however wrong or hostile, makes an expiry late then. A dispute lasts until one side's clocks are set right.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +17,15 @@ const TOLERANCE: Duration = Duration::from_secs(2 * 3600 + 300);
 /// A member dials again and again while the log stands still, and says the time whenever it does.
 const READING_LASTS: Duration = Duration::from_secs(15);
 /// Unless most of all the participants agree, those who are up have this long to be heard.
-const WAIT_FOR_OTHERS: Duration = Duration::from_secs(3);
+pub const WAIT_FOR_OTHERS: Duration = Duration::from_secs(3);
+
+/// What the members' clocks say of a time, with those that have not reached it.
+pub enum Testimony {
+    None,
+    Incomplete(Vec<MemberId>),
+    Agreed,
+    Disputed(Vec<MemberId>),
+}
 
 struct Reading {
     wall: Timestamp,
@@ -49,28 +57,50 @@ impl ClockWitnesses {
         if time.since(last) <= TOLERANCE {
             return None;
         }
-        let fresh = || self.0.iter().filter(|(_, reading)| now < reading.at + READING_LASTS);
-        let mut agreement = BTreeMap::<MemberId, bool>::new();
-        for ((member, _), reading) in fresh() {
-            let wall = reading.wall.plus(now - reading.at);
-            *agreement.entry(*member).or_default() |= time.since(wall) <= TOLERANCE;
-        }
-        let dissenters = Vec::from_iter(agreement.iter().filter(|it| !it.1).map(|it| *it.0));
-        let backers = agreement.len() - dissenters.len();
-        let participants = policy.terms.range(MemberId::FIRST_PARTICIPANT..).count();
-        let has_waited = fresh().any(|(_, reading)| now >= reading.since + WAIT_FOR_OTHERS);
-        let is_agreed = backers > dissenters.len() && (has_waited || 2 * backers > participants);
-        if is_agreed || (participants == 0 && agreement.is_empty()) {
-            return None;
-        }
         let hours = time.since(last).as_secs() / 3600;
         let claim =
             format!("by the sequencers' clocks {hours} hours have passed since the log's end");
+        let dissenters = match self.testimony(now, time, TOLERANCE, policy) {
+            Testimony::Agreed => return None,
+            Testimony::None if participants(policy) == 0 => return None,
+            Testimony::None => Vec::new(),
+            Testimony::Incomplete(dissenters) | Testimony::Disputed(dissenters) => dissenters,
+        };
         Some(match super::list(&dissenters) {
             Some(members) => format!("clocks to be set: {claim}, but not by those of {members}"),
             None => format!("members to confirm the time: {claim}"),
         })
     }
+
+    /// A member agrees if the clock of any of its nodes is short of `time` by no more than `leeway`.
+    pub fn testimony(
+        &self,
+        now: Duration,
+        time: Timestamp,
+        leeway: Duration,
+        policy: &Policy,
+    ) -> Testimony {
+        let fresh = || self.0.iter().filter(|(_, reading)| now < reading.at + READING_LASTS);
+        let mut agreement = BTreeMap::<MemberId, bool>::new();
+        for ((member, _), reading) in fresh() {
+            let wall = reading.wall.plus(now - reading.at);
+            *agreement.entry(*member).or_default() |= time.since(wall) <= leeway.min(TOLERANCE);
+        }
+        let dissenters = Vec::from_iter(agreement.iter().filter(|it| !it.1).map(|it| *it.0));
+        let backers = agreement.len() - dissenters.len();
+        let is_complete = 2 * backers.max(dissenters.len()) > participants(policy)
+            || fresh().any(|(_, reading)| now >= reading.since + WAIT_FOR_OTHERS);
+        match (is_complete, backers > dissenters.len()) {
+            _ if agreement.is_empty() => Testimony::None,
+            (true, true) => Testimony::Agreed,
+            (true, false) => Testimony::Disputed(dissenters),
+            (false, _) => Testimony::Incomplete(dissenters),
+        }
+    }
+}
+
+fn participants(policy: &Policy) -> usize {
+    policy.terms.range(MemberId::FIRST_PARTICIPANT..).count()
 }
 
 #[cfg(test)]

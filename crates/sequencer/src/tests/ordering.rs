@@ -121,6 +121,42 @@ fn members_whose_clocks_stood_still_through_an_outage_never_hold_time_back() {
     assert!(world.members[members[0]].position.offset.0.abs_diff(world.true_time().0) < 100_000);
 }
 
+/// Bug 291. The monotonic clocks stand still, and every wall clock is right on waking.
+#[test]
+fn nothing_is_stamped_at_the_old_time_after_the_machines_have_been_suspended() {
+    for (slept_s, is_one_away) in [(25, false), (25, true), (HOUR_S, false), (48 * HOUR_S, true)] {
+        let mut world = World::new(3, SMALL, 0);
+        let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "before");
+        if is_one_away {
+            let follower = (world.leader() + 1) % 3;
+            world.lose_power(follower);
+            world.run_ms(300);
+        }
+        world.machines.iter_mut().for_each(|machine| machine.clock_error_s = slept_s);
+        world.members[member].clock_error_s = slept_s;
+        let woke_at = world.true_time().plus(Duration::from_secs(slept_s as u64));
+        world.say(member, "after");
+        let stamped_at = world.members[member].read.last().unwrap().timestamp;
+        assert!(woke_at.since(stamped_at) < Duration::from_millis(10), "{slept_s} {is_one_away}");
+        assert!(stamped_at.since(woke_at) < Duration::from_secs(5));
+    }
+}
+
+#[test]
+fn clocks_that_step_move_no_time_while_one_replicas_or_for_a_long_step_the_members_do_not() {
+    for (errors_s, most_ms) in [([25, 0, 0], 50), ([25, 25, 0], 1500), ([720 * HOUR_S; 3], 3000)] {
+        let mut world = World::new(3, SMALL, 0);
+        let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "before");
+        let (leader, stepped_at) = (world.leader(), world.true_time());
+        (0..3).for_each(|it| world.machines[(leader + it) % 3].clock_error_s = errors_s[it]);
+        world.say(member, "after");
+        let took = world.members[member].position.offset.since(stepped_at);
+        assert!(took < Duration::from_millis(most_ms), "{errors_s:?}: {took:?}");
+    }
+}
+
 #[test]
 fn an_idle_reader_hears_the_time_at_least_every_100_ms() {
     let mut world = World::new(3, Retention::default(), 0);

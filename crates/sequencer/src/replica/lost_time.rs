@@ -1,0 +1,84 @@
+//! Time that the monotonic clocks have missed, as they do while a virtual machine is suspended.
+//!
+//! To the replicas, that looks the same as wall clocks that have all been stepped ahead by mistake. A short
+//! gap is made up on their word, since a wrong jump is then soon steered out. For a long one, or if a replica
+//! is away, [the members](super::clock_witnesses) say which it was.
+//!
+//! **Invariant.** Time jumps only to where every replica that is heard says it has got. A leader whose own
+//! wall clock has stepped stamps nothing until it has heard the others' again.
+
+use std::time::Duration;
+
+use stream::Timestamp;
+
+use super::Replica;
+use super::clock::{FAR_APART, LATELY};
+use super::clock_witnesses::{Testimony, WAIT_FOR_OTHERS};
+use crate::Now;
+
+/// Less than this is left to the steering.
+const LEAST_GAP: Duration = Duration::from_secs(1);
+/// By then, nothing that was heard before a step counts as heard lately.
+const SETTLES_WITHIN: Duration = LATELY.saturating_add(Duration::from_millis(200));
+
+#[derive(Default)]
+pub struct LostTime {
+    /// The wall clock at the last poll, less the monotonic clock.
+    origin: Option<Timestamp>,
+    settling_until: Duration,
+    /// Since when the members have been asked about the present gap.
+    asking_since: Option<Duration>,
+    /// They have found that the replicas' clocks are wrong.
+    is_refuted: bool,
+}
+
+impl Replica {
+    /// Whether this replica's wall clock has stepped ahead since the last call.
+    pub(super) fn has_clock_stepped(&mut self, now: Now) -> bool {
+        let (lost, origin) = (&mut self.lost_time, now.wall.minus(now.monotonic));
+        let has_stepped =
+            lost.origin.replace(origin).is_some_and(|it| origin.since(it) > LEAST_GAP);
+        if has_stepped {
+            lost.settling_until = now.monotonic + SETTLES_WITHIN;
+            (lost.asking_since, lost.is_refuted) = (None, false);
+        }
+        has_stepped
+    }
+
+    /// For a leader that a majority has confirmed since any step. Returns whether it may stamp.
+    pub(super) fn make_up_lost_time(&mut self, now: Now) -> bool {
+        let Some(counted) = self.clock.counted(now) else { return true };
+        let (lost, walls) = (&mut self.lost_time, self.clock.walls_heard_lately(now));
+        let count = usize::from(self.consensus.seat().replica_count);
+        let ahead = walls.iter().filter(|wall| wall.since(counted) > LEAST_GAP).count();
+        if ahead < walls.len() || 2 * ahead < count {
+            (lost.asking_since, lost.is_refuted) = (None, false);
+            return 2 * ahead < count || now.monotonic >= lost.settling_until;
+        }
+        let time = walls.into_iter().fold(now.wall, Timestamp::min);
+        let gap = time.since(counted);
+        if ahead < count || gap > FAR_APART {
+            if lost.is_refuted {
+                return true;
+            }
+            // Members dial again once the log stands still.
+            let since = *lost.asking_since.get_or_insert_with(|| {
+                self.clock_witnesses = Default::default();
+                now.monotonic
+            });
+            match self.clock_witnesses.testimony(now.monotonic, time, gap / 2, &self.history.policy)
+            {
+                Testimony::Agreed => {}
+                Testimony::None => return now.monotonic >= since + WAIT_FOR_OTHERS,
+                Testimony::Incomplete(_) => return false,
+                Testimony::Disputed(_) => {
+                    lost.is_refuted = true;
+                    return true;
+                }
+            }
+        }
+        lost.asking_since = None;
+        self.clock.saw(now, time);
+        true
+    }
+}
