@@ -19,6 +19,7 @@ So the archive now holds a reserve of two objects, each a quarter larger than a 
 No segment is uploaded while the reserve is short, so the log's own uploads cannot take its room. The second object is for an upload that was already under way. Segments go out of turn only if both have not helped.
 
 `a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart` and `the_reserve_is_whole_before_another_segment_is_uploaded` failed before that.
+On real processes, `checks/breaches/304-full-archive-with-envelopes-to-keep-in-every-segment.py` found every trade refused without the reserve, and now holds.
 It costs the room of two and a half segments, which is 20 MiB by default, and one listing for each batch of uploads.
 
 **What no pruning can cure.** A store stays full if what members still need fills it, or if another writer takes every byte the moment that it is freed. Nothing is lost then, and the ledger goes on once there is room.
