@@ -155,14 +155,14 @@ pub async fn ask_once(
     requests: &[Request],
 ) -> io::Result<Reply> {
     let (mut connection, mut buffer) = (sequencers.dial(tls, replica).await?, Vec::new());
-    frame::put(&mut buffer, &wall_clock());
+    frame::put(&mut buffer, &Request::Clock(wall_clock()));
     requests.iter().for_each(|request| frame::put(&mut buffer, request));
     frame::flush(&mut connection, &mut buffer).await?;
     frame::Reader::new(connection, MAX_REPLY_BYTES).next().await
 }
 
-fn wall_clock() -> Request {
-    Request::Clock(Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()))
+fn wall_clock() -> Timestamp {
+    Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 impl Sender {
@@ -336,7 +336,7 @@ impl Link {
         if !passes.is_empty() {
             frame::put(&mut buffer, &Request::Show(passes));
         }
-        frame::put(&mut buffer, &wall_clock());
+        frame::put(&mut buffer, &Request::Clock(wall_clock()));
         frame::flush(&mut connection, &mut buffer).await?;
         Ok(connection)
     }

@@ -35,6 +35,8 @@ const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
 const BACKLOG_WITHIN: Duration = Duration::from_secs(4);
 /// A new leader is told of the overload that the last one saw, unless the election took longer than this.
 const CARRY_OVER_WITHIN: Duration = Duration::from_secs(4);
+/// The leader is told the wall clock whenever that has moved this far, by running or by a step.
+const TELL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 
 /// What a member knows of who cannot keep up.
 #[derive(Clone, Debug, Default)]
@@ -132,6 +134,9 @@ pub struct Outbox {
     is_delay_due: bool,
     is_saturation_due: bool,
     previews: Vec<Preview>,
+    /// As of the last turn, and as the leader was last told it.
+    wall_clock: Timestamp,
+    told_clock: Timestamp,
 }
 
 impl Outbox {
@@ -170,6 +175,8 @@ impl Outbox {
             is_delay_due: false,
             is_saturation_due: false,
             previews: Vec::new(),
+            wall_clock: Timestamp::ZERO,
+            told_clock: Timestamp::ZERO,
         }
     }
 
@@ -255,6 +262,16 @@ impl Outbox {
 
     pub fn synced(&mut self, through: Timestamp) {
         self.synced = Some(through);
+    }
+
+    /// Call it in every turn, so that a machine that wakes says the time before it sends anything else.
+    pub fn set_wall_clock(&mut self, time: Timestamp) {
+        self.wall_clock = time;
+    }
+
+    fn is_clock_due(&self) -> bool {
+        let (now, told) = (self.wall_clock, self.told_clock);
+        now.since(told).max(told.since(now)) >= TELL_CLOCK_EVERY
     }
 
     /// Returns whether a report is due. It closes the route if the batch shows that another leader has
@@ -424,6 +441,10 @@ impl Outbox {
                 Some(Request::OpenOutbox { outbox: self.id })
             }
             Stage::Opened => None,
+            Stage::Welcomed if self.is_clock_due() => {
+                self.told_clock = self.wall_clock;
+                Some(Request::Clock(self.wall_clock))
+            }
             Stage::Welcomed if self.is_promise_due => {
                 self.is_promise_due = false;
                 Some(Request::BackedUp(self.backed_up))

@@ -86,8 +86,8 @@ pub enum Request {
     Replay(Vec<Submission>),
     /// To a new leader: the [`Status::overloaded_since`] that the one before it last gave.
     WasOverloaded(Timestamp),
-    /// As a connection begins, after any `Show`: the member's wall clock. It bears witness to a long
-    /// outage, and never sets the log's time.
+    /// As a connection begins, after any `Show`, and to the leader every second: the member's wall clock.
+    /// It bears witness to a long outage or suspension, and never sets the log's time.
     Clock(Timestamp),
 }
 

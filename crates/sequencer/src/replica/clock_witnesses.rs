@@ -14,7 +14,7 @@ use stream::{MemberId, Policy, Timestamp};
 
 /// The ledger does not mind clocks that are an hour out, and two of those may be out either way.
 const TOLERANCE: Duration = Duration::from_secs(2 * 3600 + 300);
-/// A member dials again and again while the log stands still, and says the time whenever it does.
+/// A member says the time every second, and whenever it dials, as it does again and again while the log stands still.
 const READING_LASTS: Duration = Duration::from_secs(15);
 /// Unless most of all the participants agree, those who are up have this long to be heard.
 pub const WAIT_FOR_OTHERS: Duration = Duration::from_secs(3);
@@ -23,7 +23,7 @@ pub const WAIT_FOR_OTHERS: Duration = Duration::from_secs(3);
 pub enum Testimony {
     None,
     Incomplete(Vec<MemberId>),
-    Agreed,
+    Agreed { is_by_most_of_all: bool },
     Disputed(Vec<MemberId>),
 }
 
@@ -61,7 +61,7 @@ impl ClockWitnesses {
         let claim =
             format!("by the sequencers' clocks {hours} hours have passed since the log's end");
         let dissenters = match self.testimony(now, time, TOLERANCE, policy) {
-            Testimony::Agreed => return None,
+            Testimony::Agreed { .. } => return None,
             Testimony::None if participants(policy) == 0 => return None,
             Testimony::None => Vec::new(),
             Testimony::Incomplete(dissenters) | Testimony::Disputed(dissenters) => dissenters,
@@ -92,7 +92,9 @@ impl ClockWitnesses {
             || fresh().any(|(_, reading)| now >= reading.since + WAIT_FOR_OTHERS);
         match (is_complete, backers > dissenters.len()) {
             _ if agreement.is_empty() => Testimony::None,
-            (true, true) => Testimony::Agreed,
+            (true, true) => {
+                Testimony::Agreed { is_by_most_of_all: 2 * backers > participants(policy) }
+            }
             (true, false) => Testimony::Disputed(dissenters),
             (false, _) => Testimony::Incomplete(dissenters),
         }

@@ -28,7 +28,8 @@ pub struct LostTime {
     settling_until: Duration,
     /// Since when the members have been asked about the present gap.
     asking_since: Option<Duration>,
-    /// They have found that the replicas' clocks are wrong.
+    /// They have found that the replicas' clocks are wrong. Only most of all the participants can take that
+    /// back, so that the few who are left in a partition cannot.
     is_refuted: bool,
 }
 
@@ -58,26 +59,25 @@ impl Replica {
         let time = walls.into_iter().fold(now.wall, Timestamp::min);
         let gap = time.since(counted);
         if ahead < count || gap > FAR_APART {
-            if lost.is_refuted {
-                return true;
-            }
-            // Members dial again once the log stands still.
+            // What they said before may be from before they woke.
             let since = *lost.asking_since.get_or_insert_with(|| {
                 self.clock_witnesses = Default::default();
                 now.monotonic
             });
             match self.clock_witnesses.testimony(now.monotonic, time, gap / 2, &self.history.policy)
             {
-                Testimony::Agreed => {}
+                Testimony::Agreed { is_by_most_of_all }
+                    if is_by_most_of_all || !lost.is_refuted => {}
+                _ if lost.is_refuted => return true,
                 Testimony::None => return now.monotonic >= since + WAIT_FOR_OTHERS,
                 Testimony::Incomplete(_) => return false,
-                Testimony::Disputed(_) => {
+                Testimony::Agreed { .. } | Testimony::Disputed(_) => {
                     lost.is_refuted = true;
                     return true;
                 }
             }
         }
-        lost.asking_since = None;
+        (lost.asking_since, lost.is_refuted) = (None, false);
         self.clock.saw(now, time);
         true
     }

@@ -143,6 +143,38 @@ fn nothing_is_stamped_at_the_old_time_after_the_machines_have_been_suspended() {
     }
 }
 
+/// Bug 161. The member's machine wakes with a clock that has stood still too, and is set a little later.
+#[test]
+fn lost_time_is_made_up_once_the_members_that_denied_it_have_set_their_clocks() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "before");
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = HOUR_S);
+    world.say(member, "denied");
+    world.run_ms(20_000);
+    assert!(world.members[member].position.offset < world.true_time().plus(ONCE_WINDOW));
+    world.members[member].clock_error_s = HOUR_S;
+    world.run_ms(1500);
+    let stamped_at = world.paid_at(member);
+    assert!(world.true_time().plus(Duration::from_secs(3599)) < stamped_at);
+}
+
+/// Bug 162. It wakes on the connection that it had, and so does not dial.
+#[test]
+fn nothing_is_stamped_at_the_old_time_for_a_member_that_wakes_later_than_the_sequencers() {
+    for later_ms in (2400..3400).step_by(100) {
+        let mut world = World::new(3, SMALL, 0);
+        let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "before");
+        world.machines.iter_mut().for_each(|machine| machine.clock_error_s = HOUR_S);
+        (world.members[member].is_frozen, world.members[member].clock_error_s) = (true, HOUR_S);
+        world.run_ms(later_ms);
+        world.members[member].is_frozen = false;
+        let woke_at = world.true_time().plus(Duration::from_secs(3600));
+        assert!(woke_at.since(world.paid_at(member)) < Duration::from_millis(10), "{later_ms}");
+    }
+}
+
 #[test]
 fn clocks_that_step_move_no_time_while_one_replicas_or_for_a_long_step_the_members_do_not() {
     for (errors_s, most_ms) in [([25, 0, 0], 50), ([25, 25, 0], 1500), ([720 * HOUR_S; 3], 3000)] {

@@ -15,8 +15,8 @@ use futures::future::poll_fn;
 use tokio::task::{JoinSet, coop};
 use tokio::time::{Sleep, sleep_until};
 
-use super::Link;
 use super::socket::Socket;
+use super::{Link, wall_clock};
 use crate::fail_slow::SAMPLE_AFTER_MS;
 use crate::route::MAX_TICK;
 use crate::wire::Reply;
@@ -201,6 +201,7 @@ impl Driver {
         loop {
             let mut outbox = self.link.outbox();
             outbox.tick(now);
+            outbox.set_wall_clock(wall_clock());
             if !outbox.route().is_open() {
                 self.sending = Socket::Closed;
                 let Some(replica) = outbox.dial(now) else { return };

@@ -1,0 +1,13 @@
+# Bug 161: a suspension that the members had denied was never made up
+
+**How it showed.** It was found by reading the fix of [bug 291](291-time-stays-behind-after-a-suspension.md), and then shown in a test. The members' machines had been suspended for an hour too, and woke with wall clocks that had stood still.
+They denied that the hour had passed, and the log went on. Their clocks were then set, but the ledger's time stayed an hour behind every clock for as long as that leader led, so what had expired could still move cash.
+
+**What caused it.** A member said the time only when it dialled, and the leader never asked twice.
+
+**How it was fixed.** A member now tells the leader its wall clock whenever that has moved by a second, and the leader goes on listening after a denial. Time jumps once most of all the participants agree.
+Most of those that are up are not enough then, or the few who are left in a partition could confirm wrong clocks.
+
+**Which test shows it.** `lost_time_is_made_up_once_the_members_that_denied_it_have_set_their_clocks`, in `sequencer/src/tests/ordering.rs`, which failed before the fix.
+
+**What it cost.** One small message a second from each node.
