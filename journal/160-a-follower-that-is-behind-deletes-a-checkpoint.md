@@ -10,3 +10,6 @@ Had every disk been lost just then, the log would have gone on from the earlier 
 **Which test shows it.** `a_follower_that_is_behind_does_not_delete_a_checkpoint_that_it_cannot_read`, in `sequencer/src/tests/damage.rs`, which failed before the fix.
 
 **What it cost.** One more listing, and only when there is such a checkpoint.
+
+**A case that the fix missed.** With `archive_ms` at zero, pruning can take the last segment too, and the checkpoint was then deleted as before. The marker of what has been pruned now stands in for that segment.
+A second reader found this, and `nor_does_it_once_every_segment_has_been_pruned` failed without it.

@@ -23,3 +23,6 @@ On real processes, `checks/breaches/304-full-archive-with-envelopes-to-keep-in-e
 It costs the room of two and a half segments, which is 20 MiB by default, and one listing for each batch of uploads.
 
 **What no pruning can cure.** A store stays full if what members still need fills it, or if another writer takes every byte the moment that it is freed. Nothing is lost then, and the ledger goes on once there is room.
+
+**When it was attacked.** A second reader went through a crash at each step of giving the reserve up, a store that is away meanwhile, and uploads that run beside pruning. The last found [bug 163](163-an-upload-took-the-reserve-back.md).
+The test that bounds the size of an archived common part now leaves the reserve out of its sum. It is as strict, since its bounds are the same and every object of the log still counts.

@@ -11,3 +11,5 @@ The [reserve](304-full-archive-is-never-pruned.md) now makes room first, so segm
 **Which test shows it.** `segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_votes`, in `sequencer/src/tests/pruning.rs`. It fails with the two minutes set to nothing, which is the old rule.
 
 **What it cost.** An archive that is full and has lost its reserve has fewer segments to choose from.
+
+**When it was attacked.** A second reader read the rule against a member with several requests open, and against a segment that has only its votes, and found nothing.

@@ -87,7 +87,9 @@ impl Archive<'_> {
 
     /// No real checkpoint that was listed before this call is later, since each is stored after its segment.
     async fn end_of_segments(&self) -> Result<Timestamp, Error> {
-        let Some(last) = self.list(SEGMENTS).await?.pop() else { return Ok(Timestamp::ZERO) };
+        let Some(last) = self.list(SEGMENTS).await?.pop() else {
+            return Ok(self.pruned().await?.at);
+        };
         Ok(self.open_if_sound(last).await?.map_or(Timestamp::MAX, |it| it.directory.through.offset))
     }
 

@@ -143,11 +143,12 @@ impl Archive<'_> {
         listed: &[Kept],
     ) -> Result<(usize, bool), Error> {
         let anchors = &pruning.anchors;
-        let attempt = async |count: usize| {
-            let gathered = self.gather(&segments[..count], anchors, listed).await?;
+        let store = async |gathered: Option<(Gathered, usize)>| {
             let Some((gathered, count)) = gathered else { return Ok(0) };
             self.store_kept(&gathered, listed).await.map(|()| count)
         };
+        let attempt =
+            async |count| store(self.gather(&segments[..count], anchors, listed).await?).await;
         let is_refused = |stored: &Result<usize, Error>| matches!(stored, Err(Error::Refused(_)));
         let mut stored = attempt(segments.len()).await;
         if !is_refused(&stored) {
@@ -160,9 +161,11 @@ impl Archive<'_> {
                 room = room.and_then(|room| room.checked_sub(opened.weight_beyond(anchors)));
                 room.is_some()
             });
-            let count = fitting.count().max(1);
+            // An upload that has been refused keeps trying, and fills the reserve. So the copy must be at hand.
+            let gathered =
+                self.gather(&segments[..fitting.count().max(1)], anchors, listed).await?;
             self.delete(&piece.location).await?;
-            stored = attempt(count).await;
+            stored = store(gathered).await;
             if !is_refused(&stored) {
                 return Ok((stored?, true));
             }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use futures::future::{FutureExt, poll_fn};
+use futures::future::{FutureExt, poll_fn, select};
 use futures::stream::{BoxStream, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -22,6 +22,9 @@ use stream::{Class, MemberId, StreamError, Timestamp};
 use super::archive::{alarm, pruned_through, segment, trade};
 use super::disk::FakeDisk;
 use super::lost_disks::stays_halted;
+use super::pruning::{
+    start_of_newest_segment, stored_bytes, with_something_to_keep_in_every_segment,
+};
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
 use crate::archive::{Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
@@ -394,6 +397,43 @@ pub fn review_at(
     turn() - began
 }
 
+/// Bug 163. The upload is refused room, and is tried again five round trips after each failure.
+#[test]
+fn an_upload_that_keeps_trying_does_not_take_the_reserve_back_before_pruning_has_used_it() {
+    let (mut world, _) = with_something_to_keep_in_every_segment();
+    let (at, full) = (start_of_newest_segment(&world), stored_bytes(&world));
+    let store = Distant { inner: world.store.fork(), unreadable: None, room_bytes: full };
+    let session = Session::new(LEDGER, 0, KEY);
+    let perform = async |task| {
+        let boundary = Boundary { at, ..Boundary::default() }.into();
+        session
+            .perform(&store, &Job { local: Local { boundary, ..Local::default() }.into(), task })
+            .await
+    };
+    let mut end = Checkpoint::default();
+    end.stamp.position.offset = world.true_time();
+    let (next, checkpoint) = segment(end, 1, 2);
+    let upload = async {
+        loop {
+            let (segments, end) =
+                (vec![next.clone()], Base { checkpoint, ..Base::default() }.into());
+            perform(Task::Store { serial: 0, segments, end, may_upload: true }).await;
+            for _ in 0..5 {
+                round_trip().await;
+            }
+        }
+    };
+    let prune = async {
+        let backups = Backups::from([2, 3].map(|id| (MemberId(id), Timestamp::MAX)));
+        let anchors = Backups::from([(MemberId(2), Timestamp::MAX)]);
+        let pruning = Some(Pruning { backups, anchors, older_than: at, ..Pruning::default() });
+        perform(Task::Review { serial: Some(0), pruning }).await
+    };
+    finish(select(pin!(upload), pin!(prune)).map(|first| first.factor_first().0));
+    world.store = store.inner.fork();
+    assert!(stored_bytes(&world) < full / 2, "the archive is still full");
+}
+
 #[test]
 fn pruning_takes_far_fewer_round_trips_than_there_are_segments() {
     let (mut world, active, _) = with_a_stopped_member();
@@ -460,16 +500,21 @@ fn a_replica_that_is_slow_to_set_an_abandoned_segment_aside_never_deletes_its_su
 #[test]
 fn a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place()
 {
-    an_unreadable_checkpoint_outlasts_a_follower(false);
+    an_unreadable_checkpoint_outlasts_a_follower(false, false);
 }
 
 /// Bug 160. Its own log gives it no way to tell that checkpoint from a forged one, but the segments do.
 #[test]
 fn a_follower_that_is_behind_does_not_delete_a_checkpoint_that_it_cannot_read() {
-    an_unreadable_checkpoint_outlasts_a_follower(true);
+    an_unreadable_checkpoint_outlasts_a_follower(true, false);
 }
 
-fn an_unreadable_checkpoint_outlasts_a_follower(is_behind: bool) {
+#[test]
+fn nor_does_it_once_every_segment_has_been_pruned() {
+    an_unreadable_checkpoint_outlasts_a_follower(true, true);
+}
+
+fn an_unreadable_checkpoint_outlasts_a_follower(is_behind: bool, is_pruned: bool) {
     let (first, earlier) = segment(Checkpoint::default(), 1, 2);
     let (second, later) = segment(earlier, 1, 2);
     let job = |segments, checkpoint| {
@@ -486,6 +531,15 @@ fn an_unreadable_checkpoint_outlasts_a_follower(is_behind: bool) {
     block_on(
         Session::new(LEDGER, 0, KEY).perform(&inner, &job(vec![first.clone(), second], later)),
     );
+    if is_pruned {
+        let anchors = Backups::from([(MemberId(2), Timestamp::MAX)]);
+        let (backups, older_than) = (anchors.clone(), Timestamp::MAX);
+        let pruning = Some(Pruning { backups, anchors, older_than, ..Pruning::default() });
+        let job =
+            Job { local: Default::default(), task: Task::Review { serial: Some(0), pruning } };
+        block_on(Session::new(LEDGER, 0, KEY).perform(&inner, &job));
+        assert_eq!(block_on(inner.list(Some(&"segments".into())).count()), 0);
+    }
     let store = Distant { inner, unreadable: Some(Path::clone(&newest)), room_bytes: u64::MAX };
     let (follower, job) = (Session::new(LEDGER, 1, KEY), job(vec![first], earlier));
     assert!(matches!(finish(follower.perform(&store, &job)), Outcome::Stored(Ok(_))));

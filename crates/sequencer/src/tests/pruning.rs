@@ -32,11 +32,11 @@ fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
     member
 }
 
-fn start_of_newest_segment(world: &World) -> Timestamp {
+pub fn start_of_newest_segment(world: &World) -> Timestamp {
     Timestamp(names(world, "segments").pop().unwrap().filename().unwrap().parse().unwrap())
 }
 
-fn stored_bytes(world: &World) -> u64 {
+pub fn stored_bytes(world: &World) -> u64 {
     let objects: Vec<_> = block_on(world.store.list(None).try_collect()).unwrap();
     objects.iter().map(|it| it.size).sum()
 }
@@ -233,7 +233,7 @@ fn a_full_archive_is_pruned_though_uploads_took_the_room_that_the_last_attempt_m
 }
 
 /// Each of thirty segments has envelopes for member 3.
-fn with_something_to_keep_in_every_segment() -> (World, usize) {
+pub fn with_something_to_keep_in_every_segment() -> (World, usize) {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
     for _ in 0..30 {
