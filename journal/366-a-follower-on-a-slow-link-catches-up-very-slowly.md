@@ -13,3 +13,6 @@ A leader stays while the only follower that it hears is gaining on it, as it did
 Both failed before the fix. The script now holds: the log went on after 12 s, in which the link had carried 6.2 MB.
 
 **What it cost.** A follower catches up by at most 16 MiB in each round trip and sync, where it was 64 MiB. A probe that is lost costs one more round trip. The ledger still stands still for as long as the link needs.
+
+**When it was attacked.** A second reader read it against a window that is lost whole, a lost probe, a follower that returns empty and a leader that has let go of the entry before its window, and found nothing.
+An empty append carries no commit beyond the entry that it follows. The test that was expected to fail now allows 10 s where it allowed 60, so it is stricter.

@@ -10,3 +10,6 @@ for as long as both services ran. The restart rule keeps that safe, but the repl
 **Which test shows it.** `a_service_does_not_start_a_sequencer_again_whose_seat_another_process_has`, in `cluster/tests/init.rs`, which fails without the fix.
 
 **What it cost.** A virtual machine that is put back to a snapshot of an earlier process also ends with that code. Its service must now be restarted by hand, and `NODE_DOWN` is raised meanwhile.
+
+**When it was attacked.** A second reader looked for a sole process that ends with this code after an ordinary restart, and for a supervisor that reads the code from an earlier run's log. By reading, neither happens:
+a run that has yet to join never ends, a late claim lacks the pass, and the log is read from where the run began.
