@@ -11,3 +11,6 @@ into every `authority.pem`, so the stolen key counted again, and the replica its
 
 **What it cost.** A replica whose key has been replaced must be restarted or stopped before the next one's is. The command waits up to 5 s for each replica that hangs.
 If that replica cannot be reached and every copy at hand is as old as the records, the command has no evidence, and only the operators who are handed the file can see that it changes a second pin.
+
+**A case that the fix missed.** A second reader found that the copies were not looked at if the replica answered with the records' key. But that is the stolen key until the replica has been restarted, and a thief may answer with it for ever.
+The old pin was then written back as before. Now every copy at hand must agree in any case, and the test, which tries both, failed without that.

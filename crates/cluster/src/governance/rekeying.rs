@@ -113,7 +113,8 @@ pub async fn rekey_sequencer(
 }
 
 /// Everybody is about to be given the records' pin for this other replica too. Records that have missed a
-/// replacement would bring its stolen key back. The replica shows which key it has, or else every copy must agree.
+/// replacement would bring its stolen key back. So the replica must show no other key, and every copy must agree,
+/// since the stolen key may well be the one that still answers.
 async fn check_pin(
     files: &TlsFiles,
     replica: Identity,
@@ -123,7 +124,6 @@ async fn check_pin(
     let (tls, own) = (Tls::load(files)?, pinned_in(&files.authority, replica)?);
     let other = match tokio::time::timeout(HANDSHAKE_PATIENCE, tls.connect(address, replica)).await
     {
-        Ok(Ok(_)) => None,
         Ok(Err(error)) if error.kind() == ErrorKind::PermissionDenied => {
             Some(format!("the replica at {address} has"))
         }
@@ -133,7 +133,7 @@ async fn check_pin(
     let Some(other) = other else { return Ok(()) };
     Err(ClusterError::config(format!(
         "{} pins another key for {replica} than {other}. If these records have missed a replacement, copy the \
-         latest {PINS} into them. If not, finish the last replacement first.",
+         latest {PINS} into them. If not, finish the last replacement first, and give every copy its {PINS}.",
         files.authority.display()
     )))
 }

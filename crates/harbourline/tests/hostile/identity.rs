@@ -192,14 +192,18 @@ async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_ke
         command
     };
     success(rekey("sequencer-1", market.dir()).arg(market.dir().join("governance")));
-    market.nodes.kill("sequencer-1").unwrap();
 
-    // While that replica is down, only the other copies at hand show it. Elsewhere, only the replica does.
+    // While the old key still answers, or that replica is down, only the other copies at hand show it.
+    // Elsewhere, only the replica does.
     let (records, pins) =
         (spare.path().join("governance"), credentials(&market, "bank-a").authority);
     let latest = std::fs::read(&pins).unwrap();
-    let (_, why) = failure(rekey("sequencer-2", market.dir()).arg(&records));
-    assert!(why.contains("another key for sequencer-1") && std::fs::read(&pins).unwrap() == latest);
+    for _ in ["running", "down"] {
+        let (_, why) = failure(rekey("sequencer-2", market.dir()).arg(&records));
+        assert!(why.contains("another key for sequencer-1"), "{why}");
+        assert_eq!(std::fs::read(&pins).unwrap(), latest);
+        market.nodes.kill("sequencer-1").unwrap();
+    }
     market.bring_up("sequencer-1").await;
     let is_refused = async || {
         std::fs::copy(spare.path().join("stale.pem"), records.join("authority.pem")).unwrap();
