@@ -112,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
+- 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - 280: [the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)

@@ -109,6 +109,9 @@ pub enum Fault {
          approval under its member's keys; the mediator has lied, or this node's store is wrong"
     )]
     UnapprovedCommit(Offset),
+    /// The store is as good as abandoned, and so are its backups of these offsets.
+    #[error("the resumed log has decided otherwise whether this member's keys from after {} count", .0.after)]
+    ReadByAbandonedFate(Abandoned),
 }
 
 /// Something that a client may be waiting to hear about.
@@ -176,6 +179,8 @@ pub struct Participant {
     fate_search: Option<FateSearch>,
     /// What those searches have found since the store was opened.
     key_fates: Vec<KeyFate>,
+    /// One of those on file may have been decided in abandoned history.
+    doubts_key_fates: bool,
     retransmitter: Retransmitter,
     repetitions: Repetitions,
 }
@@ -246,6 +251,7 @@ impl Participant {
             given_up: Vec::new(),
             fate_search: None,
             key_fates: Vec::new(),
+            doubts_key_fates: false,
             retransmitter: Retransmitter::default(),
             repetitions: Repetitions::default(),
         })
@@ -302,7 +308,8 @@ impl Participant {
     }
 
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
-        self.context.abandoned = ranges.into();
+        self.key_fates.retain(|it| it.abandoned_with(&ranges).is_none());
+        (self.context.abandoned, self.doubts_key_fates) = (ranges.into(), true);
         self.state.set_context(&self.context);
     }
 
@@ -407,6 +414,11 @@ impl Participant {
     /// `None` if the batch can be applied.
     fn search_for_key_fate(&mut self, batch: &Batch) -> Result<Option<Effects>, Fault> {
         let (keyring, governance) = (&self.context.keyring, &self.governance);
+        if self.fate_search.is_none() && self.doubts_key_fates {
+            let db = self.state.snapshot();
+            self.fate_search = FateSearch::needed_again(&*db, &self.context, &self.key_fates)?;
+            self.doubts_key_fates = self.fate_search.is_some();
+        }
         if self.fate_search.is_none() {
             self.fate_search = FateSearch::needed_for(batch, keyring, governance, &self.key_fates)?;
         }

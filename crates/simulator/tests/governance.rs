@@ -359,3 +359,34 @@ fn twins_store_alike_if_a_claim_comes_too_late() {
     let lacking = rows(stage.disk("mint"));
     assert!(rows(whole) == lacking && rows(resumed) == lacking);
 }
+
+/// Bug 250. The node has applied its rotation, and the claim that it had read ahead to is given up.
+#[test]
+fn a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_another_outcome() {
+    let (mut stage, mint) = (Stage::default(), member("mint"));
+    stage.delay("mint");
+    stage.rotate_keys("mint");
+    let (lost, after) = (*stage.registry.roster.keys(mint).unwrap(), stage.now());
+    stage.pause("mint");
+    stage.let_through("mint");
+    stage.stop_reading_at("mint", after);
+    let before = stage.now().plus(std::time::Duration::from_secs(1));
+    stage.pass_to(before);
+    stage.rotate_giving_up("mint", vec![lost]);
+
+    let (held, governance) = (stage.keyring(mint), keys(MemberId::GOVERNANCE).public());
+    let disk = Arc::new(stage.disk("mint"));
+    let mut core = Participant::open(mint, held.keychain().clone(), governance, disk).unwrap();
+    core.on_abandoned(vec![stream::Abandoned { after, before }]);
+    core.on_head(before);
+    let mut read = |offset| {
+        let resumed = stage.log.iter().filter(|it| (before..=offset).contains(&it.timestamp));
+        let resumed =
+            resumed.filter_map(|it| it.submission.delivery_to(mint, it.sender, it.timestamp));
+        let through = Position { offset, ..Position::default() };
+        core.on_batch(&Batch { deliveries: resumed.collect(), through }, &|_, _| Ok(Vec::new()))
+    };
+    assert_eq!(read(before).unwrap().notices.len(), 1);
+    let Err(participant::Fault::ReadByAbandonedFate(range)) = read(stage.now()) else { panic!() };
+    assert!(range.contains(after));
+}

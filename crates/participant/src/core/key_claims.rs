@@ -5,7 +5,8 @@
 //! that gives them up, every replica needs them. If not, they are *void*, also at a replica that has them.
 //!
 //! **Invariant:** all of a member's replicas open the same envelopes. It holds because none applies a
-//! rotation of its own keys until it has read ahead to whichever of the two comes first.
+//! rotation of its own keys until it has read ahead to whichever of the two comes first. If that is later given up
+//! with its history, the replica searches again, and gives up what it has read unless it finds the same.
 
 use std::time::Duration;
 
@@ -15,35 +16,39 @@ use envelope::{PublicKeys, Purpose, Signature};
 use ledger::Offset;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
-use stream::{Batch, Class, Delivery, MemberId, Submission};
+use stream::{Abandoned, Batch, Class, Delivery, MemberId, Submission};
 
 use super::{Fault, Step};
+use crate::Context;
 use crate::schema::KEY_FATES;
 
 const PURPOSE: Purpose = "harbourline claim of keys";
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const CLAIM_LIFETIME: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum KeyFate {
-    Claimed(PublicKeys),
-    Void(Lost),
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFate {
+    pub keys: PublicKeys,
+    /// The keys of the rotation that gave them up, if they are void. Otherwise they have been claimed.
+    pub heir: Option<PublicKeys>,
+    pub announced_at: Offset,
+    pub decided_at: Offset,
 }
 
 impl KeyFate {
-    pub fn keys(&self) -> &PublicKeys {
-        match self {
-            Self::Claimed(keys) | Self::Void(Lost { keys, .. }) => keys,
-        }
+    pub fn abandoned_with(&self, ranges: &[Abandoned]) -> Option<Abandoned> {
+        ranges.iter().find(|range| range.contains(self.decided_at)).copied()
     }
+}
+
+pub fn filed_fates(db: &dyn Read) -> Result<Vec<KeyFate>, StoreError> {
+    Ok(KEY_FATES.get(db, &())?.unwrap_or_default())
 }
 
 /// The keys that count as lost here, whether or not this replica has them.
 pub fn void_keys(db: &dyn Read) -> Result<Vec<Lost>, StoreError> {
-    let fates = KEY_FATES.get(db, &())?.unwrap_or_default().into_iter();
-    Ok(fates
-        .filter_map(|it| if let KeyFate::Void(lost) = it { Some(lost) } else { None })
-        .collect())
+    let fates = filed_fates(db)?.into_iter();
+    Ok(fates.filter_map(|it| Some(Lost { keys: it.keys, heir: it.heir? })).collect())
 }
 
 /// The keys that a change of the roster gives to `me`, unless that member has a single replica.
@@ -56,12 +61,20 @@ fn shared_new_keys(earlier: &Roster, later: &Roster, me: MemberId) -> Option<Pub
 /// A node that reads ahead of its position for the fate of its new keys, and applies nothing.
 pub struct FateSearch {
     keys: PublicKeys,
+    announced_at: Offset,
+    /// What the node has read by so far, and the history that had decided that.
+    undone: Option<(KeyFate, Abandoned)>,
     roster: Roster,
     read_through: Offset,
     claim_at: Offset,
 }
 
 impl FateSearch {
+    fn new(keys: PublicKeys, announced_at: Offset, roster: Roster) -> Self {
+        let (read_through, claim_at) = (announced_at, Offset::ZERO);
+        Self { keys, announced_at, undone: None, roster, read_through, claim_at }
+    }
+
     /// For the first rotation in the batch that has none of the `known` fates, if there is one.
     pub fn needed_for(
         batch: &Batch,
@@ -74,17 +87,31 @@ impl FateSearch {
             let earlier = roster.as_ref().unwrap_or(keyring.roster());
             let Some(amended) = earlier.amended(delivery, governance)? else { continue };
             if let Some(keys) = shared_new_keys(earlier, &amended.roster, keyring.me())
-                && known.iter().all(|it| *it.keys() != keys)
+                && known.iter().all(|it| it.keys != keys)
             {
                 // Without them or their heir, it ends where it applies the rotation.
                 let can_go_on = keyring.keychain().find_or_stand_in(&keys).is_some();
-                let (roster, read_through) = (amended.roster, delivery.timestamp);
-                let search = Self { keys, roster, read_through, claim_at: Offset::ZERO };
+                let search = Self::new(keys, delivery.timestamp, amended.roster);
                 return Ok(can_go_on.then_some(search));
             }
             roster = Some(amended.roster);
         }
         Ok(None)
+    }
+
+    /// For a fate on file that was decided in abandoned history, and is not among the `known` ones again.
+    pub fn needed_again(
+        db: &dyn Read,
+        context: &Context,
+        known: &[KeyFate],
+    ) -> Result<Option<Self>, StoreError> {
+        let open =
+            filed_fates(db)?.into_iter().filter(|it| known.iter().all(|k| k.keys != it.keys));
+        let mut undone = open.filter_map(|it| Some((it, it.abandoned_with(&context.abandoned)?)));
+        Ok(undone.next().map(|(fate, range)| Self {
+            undone: Some((fate, range)),
+            ..Self::new(fate.keys, fate.announced_at, context.keyring.roster().clone())
+        }))
     }
 
     pub fn read_ahead(
@@ -95,17 +122,27 @@ impl FateSearch {
     ) -> Result<Option<KeyFate>, Fault> {
         for delivery in batch.deliveries.iter().filter(|it| it.timestamp > self.read_through) {
             if self.is_claim(delivery, me) {
-                return Ok(Some(KeyFate::Claimed(self.keys)));
+                return self.decided(None, delivery.timestamp).map(Some);
             }
             if let Some(amended) = self.roster.amended(delivery, governance)? {
                 self.roster = amended.roster;
                 if let Some(lost) = self.roster.lost.iter().find(|it| it.keys == self.keys) {
-                    return Ok(Some(KeyFate::Void(*lost)));
+                    return self.decided(Some(lost.heir), delivery.timestamp).map(Some);
                 }
             }
         }
         self.read_through = self.read_through.max(batch.through.offset);
         Ok(None)
+    }
+
+    fn decided(&self, heir: Option<PublicKeys>, decided_at: Offset) -> Result<KeyFate, Fault> {
+        match self.undone {
+            Some((earlier, range)) if earlier.heir.is_some() != heir.is_some() => {
+                let after = Offset(self.announced_at.0 - 1);
+                Err(Fault::ReadByAbandonedFate(Abandoned { after, ..range }))
+            }
+            _ => Ok(KeyFate { keys: self.keys, heir, announced_at: self.announced_at, decided_at }),
+        }
     }
 
     /// It is signed with the new keys, or a thief with the old ones could make a lost seed final.
@@ -119,8 +156,8 @@ impl FateSearch {
     /// The claim, if it is due. Short of the `head`, the log may have settled the matter already.
     pub fn claim(&mut self, head: Offset, keyring: &Keyring) -> Option<Submission> {
         let (now, me) = (self.read_through, keyring.me());
-        let keys =
-            keyring.keychain().find(&self.keys).filter(|_| head.max(self.claim_at) <= now)?;
+        let held = keyring.keychain().iter().find(|it| it.public() == self.keys);
+        let keys = held.filter(|_| head.max(self.claim_at) <= now)?;
         self.claim_at = now.plus(CLAIM_AGAIN_AFTER);
         Some(Submission {
             class: Class::Urgent,
@@ -136,16 +173,32 @@ impl Step<'_> {
     /// Call it before the keyring is given the `later` roster.
     pub(super) fn file_key_fate(&mut self, earlier: &Roster, later: &Roster) -> Result<(), Fault> {
         let keys = shared_new_keys(earlier, later, self.context.me());
-        match self.key_fates.iter().find(|it| Some(*it.keys()) == keys) {
+        match self.key_fates.iter().find(|it| Some(it.keys) == keys) {
             Some(fate) => self.set_key_fate(*fate),
             None => Ok(()),
         }
     }
 
+    /// For the fates that have been decided again since the node filed them.
+    pub(super) fn refile_key_fates(&mut self) -> Result<(), Fault> {
+        if self.key_fates.is_empty() || self.context.abandoned.is_empty() {
+            return Ok(());
+        }
+        for filed in filed_fates(&self.db)? {
+            let is_undone = filed.abandoned_with(&self.context.abandoned).is_some();
+            if let Some(fate) = self.key_fates.iter().find(|it| is_undone && it.keys == filed.keys)
+            {
+                self.set_key_fate(*fate)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn set_key_fate(&mut self, fate: KeyFate) -> Result<(), Fault> {
-        let mut fates = KEY_FATES.get(&self.db, &())?.unwrap_or_default();
-        fates.retain(|it| it.keys() != fate.keys());
+        let mut fates = filed_fates(&self.db)?;
+        fates.retain(|it| it.keys != fate.keys);
         fates.push(fate);
+        fates.sort_by_key(|it| it.announced_at);
         KEY_FATES.put(&mut self.db, &(), &fates);
         self.context.keyring = self.context.keyring.ignoring(&void_keys(&self.db)?)?.into();
         Ok(())

@@ -14,10 +14,9 @@ use ledger::Offset;
 use stream::{Delivery, MemberId};
 
 use super::confirm::OpenedRequest;
-use super::key_claims::{KeyFate, void_keys};
+use super::key_claims::{KeyFate, filed_fates};
 use super::{Fault, Step};
 use crate::notice::Notice;
-use crate::schema::KEY_FATES;
 
 impl Step<'_> {
     pub(super) fn check_needs_no_lost_keys(&mut self, delivery: &Delivery) -> Result<(), Fault> {
@@ -33,9 +32,9 @@ impl Step<'_> {
             Ok(Message::Notice) => Notice::open(delivery, keyring).is_ok(),
             _ => return Ok(()),
         };
-        let (fates, lacked) = (KEY_FATES.get(&self.db, &())?, lacked_at(keyring, now));
-        let is_missed = |it: &KeyFate| matches!(it, KeyFate::Claimed(it) if lacked.contains(it));
-        if fates.iter().flatten().any(is_missed) {
+        let (fates, lacked) = (filed_fates(&self.db)?, lacked_at(keyring, now));
+        let is_missed = |it: &KeyFate| it.heir.is_none() && lacked.contains(&it.keys);
+        if fates.iter().any(is_missed) {
             return Err(MissingKey(me).into());
         }
         if is_readable || delivery.sender != me { Ok(()) } else { self.demand_keys_at(now) }
@@ -64,8 +63,8 @@ impl Step<'_> {
     /// The member has acted under keys of that time. That counts as a claim of them from here on.
     fn demand_keys_at(&mut self, time: Offset) -> Result<(), Fault> {
         let lacked = lacked_at(&self.context.keyring, time);
-        for void in void_keys(&self.db)?.into_iter().filter(|it| lacked.contains(&it.keys)) {
-            self.set_key_fate(KeyFate::Claimed(void.keys))?;
+        for fate in filed_fates(&self.db)?.into_iter().filter(|it| lacked.contains(&it.keys)) {
+            self.set_key_fate(KeyFate { heir: None, decided_at: time, ..fate })?;
         }
         let keyring = &self.context.keyring;
         if keyring.lacks_keys_at(time) { Err(MissingKey(keyring.me()).into()) } else { Ok(()) }

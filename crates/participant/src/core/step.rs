@@ -64,6 +64,7 @@ pub struct Step<'a> {
 
 impl Step<'_> {
     pub fn read_batch(&mut self, batch: &Batch, governance: &PublicKeys) -> Result<(), Fault> {
+        self.refile_key_fates()?;
         for delivery in &batch.deliveries {
             // A verdict at the very deadline is in time.
             self.pass_time(|alarm| alarm < delivery.timestamp)?;

@@ -284,6 +284,7 @@ impl From<Fault> for Stop {
             Fault::VotesUnread(VotesUnread::Interrupted) => {
                 return Self::Wait("a sequencer".into());
             }
+            Fault::ReadByAbandonedFate(range) => return Self::Abandoned(range),
             Fault::AnotherMembersStore(_) => "WRONG_DATA_DIR",
             Fault::UnapprovedCommit(_) => "UNAPPROVED_COMMIT",
         };
