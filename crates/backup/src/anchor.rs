@@ -10,7 +10,6 @@
 //! lacks room gives up its own anchor for it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use stream::Timestamp;
 
@@ -31,15 +30,14 @@ pub struct Anchors {
 }
 
 impl Anchors {
-    /// A backup needs the log from its oldest undecided request on, which is no older than `decision_timeout`.
-    pub fn among(mut offsets: Vec<Timestamp>, decision_timeout: Duration) -> Self {
-        offsets.sort_unstable();
-        let backup = |offset: Timestamp| Backup { offset, covers: offset.minus(decision_timeout) };
+    /// Each of the `backups` is its offset, and the offset after which it needs the log.
+    pub fn among(mut backups: Vec<(Timestamp, Timestamp)>) -> Self {
+        backups.sort_unstable();
         Self {
             present: Backup::default(),
-            candidates: offsets.iter().copied().map(backup).collect(),
+            candidates: backups.iter().map(|&(offset, covers)| Backup { offset, covers }).collect(),
             newest_within: Timestamp::ZERO,
-            beyond: offsets.into(),
+            beyond: backups.iter().map(|(offset, _)| *offset).collect(),
         }
     }
 

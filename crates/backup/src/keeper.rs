@@ -6,17 +6,20 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream::iter};
 use store::{LsmStore, StoreError};
 use stream::{Promise, Timestamp};
 
 use crate::anchor::Anchors;
 use crate::hold::Twins;
+use crate::names::Name;
 use crate::{Advanced, BackupError, Limits, Vault, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.
 pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
 /// A replica without a backup soon tries again, though never in a tight loop.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const CATALOGS_AT_ONCE: usize = 16;
 
 /// What the shell must do after one turn.
 #[derive(Debug, PartialEq, Eq)]
@@ -50,7 +53,6 @@ pub struct Keeper {
     /// `None` until the replica's backups have been listed.
     anchors: Option<Anchors>,
     archived_through: Timestamp,
-    decision_timeout: Duration,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
     /// Whether the object store failed the last turn.
@@ -69,15 +71,14 @@ impl Keeper {
             lapse,
             anchors: None,
             archived_through: Timestamp::ZERO,
-            decision_timeout: Duration::ZERO,
             ceiling: None,
             has_failed: false,
         }
     }
 
-    /// Before each turn: how far the sequencers' archive reaches, and how long a request may be undecided.
-    pub fn follow_log(&mut self, archived_through: Timestamp, decision_timeout: Duration) {
-        (self.archived_through, self.decision_timeout) = (archived_through, decision_timeout);
+    /// Before each turn: how far the sequencers' archive reaches.
+    pub fn follow_log(&mut self, archived_through: Timestamp) {
+        self.archived_through = archived_through;
     }
 
     /// Whether the next turn carries on with a backup or a restore, rather than beginning a backup.
@@ -139,10 +140,7 @@ impl Keeper {
             return Ok(None);
         }
         let held = self.look_for_holds(now, vault).await?;
-        let last = self
-            .writer
-            .fall_back(vault, store, self.archived_through, self.decision_timeout)
-            .await?;
+        let last = self.writer.fall_back(vault, store, self.archived_through).await?;
         Ok(last.map(|(through, ceiling)| (through, self.promise(through, ceiling, held))))
     }
 
@@ -174,9 +172,7 @@ impl Keeper {
         }
         let anchors = match &mut self.anchors {
             Some(anchors) => anchors,
-            none => {
-                none.insert(Anchors::among(own_backups(vault, store).await?, self.decision_timeout))
-            }
+            none => none.insert(Anchors::among(own_backups(vault, store).await?)),
         };
         anchors.advance(self.archived_through);
         self.writer.exemptions.pinned = anchors.pinned();
@@ -212,14 +208,19 @@ impl Keeper {
     }
 }
 
-/// The offsets of the replica's backups, up to the one that `store` was last at. Later ones may hold a
+/// The offset and the ceiling of each of the replica's backups, up to the one that `store` was last at. Later ones may hold a
 /// history that has been given up.
-async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Vec<Timestamp>, BackupError> {
+async fn own_backups(
+    vault: &Vault,
+    store: &LsmStore,
+) -> Result<Vec<(Timestamp, Timestamp)>, BackupError> {
     let last = progress::tip(store)?.map_or(Timestamp::MAX, |tip| tip.offset);
     vault.check().await?;
     let names = vault.catalogs().await?;
+    let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
+    let read = |name: Name| async move { vault.ceiling(&name).await.map(|it| (name.offset, it)) };
+    let backups = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
     // An empty mount point has no backups either.
     vault.check_label().await?;
-    let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
-    Ok(own.map(|it| it.offset).collect())
+    Ok(backups)
 }

@@ -41,19 +41,14 @@ pub fn label(tip: Option<Name>) -> Vec<u8> {
     tip.map(|it| postcard::to_stdvec(&it).expect("a name is plain data")).unwrap_or_default()
 }
 
-/// The label of a store that has just made the backup `tip`, which needs the log after `ceiling`.
-pub fn label_with_ceiling(tip: Name, ceiling: Timestamp) -> Vec<u8> {
-    postcard::to_stdvec(&(tip, ceiling)).expect("a name is plain data")
+/// The label of a store whose replica is known to have made the backup `tip` itself.
+pub fn label_as_made(tip: Name) -> Vec<u8> {
+    postcard::to_stdvec(&(tip, true)).expect("a name is plain data")
 }
 
-/// `None` unless the store has made its last backup itself.
-pub fn ceiling(store: &LsmStore) -> Option<Timestamp> {
-    last_made(&store.label()).map(|(_, ceiling)| ceiling)
-}
-
-/// The backup and its ceiling, if this is the label of the store that made it.
-pub fn last_made(label: &[u8]) -> Option<(Name, Timestamp)> {
-    postcard::from_bytes(label).ok()
+/// `None` unless the replica is known to have made the backup that the label names. Any other may be a forgery.
+pub fn last_made(label: &[u8]) -> Option<Name> {
+    postcard::from_bytes::<(Name, bool)>(label).ok().map(|(tip, _)| tip)
 }
 
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {

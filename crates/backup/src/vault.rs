@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
 use shell::objects::Guard;
 use shell::version;
 use store::lsm::{Run, RunHead, Table};
@@ -45,6 +46,13 @@ pub enum Damage {
          one that you trust as `vouch_for` in node.toml"
     )]
     Unvouched,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Catalog {
+    /// Just before the oldest request that was undecided, whatever timeout that was made under.
+    ceiling: Timestamp,
+    heads: Vec<RunHead>,
 }
 
 /// Members may share an object store: each keeps to its own folder.
@@ -245,13 +253,15 @@ impl Vault {
     pub(crate) async fn put(
         &self,
         offset: Timestamp,
+        ceiling: Timestamp,
         runs: &[Run],
         needed: Vec<String>,
     ) -> Result<Result<Name, Damage>, Error> {
         let (replica, key_epoch) = (self.replica, self.key_epoch);
         let name = Name { replica, offset, hash: Hash::default(), key_epoch };
         let heads = Vec::from_iter(runs.iter().map(Run::head));
-        let catalog = postcard::to_stdvec(&heads).expect("a catalog is plain data");
+        let catalog = Catalog { ceiling: ceiling.min(offset), heads };
+        let catalog = postcard::to_stdvec(&catalog).expect("a catalog is plain data");
         let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
         let name = Name { hash: hash(&ciphertext), ..name };
         let (serial, path) = (self.check().await?, self.path(name.to_path()));
@@ -340,9 +350,8 @@ impl Vault {
         known: &[Run],
     ) -> Result<Result<Vec<Run>, Damage>, Error> {
         let altered = || self.altered(name.to_path());
-        let decode = |it: Vec<u8>| postcard::from_bytes::<Vec<RunHead>>(&it).map_err(|_| altered());
-        let heads = match self.open(name).await?.and_then(decode) {
-            Ok(heads) => heads,
+        let heads = match self.catalog(name).await? {
+            Ok(catalog) => catalog.heads,
             Err(damage) => return Ok(Err(damage)),
         };
         let known = &Vec::from_iter(known.iter().map(|run| (run.head(), run)));
@@ -355,6 +364,16 @@ impl Vault {
             Ok::<_, Error>(pages.and_then(|files| head.into_run(&files).map_err(|_| altered())))
         });
         Ok(try_join_all(runs).await?.into_iter().collect())
+    }
+
+    /// The backup needs the log after this. A damaged one lets none of it go.
+    pub(crate) async fn ceiling(&self, name: &Name) -> Result<Timestamp, Error> {
+        Ok(self.catalog(name).await?.map_or(Timestamp::ZERO, |it| it.ceiling))
+    }
+
+    async fn catalog(&self, name: &Name) -> Result<Result<Catalog, Damage>, Error> {
+        let altered = |_| self.altered(name.to_path());
+        Ok(self.open(name).await?.and_then(|it| postcard::from_bytes(&it).map_err(altered)))
     }
 
     async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
@@ -406,7 +425,7 @@ fn is_refusal(error: &Error) -> bool {
 /// For whoever makes a member's `next` keys: a voucher for the backup that the store with this `label` made last.
 /// There is none for a backup that the store was only restored from, which may have been a forgery.
 pub fn voucher_for_last_backup(label: &[u8], next: &SecretKeys) -> Option<String> {
-    let (tip, _) = progress::last_made(label)?;
+    let tip = progress::last_made(label)?;
     Some(voucher(&next.own_key(VOUCHER_KEY), &tip).to_path())
 }
 

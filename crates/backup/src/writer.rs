@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use store::lsm::{Run, RunHead, Table, View};
 use store::{LsmStore, Store, StoreError};
@@ -157,7 +156,6 @@ impl Writer {
         vault: &Vault,
         store: &LsmStore,
         archived_through: Timestamp,
-        decision_timeout: Duration,
     ) -> Result<Option<(Timestamp, Timestamp)>, BackupError> {
         let Some(tip) = progress::tip(store)? else { return Ok(None) };
         if tip.replica != vault.replica {
@@ -166,18 +164,15 @@ impl Writer {
         }
         let mut checked = self.look(vault, store, Some(tip)).await?;
         let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
-        let stands = is_sound && tip.key_epoch == vault.key_epoch;
-        // A restored store lacks that record, but no request stays undecided for longer than the timeout.
-        let ceiling = progress::ceiling(store).unwrap_or(tip.offset.minus(decision_timeout));
-        let ceiling = Some(ceiling).filter(|_| stands && !store.label().is_empty());
-        if checked.is_ok() && ceiling.is_some() {
+        let stands = is_sound && tip.key_epoch == vault.key_epoch && !store.label().is_empty();
+        if checked.is_ok() && stands {
             checked = self.scrub(vault, store, tip).await?;
         }
         if let Err(damage) = checked {
             self.note(vault, &damage);
             return Ok(None);
         }
-        Ok(ceiling.map(|ceiling| (tip.offset, ceiling)))
+        Ok(if stands { Some((tip.offset, vault.ceiling(&tip).await?)) } else { None })
     }
 
     /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it
@@ -252,7 +247,7 @@ impl Writer {
         let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
         let mut tip = own(tip);
         // One that the store was only restored from may have been a forgery.
-        if let Some(made) = own(progress::last_made(&store.label()).map(|(made, _)| made))
+        if let Some(made) = own(progress::last_made(&store.label()))
             && self.own_catalogs.last().is_none_or(|it| it.0 != made)
         {
             self.own_catalogs.push((made, made.key_epoch));
@@ -528,11 +523,11 @@ impl Writer {
             old.iter().filter(|(part, _)| !new.contains_key(part)).map(|it| it.1).sum::<u64>();
         let new = new.into_keys().filter(|part| !old.contains_key(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
-        let tip = match vault.put(progress::reach(view)?, &runs, needed).await? {
+        let tip = match vault.put(progress::reach(view)?, self.ceiling, &runs, needed).await? {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };
-        store.set_label(&progress::label_with_ceiling(tip, self.ceiling))?;
+        store.set_label(&progress::label_as_made(tip))?;
         self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
         self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);

@@ -19,7 +19,6 @@ struct Replica {
     keeper: Keeper,
     now: Duration,
     archived_through: Timestamp,
-    decision_timeout: Duration,
     /// As it was last promised.
     anchor: u64,
     /// What the sequencer was last told.
@@ -36,7 +35,6 @@ impl Replica {
             keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER),
             now: Duration::ZERO,
             archived_through: Timestamp::MAX,
-            decision_timeout: Duration::ZERO,
             anchor: 0,
             told: 0,
             ceiling: Timestamp::MAX,
@@ -55,7 +53,7 @@ impl Replica {
         }
         self.now += Duration::from_secs(1);
         loop {
-            self.keeper.follow_log(self.archived_through, self.decision_timeout);
+            self.keeper.follow_log(self.archived_through);
             let turn = self.keeper.take_turn(
                 self.now,
                 Ok(&self.node.vault),
@@ -430,30 +428,41 @@ fn a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup() {
 #[test]
 fn a_replica_that_has_restored_its_own_backup_promises_that_while_it_is_refused_room() {
     let (objects, mut replica, _) = twins();
+    replica.ceiling = Timestamp(4);
     replica.work(6).unwrap();
+    replica.ceiling = Timestamp::MAX;
     replica.node.restore_lazily();
     replica.restart();
     objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
-    replica.decision_timeout = Duration::from_micros(2);
     for _ in 0..3 {
         assert!(replica.work(3).unwrap_err().contains("full"));
         assert_eq!(replica.told, 4);
     }
 }
 
-/// A request keeps the timeout that it was made under, and one is still undecided at the backup.
+/// Bug 361. A request keeps the timeout that it was made under, and one is still undecided at the backup.
 #[test]
-#[should_panic(expected = "known issue 361")]
 fn a_restored_backup_keeps_the_log_that_it_needs_after_the_decision_timeout_was_shortened() {
     let (objects, mut replica, _) = twins();
-    (replica.decision_timeout, replica.ceiling) = (Duration::from_micros(5), Timestamp(2));
+    replica.ceiling = Timestamp(2);
     assert_eq!(replica.work(6), Ok(2));
-    replica.decision_timeout = Duration::from_micros(2);
+    replica.ceiling = Timestamp::MAX;
     replica.node.restore_lazily();
     replica.restart();
     objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
     assert!(replica.work(3).unwrap_err().contains("full"));
-    assert!(replica.told <= 2, "known issue 361: it promises {}", replica.told);
+    assert_eq!(replica.told, 2);
+}
+
+#[test]
+fn a_replica_that_starts_keeps_the_log_that_its_anchor_needed_when_it_was_made() {
+    let (_, mut replica, _) = twins();
+    (replica.archived_through, replica.ceiling) = (Timestamp(7), Timestamp(2));
+    replica.work(6).unwrap();
+    replica.ceiling = Timestamp::MAX;
+    replica.work(3).unwrap();
+    replica.restart();
+    assert_eq!((replica.work(3), replica.anchor), (Ok(12), 2));
 }
 
 /// The log has been pruned to the anchor that was given up, which is later than the twin's own.

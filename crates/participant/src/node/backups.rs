@@ -175,7 +175,7 @@ async fn back_up(
             seed_file = commit::read_keys(&config.seed).ok().or(seed_file);
             decided_through = reports.send()?;
         }
-        keeper.follow_log(serving.link.archived_through(), keyring.roster().decision_timeout);
+        keeper.follow_log(serving.link.archived_through());
         let step = async {
             if vault.is_err() {
                 vault = open_vault(config, keyring.keychain()).await;

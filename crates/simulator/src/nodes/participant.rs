@@ -424,8 +424,7 @@ impl ParticipantNode {
                     self.disk.note_report();
                     reading.link.synced(env, decided_through);
                 }
-                let decision_timeout = reading.core.context().keyring.roster().decision_timeout;
-                keeper.follow_log(reading.link.archived_through(), decision_timeout);
+                keeper.follow_log(reading.link.archived_through());
                 let (store, now) = (reading.store.clone(), env.now());
                 let Context { keyring, abandoned, .. } = reading.core.context();
                 let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
