@@ -9,7 +9,7 @@ A restore trusts a catalog that has a voucher from the announced keys. A thief w
 `rotate-keys` now waits the whole 30 s, unless every replica has refused its connections for 5 s.
 
 That left a node which was frozen or down, or could not reach its object store, from `new-keys` until it lost its disk. So `new-keys`, and `rotate-keys` without `--to`, now read from the node's disk which backup it made last,
-and add a voucher for that to `keys/vouchers`. They trust no more than the running node would, and nothing in the object store. They wait 10 s at most for a disk, and vouch for no backup that the disk was only restored from.
+and add a voucher for that to `keys/vouchers`. They trust no more than the running node would, and nothing in the object store. They wait 10 s at most for a disk, and vouch for no backup that the disk was only restored from, unless [the node has a record of it](376-rotation-strands-a-node-that-has-just-been-restored.md).
 
 A node whose disk was lost before the new seed was made still needs its operator, since nothing then tells its backups from a thief's. So does one that takes no backup after a `new-keys` which found none named on its disk.
 

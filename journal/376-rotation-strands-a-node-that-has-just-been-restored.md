@@ -1,15 +1,16 @@
 # Bug 376: a rotation strands a node that has just been restored
 
-**This bug is open.**
-
-**How it shows.** A node lost its disk, restored its backup, served, and was killed before it took another. Its keys were rotated as a routine, with its disk whole. It then lost that disk too,
+**How it showed.** A node lost its disk, restored its backup, served, and was killed before it took another. Its keys were rotated as a routine, with its disk whole. It then lost that disk too,
 and waited for an operator with `BACKUP_UNVOUCHED`. That breaks promise G10. If the node was only restarted at first, and not restored, it came back by itself.
 
-**What causes it.** It is the case that [the fix of bug 314](314-routine-rotation-strands-a-wiped-node.md) leaves. `new-keys` vouches only for a backup that the node's disk has made, and not for one that it was restored from.
-A thief with the old seed could have forged that one.
+**What caused it.** It is the case that [the fix of bug 314](314-routine-rotation-strands-a-wiped-node.md) left. `new-keys` vouched only for a backup that the node's disk had made, and not for one that it was restored from.
+A thief with the old seed could have forged that one, and what told them apart went with the disk.
 
-**Why it is not fixed.** No fix was tried. The node trusts the restored books, and its first backup would vouch for them, so it could take that backup at once. That would only shorten the time in which this can happen.
+**How it was fixed.** Before it promises a backup, a node writes its name to `keys/last-backup`. A thief has a copy of that folder, and cannot write to the real one. A store that is restored from the backup which is named there
+counts as having made it, so `new-keys` and the node vouch for it. Taking a backup at once after each restore was not built, since that would vouch for a forgery too, which is [bug 465](465-a-restored-forgery-gets-a-voucher.md).
 
-**Which test shows it.** `checks/breaches/376-rotation-strands-a-node-that-has-just-been-restored.py` found the promise broken in two runs of two.
+**Which tests show it.** `new_keys_vouch_for_the_nodes_own_backup_that_it_has_just_been_restored_from` runs on real processes, and `a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_that` in memory.
+Both failed without the fix. `checks/breaches/376-rotation-strands-a-node-that-has-just-been-restored.py` now holds.
 
-**What to do meanwhile.** Nothing is lost: an operator can [name the backup](../docs/recovery.md#after-a-rotation).
+**What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or comes back from the safe, nothing tells the restored backup from a forgery
+until the node has made another. That is among the README's limits, and an operator can then [name the backup](../docs/recovery.md#after-a-rotation).

@@ -5,12 +5,14 @@ A restore under the new keys then took the forgery, with no word from an operato
 
 **What caused it.** The writer took the catalog that its store's label names for its own, also if the store was only restored from that.
 
-**How it was fixed.** After a rotation it vouches only for catalogs that the store has made, as `new-keys` does.
+**How it was fixed.** After a rotation it vouches only for catalogs that the store has made, as `new-keys` does. A running node that had been given its next seed still vouched with that for the backup that it was restored from.
+It now does so only if its own record, which [bug 376](376-rotation-strands-a-node-that-has-just-been-restored.md) added, names that backup. So no key vouches for a catalog that the replica has not made.
 
-**What is left.** A running node that has been given its next seed still vouches with that for the backup that it was restored from, until it makes another. To refuse would strand it, as in
-[376](376-rotation-strands-a-node-that-has-just-been-restored.md). The thief gains little, since that node already runs on the forged state, and its own backups hold that too.
+**Which tests show it.** `a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation` and `a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_from_its_next_keys`,
+in `backup/tests/promises/main.rs`, each met the forgery before its fix.
 
-**Which tests show it.** `a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation`, in `backup/tests/promises/main.rs`, met the forgery before the fix.
-`a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_from_its_next_keys` shows what is left, and is expected to fail.
+**What it cost.** A node that was restored from a backup of which it has no record, and has made none since, falls back after a rotation on a twin's, or needs the whole log or `vouch_for`.
 
-**What it cost.** In the case of 398, a node whose last backup before the lost history is one that it was restored from falls back on a twin's, or needs the whole log or `vouch_for`.
+**What no fix can reach.** A node that has restored a forgery while the stolen keys still counted runs on the forged books, and its own later backups hold them too. On a new machine a node has nothing but its keys, the object store and the log.
+Until the rotation the thief has the same keys, and so can store, send and have pruned whatever the real node could. So for each forgery there is an honest past that leaves just the same behind, and in that one the node must
+restore the backup, serve, and outlive a routine rotation. Only others' books can tell the two apart, so [reconcile](../docs/reconciliation.md) a node that was restored while its keys were in other hands.

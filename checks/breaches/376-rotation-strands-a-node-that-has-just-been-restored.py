@@ -3,7 +3,8 @@
 back "from anything". A node is restored, serves, and stops before its next backup. Its keys are rotated as a routine
 while its disk is whole. If it then loses that disk, it waits with BACKUP_UNVOUCHED until an operator edits its node.toml.
 
-It holds if the node comes back by itself. With CONTROL=1 the node is only restarted at first, and not restored."""
+It holds if the node comes back by itself. With CONTROL=1 the node is only restarted at first, and not restored.
+This case is fixed."""
 from harness import *
 
 SETTINGS = "backup_interval_ms = 5000\n[retention]\nsegment_bytes = 65536\nlocal_bytes = 131072\narchive_ms = 1000"

@@ -20,7 +20,7 @@
 //!
 //! **Why a stolen seed forges nothing after a rotation:** a restore takes only a catalog under the
 //! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
-//! the rotation. From when it has the new seed until then, it vouches for each catalog with that seed.
+//! the rotation. From when it has the new seed until then, it vouches with that seed for each catalog that it has made.
 //! Whoever makes the seed vouches for the last one that the replica's own disk names.
 //! After the rotation a replica vouches for the earlier catalogs that it has made, from the last before it started.
 //!
@@ -49,7 +49,7 @@ pub use periods::Periods;
 pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
 pub use restore::{Restored, restore};
 pub use retractions::RetractionCopies;
-pub use vault::{Damage, Vault, voucher_for_last_backup};
+pub use vault::{Damage, Vault, record_of_last_backup, voucher_for_last_backup};
 pub use writer::{Advanced, Limits, Writer};
 
 /// Nothing is lost, and the same call can be made again.

@@ -93,7 +93,11 @@ async fn try_backup<D: Disk + 'static>(
         }
     }
     let disk = Arc::new(empty_disk()?);
-    LsmStore::create_from(disk.clone(), &runs, &progress::label(Some(name)))?;
+    let label = match vault.last_made == Some(name) {
+        true => progress::label_as_made(name),
+        false => progress::label(Some(name)),
+    };
+    LsmStore::create_from(disk.clone(), &runs, &label)?;
     let store = LsmStore::open(disk.clone(), lsm::Limits::default(), None)?;
     let mut fetched_bytes = 0;
     while !store.is_whole() && fetched_bytes < limits.eager_bytes {

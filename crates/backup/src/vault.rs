@@ -73,6 +73,8 @@ pub struct Vault {
     next_voucher_keys: Vec<SymmetricKey>,
     /// Those that are kept with the keys, and not in the object store.
     kept_vouchers: Vec<Voucher>,
+    /// The backup that this replica made last, by a record that is kept with the keys.
+    pub(crate) last_made: Option<Name>,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
@@ -99,6 +101,7 @@ impl Vault {
             voucher_key: keys.own_key(VOUCHER_KEY),
             next_voucher_keys: Vec::new(),
             kept_vouchers: Vec::new(),
+            last_made: None,
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
@@ -134,6 +137,12 @@ impl Vault {
     /// A restore then also counts these `lines`, each of which [`voucher_for_last_backup`] has made.
     pub fn with_vouchers(self, lines: &str) -> Self {
         Self { kept_vouchers: lines.lines().filter_map(Voucher::from_path).collect(), ..self }
+    }
+
+    /// A store that is restored from the backup which this `record` names counts as having made it. It must
+    /// come from [`record_of_last_backup`], and be kept where a thief with a copy of the keys cannot write.
+    pub fn having_made(self, record: &str) -> Self {
+        Self { last_made: Name::from_path(record.trim()), ..self }
     }
 
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
@@ -422,8 +431,13 @@ fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
 }
 
+/// Names the backup that the store with this `label` made last, for [`Vault::having_made`].
+pub fn record_of_last_backup(label: &[u8]) -> Option<String> {
+    progress::last_made(label).map(Name::to_path)
+}
+
 /// For whoever makes a member's `next` keys: a voucher for the backup that the store with this `label` made last.
-/// There is none for a backup that the store was only restored from, which may have been a forgery.
+/// There is none for a backup that the store was only restored from and has no record of, which may be a forgery.
 pub fn voucher_for_last_backup(label: &[u8], next: &SecretKeys) -> Option<String> {
     let tip = progress::last_made(label)?;
     Some(voucher(&next.own_key(VOUCHER_KEY), &tip).to_path())

@@ -284,7 +284,9 @@ impl Writer {
         }
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
         self.is_uploading = true;
-        self.vouch(vault, tip).await?;
+        if progress::last_made(&store.label()) == Some(tip) {
+            self.vouch(vault, tip).await?;
+        }
         self.vouch_for_earlier(vault).await?;
         self.is_uploading = false;
         let scrubbed = self.scrub(vault, store, tip).await?;

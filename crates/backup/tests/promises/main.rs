@@ -526,17 +526,30 @@ fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation
 }
 
 #[test]
-#[should_panic(expected = "known issue 465")]
 fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_from_its_next_keys() {
     let objects = Objects::new();
     let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
     node.work(2);
     thief.read(7);
     thief.back_up();
-    node.restore_lazily();
+    node.lose_its_disk_but_not_its_record();
     node.prepare_to_rotate(1);
     node.back_up();
     let mut wiped = Node::new(&objects, 0);
     wiped.rotate();
-    assert_ne!(wiped.restorable(), Some(7), "known issue 465");
+    assert_eq!(wiped.restorable(), None);
+}
+
+/// Bug 376.
+#[test]
+fn a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_that() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(2);
+    node.lose_its_disk_but_not_its_record();
+    node.prepare_to_rotate(1);
+    node.back_up();
+    let mut wiped = Node::new(&objects, 0);
+    wiped.rotate();
+    assert_eq!(wiped.restorable(), Some(6));
 }

@@ -138,6 +138,12 @@ impl Node {
         self.restore(0).unwrap().backup.map(|(_, offset)| offset.0)
     }
 
+    pub fn lose_its_disk_but_not_its_record(&mut self) {
+        let record = harbourline_backup::record_of_last_backup(&self.store.label()).unwrap();
+        self.vault = self.vault.clone().having_made(&record);
+        self.restore_lazily();
+    }
+
     /// Carries on from the newest backup without having fetched any of it, or else from nothing.
     pub fn restore_lazily(&mut self) {
         let empty = || Ok(MemoryDisk::default());

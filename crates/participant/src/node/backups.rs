@@ -4,6 +4,8 @@
 //! is the sequencer that refuses new work if it runs out of room for that.
 
 use std::convert::Infallible;
+use std::fs::OpenOptions;
+use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
@@ -29,6 +31,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(10);
 const MAX_UNREPORTED: Duration = Duration::from_secs(10);
 /// Beside the seed file, with a line from [`voucher_for_last_backup`] for each time that a seed was added.
 pub const VOUCHERS_FILE: &str = "vouchers";
+/// Beside the seed file too, and so apart from the disk. It names the last backup that the replica has made.
+pub const LAST_BACKUP_FILE: &str = "last-backup";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,6 +79,13 @@ pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
 pub fn voucher_for_last_backup(data_dir: &Path, next: &SecretKeys) -> Option<String> {
     let disk = Arc::new(Folder::pinning(&data_dir.join(STORE_DIRECTORY)));
     backup::voucher_for_last_backup(&LsmStore::label_on(disk).ok()?, next)
+}
+
+/// It is written in place, and always at one length, so that nobody who copies the folder meets a file that vanishes.
+fn record_last_backup(config: &Config, record: &str) -> io::Result<()> {
+    let path = config.seed.with_file_name(LAST_BACKUP_FILE);
+    let mut file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(format!("{record:<127}\n").as_bytes()).and_then(|()| file.sync_data())
 }
 
 /// Newest first. Every member's first keys are announced, though the node may not have read that yet.
@@ -164,7 +175,7 @@ async fn back_up(
     let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut spread = interval.mul_f64(rand::random());
-    let (mut decided_through, mut seed_file) = (Timestamp::ZERO, None);
+    let (mut decided_through, mut seed_file, mut recorded) = (Timestamp::ZERO, None, String::new());
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
@@ -197,6 +208,14 @@ async fn back_up(
         let began = Instant::now();
         let turn = reports.during(watched).await??;
         METRICS.backup.observe(began.elapsed().as_secs_f64());
+        let made = backup::record_of_last_backup(&serving.store.label());
+        if let Some(made) = made.filter(|it| *it != recorded) {
+            // The folder may be read-only. A restored store then earns its first voucher with its next backup.
+            if let Err(error) = record_last_backup(config, &made) {
+                tracing::debug!(%error, "cannot record the last backup beside the seed");
+            }
+            recorded = made;
+        }
         let pause = turn.pause(spread).max(began.elapsed().min(MAX_REST));
         match turn {
             Turn::Again => {}

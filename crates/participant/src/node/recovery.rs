@@ -20,7 +20,7 @@ use store::{Folder, LsmStore, StoreError};
 use stream::{Event, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::{VOUCHERS_FILE, limits, open_vault, with_keys};
+use super::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_vault, with_keys};
 use super::fetcher::Fetcher;
 use super::reader::Stop;
 use super::shared::Shared;
@@ -157,8 +157,8 @@ async fn restore(
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
     let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)? {
         let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
-        let vouchers = fs::read_to_string(config.seed.with_file_name(VOUCHERS_FILE));
-        let vault = vault.with_vouchers(&vouchers.unwrap_or_default());
+        let kept = |name| fs::read_to_string(config.seed.with_file_name(name)).unwrap_or_default();
+        let vault = vault.with_vouchers(&kept(VOUCHERS_FILE)).having_made(&kept(LAST_BACKUP_FILE));
         backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?
     } else {
         Restored { backup: None, damage: Vec::new() }
