@@ -13,3 +13,5 @@ which is at most a minute. A replica that had just started reckoned its anchor i
 `a_replica_that_starts_keeps_the_log_that_its_anchor_needed_when_it_was_made` shows the anchor.
 
 **What it cost.** A catalog has one more field, in format version 3. Before its first backup after a start, a replica reads each of its catalogs, which are small, and about 256 at most.
+
+**A second reader** compared the changed tests. They no longer set a timeout, which the code has ceased to use, and the promise that they expect is the same or exact where it was a bound.

@@ -14,3 +14,6 @@ Both failed without the fix. `checks/breaches/376-rotation-strands-a-node-that-h
 
 **What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or comes back from the safe, nothing tells the restored backup from a forgery
 until the node has made another. That is among the README's limits, and an operator can then [name the backup](../docs/recovery.md#after-a-rotation).
+
+**A second reader** asked why `new-keys` does not vouch for that record when the disk is already lost. It was left so on purpose. An operator who suspects a break-in wipes the disk and keeps the keys, and only that operator knows whether the
+intruder could write to them. The reader also followed the writer, the tidying and the restore for a way to a forgery after a rotation, and found none: a catalog's hashes fix each block that a restore fetches, whichever key it is under.
