@@ -12,8 +12,9 @@ counts as having made it, so `new-keys` and the node vouch for it. Taking a back
 **Which tests show it.** `new_keys_vouch_for_the_nodes_own_backup_that_it_has_just_been_restored_from` runs on real processes, and `a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_that` in memory.
 Both failed without the fix. `checks/breaches/376-rotation-strands-a-node-that-has-just-been-restored.py` now holds.
 
-**What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or comes back from the safe, nothing tells the restored backup from a forgery
+**What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or is in a bundle and the node has not been told to write there, or comes back from the safe, nothing tells the restored backup from a forgery
 until the node has made another. That is among the README's limits, and an operator can then [name the backup](../docs/recovery.md#after-a-rotation).
 
-**A second reader** asked why `new-keys` does not vouch for that record when the disk is already lost. It was left so on purpose. An operator who suspects a break-in wipes the disk and keeps the keys, and only that operator knows whether the
-intruder could write to them. The reader also followed the writer, the tidying and the restore for a way to a forgery after a rotation, and found none: a catalog's hashes fix each block that a restore fetches, whichever key it is under.
+**A second reader** found that the first version wrote the record into bundles too, to which no node may write. `a_replaced_machine_comes_back_by_itself_with_every_commit` failed for that, and `records_last_backup` is now off there.
+The reader asked why `new-keys` does not vouch for that record when the disk is already lost. It was left so on purpose. An operator who suspects a break-in wipes the disk and keeps the keys, and only that operator knows whether the
+intruder could write to them. A reading also followed the writer, the tidying and the restore for a way to a forgery after a rotation, and found none: a catalog's hashes fix each block that a restore fetches, whichever key it is under.

@@ -251,6 +251,7 @@ impl<'a> Provisioner<'a> {
                     interval_ms: self.consortium.backup_interval_ms,
                     ledger: self.cluster.id.clone(),
                     vouch_for: None,
+                    records_last_backup: self.cluster.machines.is_empty(),
                     store: self.objects(node, &keys, Some(id))?,
                 },
             };

@@ -48,6 +48,9 @@ pub struct BackupConfig {
     /// A backup under retired keys that may be restored all the same, as `replica-R/NAME.backup`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouch_for: Option<String>,
+    /// Whether it writes the name of each backup beside its seed. It is off in a bundle, to which no node writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub records_last_backup: bool,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
     /// pruned for all.
     pub store: ObjectStoreConfig,
@@ -209,7 +212,7 @@ async fn back_up(
         let turn = reports.during(watched).await??;
         METRICS.backup.observe(began.elapsed().as_secs_f64());
         let made = backup::record_of_last_backup(&serving.store.label());
-        if let Some(made) = made.filter(|it| *it != recorded) {
+        if let Some(made) = made.filter(|it| config.backup.records_last_backup && *it != recorded) {
             // The folder may be read-only. A restored store then earns its first voucher with its next backup.
             if let Err(error) = record_last_backup(config, &made) {
                 tracing::debug!(%error, "cannot record the last backup beside the seed");
