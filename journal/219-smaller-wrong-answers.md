@@ -11,7 +11,7 @@ instruction stands, and says to coordinate again or to cancel. If that instructi
 offset is given up after the node has named it, the feed starts again.
 
 **Which test shows it.** `a_listing_of_mandates_waits_for_an_offset_that_the_client_has_seen` is in `harbourline/tests/api/lagging.rs`, and failed with the wait taken out. `a_coordination_is_not_refused_while_the_coordinators_own_instruction_stands` and
-`pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up`, in `simulator/tests/hostile/ids.rs`, failed without their fixes. The feed itself was later run once into such a range, of 25 s. It recorded a gap up to the range's end, and its balances were the node's. Its fresh start has no test.
+`pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up`, in `simulator/tests/hostile/ids.rs`, failed without their fixes. The feed itself was later run once into such a range, of 25 s. It recorded a gap up to the range's end, and its balances were the node's. Its fresh start is in `a_feed_starts_afresh_if_the_end_of_its_gap_is_given_up_before_it_has_read_there`, in `harbourline/tests/feed/main.rs`. With that part of the fix taken out, the feed ended with `OFFSET_ABANDONED`.
 
 **What it cost.** `ListMandatesRequest` has a new field. A `Coordinate` can now end with an error where it was refused before.
 

@@ -15,6 +15,8 @@ use client::{Holdings, ReadAt};
 use cluster::Consortium;
 use futures::StreamExt;
 use ledger::{Code, Instruction, Leg, LegKind, Offset, Trade};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::postgres::Postgres;
 use crate::support::trading::{commit, fund, leg, party, trade, trust};
@@ -62,6 +64,27 @@ impl BackOffice {
         let sql = format!("SELECT ledger_offset >= {offset} FROM progress WHERE party = '{name}'");
         let has_reached = async || self.database.try_query(&sql).filter(|it| it == "t");
         eventually("the feed gets there", has_reached).await;
+    }
+
+    async fn has_pruned(&self, name: &str, offset: Offset) {
+        let client = self.test.client(name).await;
+        eventually("it is pruned", async || {
+            let problem = client.follow(&party(name), Offset(offset.0 - 1)).next().await?.err()?;
+            (problem.code == Code::HistoryPruned).then_some(())
+        })
+        .await;
+    }
+
+    /// Restarts `bank-c`'s node with a quota for each token, and a burst of one second.
+    async fn limit_calls(&self, calls_per_s: u64) {
+        self.test.nodes.stop("bank-c").await.unwrap();
+        let limit = |file: &mut cluster::NodeFile| {
+            let cluster::RoleConfig::Participant(config) = &mut file.role else { unreachable!() };
+            config.api.quota.calls_per_s = NonZero::new(calls_per_s).unwrap();
+            config.api.quota.burst_seconds = NonZero::new(1).unwrap();
+        };
+        self.test.cluster().configure("bank-c", limit).unwrap();
+        self.test.bring_up("bank-c").await;
     }
 
     /// One snapshot of the database has the node's balances as of the offset beside them.
@@ -182,12 +205,8 @@ async fn lots_aborts_instructions_and_any_memo_arrive_and_a_stored_receipt_verif
 async fn pruned_history_stops_the_feed_until_the_gap_is_accepted() {
     let history_seconds = NonZero::new(1).unwrap();
     let office = BackOffice::open(&Consortium { history_seconds, ..support::consortium(3) }).await;
-    let (missed, client) = (office.pay("missed", 100).await, office.test.client("bank-a").await);
-    eventually("the payment is pruned", async || {
-        let problem = client.follow(&party("bank-a"), Offset(missed.0 - 1)).next().await?.err()?;
-        (problem.code == Code::HistoryPruned).then_some(())
-    })
-    .await;
+    let missed = office.pay("missed", 100).await;
+    office.has_pruned("bank-a", missed).await;
     assert_eq!(failure(&mut office.command("bank-a")).0, "HISTORY_PRUNED");
 
     let _feed = Feed(office.command("bank-a").arg("--accept-gaps").spawn().unwrap());
@@ -261,6 +280,42 @@ async fn a_gap_that_ends_in_what_the_ledger_gives_up_is_undone_whole() {
     assert_eq!(office.database.query("SELECT count(*) FROM gaps"), "0");
 }
 
+/// Bug 219. A quota holds the feed up between being told where history begins, and reading the balances there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_starts_afresh_if_the_end_of_its_gap_is_given_up_before_it_has_read_there() {
+    let history_seconds = NonZero::new(1).unwrap();
+    let office = BackOffice::open(&Consortium { history_seconds, ..support::consortium(3) }).await;
+    let (test, kept) = (&office.test, office.pay("kept", 7).await);
+    // A replica syncs an entry a moment after the majority has, so this lets it get well past.
+    let address = &test.cluster().node("sequencer-2").unwrap().health;
+    let is_past = |it: &shell::Health| it.offset > kept.plus(Duration::from_secs(2)).0;
+    eventually("it is past", async || shell::health::probe(address).await.ok().filter(is_past))
+        .await;
+    test.nodes.kill("sequencer-2").unwrap();
+    office.has_pruned("bank-c", office.pay("lost", 100).await).await;
+    office.limit_calls(2).await;
+
+    let (log, mut command) = (test.dir().join("feed.log"), office.command("bank-c"));
+    command.arg("--accept-gaps").env("HARBOURLINE_LOG", "warn");
+    let mut feed = Feed(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    let said = || fs::read_to_string(&log).unwrap();
+    let is_at_the_gap = || ["is delayed", "skipping"].iter().any(|it| said().contains(it));
+    eventually("it asks for the balances", async || is_at_the_gap().then_some(())).await;
+    let pid = Pid::from_raw(feed.0.id().cast_signed());
+    kill(pid, Signal::SIGSTOP).unwrap();
+    resume_from_the_last_replica(test).await;
+    office.limit_calls(5000).await;
+    let again = office.pay("again", 30).await;
+    kill(pid, Signal::SIGCONT).unwrap();
+
+    let books = format!("SELECT amount FROM balances, progress WHERE ledger_offset >= {again}");
+    let balance = eventually("the feed has the payment", async || {
+        assert!(feed.0.try_wait().unwrap().is_none(), "it has ended: {}", said());
+        office.database.try_query(&books).filter(|it| !it.is_empty())
+    });
+    assert_eq!(balance.await, "37");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_database_that_is_untrusted_or_unfit_or_another_ledgers_is_refused() {
     let office = BackOffice::open(&support::consortium(3)).await;
@@ -305,18 +360,11 @@ async fn a_feed_does_not_take_another_members_api_for_its_own() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_that_is_far_behind_catches_up_under_its_tokens_quota() {
     let office = BackOffice::open(&support::consortium(3)).await;
-    let (test, client) = (&office.test, office.test.client("bank-a").await);
+    let client = office.test.client("bank-a").await;
     let pay = |number| client.settle(payment(&format!("pay-{number}"), 1));
     let paid = futures::stream::iter(0..300).map(pay).buffer_unordered(20).map(Result::unwrap);
     let last = paid.fold(Offset::ZERO, async |last, status| last.max(status.offset)).await;
-    test.nodes.stop("bank-c").await.unwrap();
-    let limit = |file: &mut cluster::NodeFile| {
-        let cluster::RoleConfig::Participant(config) = &mut file.role else { unreachable!() };
-        config.api.quota.calls_per_s = NonZero::new(50).unwrap();
-        config.api.quota.burst_seconds = NonZero::new(1).unwrap();
-    };
-    test.cluster().configure("bank-c", limit).unwrap();
-    test.bring_up("bank-c").await;
+    office.limit_calls(50).await;
 
     let _feed = office.feed("bank-c");
     office.has_reached("bank-c", last).await;
