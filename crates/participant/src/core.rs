@@ -313,10 +313,11 @@ impl Participant {
         self.state.set_context(&self.context);
     }
 
-    /// Call it before the head. The node then neither votes nor catches up until its member has accounted for
-    /// these histories. `replica` tells it from its twins.
+    /// Call it before the head. The node then neither votes nor counts as caught up until its member has accounted
+    /// for these histories. `replica` tells it from its twins.
     pub fn account_for(&mut self, ranges: Vec<Abandoned>, replica: u8) {
         self.repetitions.account_for(ranges, replica);
+        self.has_caught_up = false;
     }
 
     /// Gives it the retractions that the replica had read in abandoned history. Those after `whole_after` are all there.

@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use client::{Order, TradeQuery, Wait};
+use client::{Client, Order, TradeQuery, Wait};
 use cluster::{Consortium, LocalParticipant, NodeFile, RoleConfig};
 use commit::codec::encode;
 use commit::{Keyring, Message};
 use envelope::Seed;
+use futures::StreamExt;
 use ledger::{
     Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offset, Revocation, Rights,
     Term, Trade, TradeState,
@@ -17,7 +18,7 @@ use seal::{Draft, Registry};
 use shell::Health;
 use stream::{Class, Event, Start, Submission};
 
-use crate::disks::{copy, files, wipe};
+use crate::disks::{copy, files, flip_a_bit, wipe};
 use crate::lost_majority::{
     forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third, run,
 };
@@ -234,8 +235,8 @@ async fn a_revocation_holds_though_its_node_has_lost_its_disk_too() {
     assert_eq!(take(&test, "granted").await, None);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_revocation_holds_though_its_node_comes_back_on_an_old_copy_of_its_disk() {
+/// It leaves the node down.
+async fn revoke_and_put_an_old_disk_back() -> TestCluster {
     let (test, old) = (with_a_mandate().await, support::scratch());
     let (data, old) = (test.cluster().data_dir("bank-a"), old.path().join("data"));
     begin_the_loss(&test).await;
@@ -247,6 +248,12 @@ async fn a_revocation_holds_though_its_node_comes_back_on_an_old_copy_of_its_dis
     test.nodes.kill("bank-a").unwrap();
     wipe(&data);
     copy(&old, &data);
+    test
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_its_node_comes_back_on_an_old_copy_of_its_disk() {
+    let test = revoke_and_put_an_old_disk_back().await;
     resume_from_the_third(&test).await;
     test.bring_up("bank-a").await;
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
@@ -267,14 +274,109 @@ async fn a_revocation_holds_though_the_object_store_has_lost_it_as_well_as_the_d
     assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }
 
-/// The twin that never read it is back first, and is sent a request before the other is.
+/// The other tests wait for the copy themselves, lest a stalled machine fail them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_revocation_holds_at_a_twin_that_never_read_it() {
+async fn a_revocation_and_a_cancellation_wait_for_an_object_store_that_is_away_but_not_for_ever() {
+    for is_revocation in [true, false] {
+        let test = with_a_mandate().await;
+        let (client, me) = (test.client("bank-a").await, party("bank-a"));
+        let Trade { key, legs } = taking("instructed");
+        let side = Instruction { party: me.clone(), key: key.clone(), legs, sides: None };
+        client.instruct(&side, Term::SettleBy(Offset::MAX), Wait::No).await.unwrap();
+        let store = test.cluster().objects_dir();
+        std::fs::rename(&store, store.with_extension("away")).unwrap();
+
+        let began = Instant::now();
+        match is_revocation {
+            true => revoke(&test).await,
+            false => drop(client.cancel_instruction(&me, &key).await.unwrap()),
+        }
+        assert!(began.elapsed() >= Duration::from_secs(2));
+    }
+}
+
+/// Bug 481. The node is killed once it has begun new copies, while it still reads the history that was kept.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_does_not_make_a_node_forget_that_it_has_lost_both_records() {
+    // It takes no backup of the payments, and so has to read them again.
+    let backup_interval_ms = 3_600_000.try_into().unwrap();
+    let test = market(Consortium { backup_interval_ms, ..support::consortium(3) }).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let client = test.client("bank-a").await;
+    let to_itself = |number| {
+        let legs = vec![leg("bank-a", "bank-a", "EUR", 1); 16];
+        client.settle(trade("bank-a", &format!("own-{number}"), legs))
+    };
+    let payments = futures::stream::iter(0..1500).map(to_itself).buffer_unordered(20);
+    payments.for_each(async |it| drop(it.unwrap())).await;
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&test.cluster().data_dir("bank-a"));
+    mirrored(&test).into_iter().for_each(|it| drop(std::fs::remove_file(it)));
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-c", "central-bank"]).await;
+
+    let member = test.client("bank-c").await.registry().await.unwrap().roster.named("bank-a");
+    let folder = member.unwrap().to_string();
+    let is_own = |it: &PathBuf| it.components().any(|it| it.as_os_str() == folder.as_str());
+    test.nodes.start_node("bank-a").unwrap();
+    eventually("it has begun anew", async || mirrored(&test).into_iter().find(is_own)).await;
+    test.nodes.kill("bank-a").unwrap();
+    test.bring_up("bank-a").await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+/// Bug 482.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_store_is_damaged() {
+    let test = revoke_and_put_an_old_disk_back().await;
+    mirrored(&test).iter().for_each(|it| flip_a_bit(it, 0.5));
+    resume_from_the_third(&test).await;
+    test.bring_up("bank-a").await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+async fn with_a_mandate_at_twins() -> TestCluster {
     let participants = support::participants()
         .into_iter()
         .map(|it| LocalParticipant { replicas: if it.name == "bank-a" { 2 } else { 1 }, ..it });
     let test = market(Consortium::local(3, participants, support::instruments()).unwrap()).await;
     trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test
+}
+
+/// Bug 282. It was paused, so it has read nothing that was given up, and has had no reason to start again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_twin_that_has_run_through_the_loss_takes_no_grant_that_a_repetition_would_undo() {
+    let test = with_a_mandate_at_twins().await;
+    let mut profile = test.profile("bank-a");
+    profile.endpoints.remove(0);
+    let (twin, me) = (Client::connect(&profile).await.unwrap(), party("bank-a"));
+    test.nodes.pause("bank-a-1").unwrap();
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-c"]).await;
+    let now = test.client("bank-c").await.offset().await.unwrap();
+    test.nodes.resume("bank-a-1").unwrap();
+    health_when(&test, "bank-a-1", "it reads the resumed log", |it| it.offset > now.0).await;
+
+    let terms = MandateTerms::new(Rights::TRANSFER, Amount::MAX, Offset::MAX);
+    let instruments = vec!["EUR".parse().unwrap()];
+    let again = [Mandate { grantee: party("bank-c"), instruments, terms }];
+    let is_granted = twin.set_mandates(&me, &again, &[]).await.is_ok();
+    test.bring_up("bank-a").await;
+    health_when(&test, "bank-a-1", "it is ready", |it| it.ready).await;
+    assert_eq!(take(&test, "later").await, (!is_granted).then_some(Code::NoMandate));
+}
+
+/// The twin that never read it is back first, and is sent a request before the other is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_at_a_twin_that_never_read_it() {
+    let test = with_a_mandate_at_twins().await;
     test.nodes.kill("bank-a-1").unwrap();
     begin_the_loss(&test).await;
     revoke(&test).await;

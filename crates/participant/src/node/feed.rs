@@ -16,7 +16,6 @@ use tokio::runtime::{Builder, Handle};
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
-use super::mirror::Found;
 use super::placement::{Loop, Place};
 use super::reader::Stop;
 use super::retractions::Journal;
@@ -134,11 +133,10 @@ impl Feed {
     /// The journal alone will not do, since the disk may be an old copy.
     fn hand_over_retractions(&mut self) -> Result<(), Stop> {
         let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
-        let Some(Found { whole_after: mirrored_after, retractions }) = found else { return Ok(()) };
-        let (whole_after, mut known) = self.journal.read_all()?;
-        known.extend(retractions.iter().cloned());
+        let Some(found) = found else { return Ok(()) };
+        let (whole_after, mut known) = found.with(&self.journal)?;
         known.retain(|it| self.core.context().check_not_abandoned(it.at).is_err());
-        self.core.repeat(known, whole_after.min(mirrored_after.unwrap_or(Offset::MAX)));
+        self.core.repeat(known, whole_after);
         self.awaits_mirror = false;
         Ok(())
     }
@@ -148,11 +146,13 @@ impl Feed {
             Event::Head(head) => {
                 self.is_connected = true;
                 self.journal.begin(head)?;
+                self.serving.mirror.on_head(head);
                 self.core.on_head(head);
             }
             Event::Abandoned(ranges) => {
                 if ranges[..] != self.core.context().abandoned[..] {
                     self.core.account_for(ranges.clone(), self.config.backup.replica);
+                    self.shared.set_serving(None);
                     self.awaits_mirror = true;
                 }
                 self.core.on_abandoned(ranges);

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use backup::Vault;
 use commit::codec::{decode, encode};
 use ledger::Offset;
+use store::StoreError;
 use tokio::sync::{Notify, watch};
 
 use super::Config;
@@ -32,13 +33,31 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub struct Mirror {
     progress: watch::Sender<Progress>,
     has_work: Notify,
+    /// The head of the log when the node first connected. It reads all that comes later.
+    first_head: OnceLock<Offset>,
     /// What the object store had when the node's store was opened, once that is known.
     pub found: OnceLock<Found>,
 }
 
 pub struct Found {
-    pub whole_after: Option<Offset>,
-    pub retractions: BTreeSet<Retraction>,
+    whole_after: Option<Offset>,
+    retractions: BTreeSet<Retraction>,
+}
+
+impl Found {
+    /// After which offset this and the journal have every retraction between them, and all that they have.
+    pub fn with(&self, journal: &Journal) -> Result<(Offset, BTreeSet<Retraction>), StoreError> {
+        let (journalled_after, mut all) = journal.read_all()?;
+        // The copies begin later than the journal only where one has been pruned or is damaged. A journal
+        // that lacks that copy's latest retraction is on an old copy of the disk, and is not whole.
+        let is_old = |start| all.iter().all(|it| it.at != start);
+        let whole_after = match self.whole_after {
+            Some(start) if start <= journalled_after || is_old(start) => start,
+            _ => journalled_after,
+        };
+        all.extend(self.retractions.iter().cloned());
+        Ok((whole_after, all))
+    }
 }
 
 #[derive(Default)]
@@ -53,6 +72,11 @@ struct Progress {
 }
 
 impl Mirror {
+    /// Call it with each head of the log, before any batch that follows.
+    pub fn on_head(&self, head: Offset) {
+        self.first_head.get_or_init(|| head);
+    }
+
     /// Call it for each batch, once the journal has its `retractions`.
     pub fn note(&self, retractions: Vec<Retraction>, through: Offset, is_accounted_for: bool) {
         let has_work = !retractions.is_empty();
@@ -137,8 +161,9 @@ impl Mirror {
         let lacked = lacked.filter(|it| start.is_none_or(|start| it.at > start));
         put(vault, &Vec::from_iter(lacked.cloned())).await?;
         if start.is_none() {
-            let begun = whole_after.min(self.progress.borrow().journalled_through);
-            vault.start_retractions_after(begun).await?;
+            // Its position will not do: between that and the head may lie a history that it cannot read again.
+            let head = *self.first_head.get().expect("a batch follows a head");
+            vault.start_retractions_after(whole_after.min(head)).await?;
         }
         self.progress.send_modify(|it| drop(it.queue.drain(..covered)));
         Ok(())
