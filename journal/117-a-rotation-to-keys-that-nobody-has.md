@@ -37,3 +37,6 @@ Reading first and setting the store aside afterwards was weighed and not built, 
 
 **Cost.** One more kind of message and one more row, in format version 3. At a rotation of its own keys, a member with twins reads nothing for one trip through the log and a new subscription.
 If a twin has claimed a seed, the member was sent something under it, and every copy of it is then lost, the member is lost even if it never voted under it.
+
+**A second reader** went through restarts, restores from a twin's backup, two rotations in a row, rotations that are played again after `resume-log`, and a rotation while the node waits for legs. That was by reading, and found no way for twins to vote differently.
+The changed tests are as strict. The one that was expected to fail now pauses the issuer, so that it has made no claim. Its first order of events is kept in the test after it, where the twin that lacks the keys must stop.

@@ -16,3 +16,6 @@ never answers. The test of a waiver in `crates/harbourline/tests/hostile/thief.r
 
 **The cost.** While any participant is down or does not answer, a waiver takes effect only once that member is suspended. If all answer, it takes one round trip where it took 6 s. Two nodes that are held at the same commits go through them
 at about one a second, unless one of them is suspended meanwhile. The answer has another format.
+
+**A second reader** went through twins with different histories, nodes that are held at the same commit or an earlier one, members that were admitted later, and a thief's surveys. That was by reading, and found no leg given up that a node which counts still has.
+The changed tests are as strict. They wait no longer than before once the silent member is suspended, and two of them now also check that the node holds on until then.

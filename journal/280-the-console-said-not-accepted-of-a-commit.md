@@ -10,3 +10,6 @@
 **Which test shows it.** `a_send_that_is_turned_away_does_not_hide_an_earlier_one_that_went_out` in `harbourline/tests/console/participant.rs` failed without the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** compared the form with the libraries' rule, by reading, and found no other code after which it says "Not accepted" wrongly. If the token has really run out, the console goes to its sign-in page within a second, and the form and its id are gone.
+The trade must then be looked up under Trades.

@@ -9,3 +9,5 @@
 **Which test shows it.** `a_mandate_is_revoked_at_a_node_that_has_not_read_up_to_the_present` in `harbourline/tests/console/participant.rs` failed without the fix. It makes the lag by altering the answer in the browser.
 
 **What it cost.** Nothing.
+
+**A second reader** searched the console, the command line and both libraries for another deadline that is reckoned from a node's offset, and found none.

@@ -10,3 +10,5 @@ It then demanded a backup that reached 2 s beyond that commit. A quiet member's 
 **The test.** `a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_commit` in `crates/simulator/tests/hostile/thieves.rs` fails without the fix. It was not tried on real processes.
 
 **The cost.** None.
+
+**A second reader** checked by reading that only the start of a read of votes can be pruned, so that reading further ahead fails no read that would otherwise succeed, and found nothing more.

@@ -17,3 +17,7 @@ An issuer is never asked for consent, so its node also counts a trade whose send
 That was tried. A holder of 64 EUR sent twelve trades with 256 kB of memos each, and the issuer's node kept 3.1 MB in each of three cases: the holder was short, the receiver had not agreed, or the holder paid itself and the trades committed.
 The holder's quota was charged at least twice that. The last case is why the allowance was not widened. A commit costs the holder no more than an abort, and its issuer must keep it whole for its history, its receipts and any node that
 [lacks the legs](../docs/protocol.md#legs-that-a-node-was-not-sent). It is also just what an honest member with long memos sends. So a rule for aborts would stop nobody, and a rule for commits would be a limit on a member's bytes, which is what its [quota](../docs/quotas.md) is.
+
+**A second reader** found that no promise was weakened: [quotas.md](../docs/quotas.md#what-the-bound-amounts-to) and [promises.md](../docs/promises.md) had already said that only its quota bounds what a member makes others keep.
+An issuer must keep every commit's id and contracts for ever, so any rule can only slow a holder down, and one that spares the busiest honest member is the default quota. By reading, the quota is also all that bounds the aborted trades of two
+who cannot commit: a former holder whose account is empty, and a grantee that spoils trades which its grantor approves. The first would have only to keep one unit, and the second can be revoked.

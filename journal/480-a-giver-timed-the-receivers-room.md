@@ -12,3 +12,5 @@ a trade waits for room exactly if it and those before it would bring that much, 
 
 **The cost.** Trades that together bring one account 2^62 or more wait for each other. A gift that does not fit holds up later payments to that account until the issuer's node has rejected it, as one that just fitted did before.
 That changes when a node votes, so it belongs to format version 3. A balance above 2^62 can still be timed: a node cannot approve payments to a nearly full account side by side, as they would overflow together.
+
+**A second reader** went through the queues across a restart, a stolen commit, and a supply that falls while a large payment waits. That was by reading, and found no overflow, and no wait that depends on a balance of up to 2^62.
