@@ -11,4 +11,4 @@ It then demanded a backup that reached 2 s beyond that commit. A quiet member's 
 
 **The cost.** None.
 
-**A second reader** checked by reading that only the start of a read of votes can be pruned, so that reading further ahead fails no read that would otherwise succeed, and found nothing more.
+**A second reader** found that the votes which are gone may all be later than the commit, which is [384](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md).

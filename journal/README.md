@@ -184,6 +184,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
 - 383: [a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
+- 384: [a robbed node stopped for votes that it did not need](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
 - 390: [under overload, instructions that were taken starve behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)

@@ -49,12 +49,14 @@ pub(super) fn reading_ahead(
         let (kept_after, kept_through, votes) = &mut *kept.borrow_mut();
         if after < *kept_after || *kept_through < through {
             let further = end.min(through.plus(READ_AHEAD)).max(through);
-            let read = own_votes(after, further).map_err(|unread| match unread {
-                // The node will ask for a backup that reaches this far, and none need reach further.
-                VotesUnread::Pruned(_) => VotesUnread::Pruned(through),
-                VotesUnread::Interrupted => unread,
-            });
-            (*kept_after, *kept_through, *votes) = (after, further, read?);
+            (*kept_through, *votes) = match own_votes(after, further) {
+                // What is gone may be later than the commit. If not, no backup need reach further than that.
+                Err(VotesUnread::Pruned(_)) if through < further => {
+                    (through, own_votes(after, through)?)
+                }
+                read => (further, read?),
+            };
+            *kept_after = after;
         }
         let is_asked_for = |it: &&Delivery| after < it.timestamp && it.timestamp <= through;
         Ok(votes.iter().filter(is_asked_for).cloned().collect())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{Stage, party, trade};
+use harbourline_simulator::stage::{Stage, member, own_votes, party, trade};
 use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, TradeState, Update};
 use participant::VotesUnread;
 use rand::seq::IndexedRandom;
@@ -288,4 +288,23 @@ fn a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_
     let (mut core, batch) = scene.replica_of_a(std::sync::Arc::new(old_disk));
     let fault = core.on_batch(&batch, &|_, through| Err(VotesUnread::Pruned(through))).err();
     assert_eq!(fault, Some(VotesUnread::Pruned(committed_at).into()));
+}
+
+/// Bug 384. The archive has lost the mediator's share of a later segment, and no backup has the commit.
+#[test]
+fn a_node_needs_none_of_its_votes_from_after_the_stolen_commit() {
+    let mut scene = Scene::new();
+    let old_disk = scene.stage.disk("a");
+    scene.stage.steal_keys("a");
+    scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
+    let committed_at = history(&scene.stage, "a").last().unwrap().offset;
+    scene.let_deadlines_pass();
+
+    let (mut core, batch) = scene.replica_of_a(std::sync::Arc::new(old_disk));
+    let whole = own_votes(&scene.stage.log, member("a"));
+    let damaged = |after, through| match through <= committed_at {
+        true => whole(after, through),
+        false => Err(VotesUnread::Pruned(through)),
+    };
+    assert_eq!(core.on_batch(&batch, &damaged).map(|it| it.thefts.len()), Ok(1));
 }
