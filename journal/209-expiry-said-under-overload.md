@@ -16,18 +16,36 @@ Bugs [210](210-overload-said-of-a-paused-counterparty.md) and [211](211-overload
 The script still failed after that, on a machine with a load of 120 to 200. Printing the leader's view showed two more causes.
 
 - In the tail, thousands of calls a second reached the nodes after their settle-by times. Those cost so little to refuse that the nodes looked calm. For 4 s after a mark of the whole ledger, such calls now count as a sign of overload.
-- At the onset, the overload deposed the leader, and the next began to count again. The members now carry the overload over to it. A member that has only just found the leader is sent a mark within 0.1 s.
+- At the onset, the overload deposed the leader, and the next began to count again. The members were made to carry the overload over to it, which the log now does. A member that has only just found the leader is sent a mark within 0.1 s.
 
 **Which tests show it.** `an_attempt_that_times_out_at_an_overloaded_issuer_is_no_expiry_but_at_a_paused_one_it_is` and `the_leaders_mark_serves_a_node_that_gets_no_word_into_the_log_and_only_for_trades_that_it_concerns`
 in `simulator/tests/overload.rs`, and `the_leader_marks_the_whole_ledger_once_many_members_are_overloaded_but_never_for_a_hiccup` in the sequencer.
-The later causes are shown by `late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none`, `a_new_leader_learns_from_the_members_since_when_the_whole_ledger_has_been_overloaded` and
+The later causes are shown by `late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none`, `a_new_leader_learns_from_the_log_since_when_the_whole_ledger_has_been_overloaded` and
 `a_member_that_finds_the_leader_during_an_overload_is_sent_a_mark_at_once`. With the first fixes, `under_lasting_overload_…` passed twelve runs of twelve with stalls added.
 `every_member_learns_how_long_the_api_of_one_has_been_saturated` now reads the mark in place of a field of the leader's status, which is gone.
 
 **What it cost.** The protocol and the store's format changed. Under overload the log gains one envelope a second for each connected participant, and up to ten while further members become overloaded.
 An open instruction keeps the list of the nodes that it needs.
 
-**What is left.** The bug is still open for the first seconds of a sudden overload. With the overload carried over, the script failed three runs of four on that machine, with 611 to 5,215 of about 70,000 trades.
-In each of those the leader changed several times in the first three seconds, and the trades' time ended before a mark had reached their nodes. A mark cannot speak for an earlier time without changing answers that have been given.
-`an_overload_that_leaves_the_log_without_a_leader_is_marked_before_three_seconds_have_passed` shows it, and is expected to fail. A trade whose time ends within the first 1.25 s of an overload is also told `EXPIRED`. Nothing moves in either case.
-On a release build the script held once. With the build for tests it still failed in both full runs of the suite, with 11 and 197 of about 68,000 trades.
+## The first seconds of a sudden overload
+
+**How it showed.** After those fixes the script still failed on a busy machine, with 11 to 5,215 of about 70,000 trades, all of which were due in the first second.
+
+**What caused it.** There were three holes.
+
+- A mark went only to the members that had found this leader. In one run a starved node did so after 3.25 s, and its trades were all that expired.
+- A new leader knew nothing until members had found it, and its first entry had by then ended the time of every trade that fell due while there was no leader.
+- Nothing was marked for the first 1.25 s.
+
+**How it was fixed.** A mark is first in its entry, and no reader can stop between two entries. So a mark can speak for all the time since the entry before it without changing an answer that has been given, and a node now takes it in before it lets that time pass.
+A new leader's first entry has such a mark, for every participant in the registry. It is made of the log's last mark, and of what members have said to this replica as they dialled it, which they now do whether it leads or not.
+That replaces the members' carrying over. The leader also marks an overload at its first sign. Until it has lasted, it counts only for an instruction that was ready or was given at most half a second before that sign, and it has no aftermath.
+
+**Which tests show it.** `an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_passes_that_time`, `a_new_leader_marks_an_overload_even_for_a_member_that_has_yet_to_find_it` and `an_overload_is_marked_from_its_first_sign` are in the sequencer.
+The first replaces the test that was expected to fail, which asked for an entry at a time when there was no leader to make one. `a_mark_counts_for_what_ended_while_the_log_stood_still_before_it` and
+`an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_has_no_aftermath` are in `simulator/tests/overload.rs`.
+
+**What it cost.** The protocol and the store's format changed. A hiccup now costs one envelope for each participant. For 30 s after a change of leader, marks go to participants that are down too, and are kept for them like any other envelope.
+If a hiccup is followed at once by the loss of the leader, it counts as an overload that has lasted.
+
+**What it rests on.** Some member or the leader must have seen a sign of the overload, and have told a replica, by the time the log passes the settle-by time. A trade whose time ends before any sign is told `EXPIRED`, as nothing then tells it from one that was sent late to a calm ledger.

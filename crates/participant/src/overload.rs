@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** an instruction fails for overload only if overload stood in the way of this very trade:
 //! its attempt was held back, it queued for its turn, or a node that it needs was overloaded. Only reports
-//! that were sequenced by its settle-by time count, so it ends alike at every replica, and whenever it is asked about.
+//! that were in the log before any reader could pass its settle-by time count, so it ends alike at every replica, and whenever it is asked about.
 //!
 //! A million instructions may be waiting, and under overload a message may be seconds late, so the node
 //! cannot tell each that overload is what it waits for. The log records once a second where the overload
@@ -30,6 +30,10 @@ const MARGIN: Duration = Duration::from_secs(4);
 /// Those who were turned away come back the later, the longer an overload has lasted. So it also
 /// counts for half as long again, up to this.
 const AFTERMATH: Duration = Duration::from_secs(12);
+/// The first sign of an overload comes about this long after it has begun to hold trades up.
+const UNNOTICED_FOR: Duration = Duration::from_millis(500);
+/// After this long, the leader has marked an overload as lasting, unless it was a hiccup.
+const ONSET: Duration = LASTING_OVERLOAD.saturating_add(Duration::from_millis(200));
 const REMEMBERED: usize = 64;
 /// News of a further bottleneck waits this long after the last report, so that many share one.
 const REPORTS_APART: Duration = Duration::from_millis(100);
@@ -45,6 +49,8 @@ pub enum Bottleneck {
     Turns,
     /// While they were, this member was silent. Those that need it would not have settled in any case.
     Silent(MemberId),
+    /// As [`Self::Member`], for an overload that may yet prove to be a hiccup. It has no aftermath.
+    Onset(MemberId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +68,7 @@ pub type Reports = Vec<(Bottleneck, Report)>;
 pub struct Episode {
     /// What its first report gave.
     from: Offset,
-    /// No earlier than that report was sequenced.
+    /// No earlier than a reader could have stopped before that report.
     counts_from: Offset,
     until: Offset,
     /// It is known to be no hiccup, so that nobody can withdraw it.
@@ -151,31 +157,54 @@ impl Heartbeat {
     }
 }
 
-pub fn note_mark(db: &mut Transaction, mark: OverloadMark, now: Offset) -> Result<(), StoreError> {
-    let report = |(it, since): (_, Offset)| {
-        (Bottleneck::Member(it), Report::From(since.plus(LASTING_OVERLOAD)))
-    };
-    note(db, &mark.0.into_iter().map(report).collect(), now)
+pub fn note_mark(db: &mut Transaction, mark: &OverloadMark, now: Offset) -> Result<(), StoreError> {
+    for &(member, since) in &mark.members {
+        let counts_from = since.minus(UNNOTICED_FOR).max(Offset(mark.after.0 + 1)).min(now);
+        let from = since.plus(LASTING_OVERLOAD);
+        if from <= now {
+            let report = (Bottleneck::Member(member), Report::From(from));
+            note_since(db, &[report], counts_from, now)?;
+            continue;
+        }
+        let onset = Bottleneck::Onset(member);
+        let mut episodes = OVERLOADS.get(db, &onset)?.unwrap_or_default();
+        if episodes.back().is_none_or(|last| last.from != from) {
+            let until = since.plus(ONSET);
+            episodes.push_back(Episode { from, counts_from, until, has_lasted: false });
+            episodes.drain(..episodes.len().saturating_sub(REMEMBERED));
+            OVERLOADS.put(db, &onset, &episodes);
+        }
+    }
+    Ok(())
 }
 
-/// A report changes nothing about any time before `now`, of which a client may have been told.
 pub fn note(db: &mut Transaction, reports: &Reports, now: Offset) -> Result<(), StoreError> {
+    note_since(db, reports, now, now)
+}
+
+/// It changes nothing about any time before `untold`, of which a client may have been told.
+fn note_since(
+    db: &mut Transaction,
+    reports: &[(Bottleneck, Report)],
+    untold: Offset,
+    now: Offset,
+) -> Result<(), StoreError> {
     for (bottleneck, report) in reports {
         let mut episodes = OVERLOADS.get(db, bottleneck)?.unwrap_or_default();
-        match (*report, episodes.back_mut().filter(|it| now <= it.until)) {
+        match (*report, episodes.back_mut().filter(|it| untold <= it.until)) {
             (Report::Withdrawn(from), Some(last)) if last.from == from && !last.has_lasted => {
                 last.until = Offset(now.0 - 1);
             }
             (Report::Withdrawn(_), _) => {}
             (Report::From(from), Some(_)) if from > now => {}
             (Report::From(_), Some(last)) => {
-                (last.counts_from, last.has_lasted) = (last.counts_from.min(now), true);
+                (last.counts_from, last.has_lasted) = (last.counts_from.min(untold), true);
                 last.until = now.plus(MARGIN + AFTERMATH.min(now.since(last.from) / 2));
             }
             (Report::From(from), None) => {
                 episodes.push_back(Episode {
                     from,
-                    counts_from: from.max(now),
+                    counts_from: if from <= now { untold } else { from },
                     until: now.plus(MARGIN),
                     has_lasted: from <= now,
                 });
@@ -198,16 +227,22 @@ fn began(
     for bottleneck in bottlenecks {
         let mut episodes = OVERLOADS.get(db, &bottleneck)?.unwrap_or_default().into_iter();
         let episode = episodes.find(|it| (it.counts_from..=it.until).contains(&offset));
-        beginnings.extend(episode.map(|it| it.from.minus(MARGIN)));
+        let is_onset = matches!(bottleneck, Bottleneck::Onset(_));
+        let margin = if is_onset { LASTING_OVERLOAD + UNNOTICED_FOR } else { MARGIN };
+        beginnings.extend(episode.map(|it| it.from.minus(margin)));
     }
     Ok(beginnings.into_iter().min())
+}
+
+fn overloads_of(member: MemberId) -> [Bottleneck; 2] {
+    [Bottleneck::Member(member), Bottleneck::Onset(member)]
 }
 
 /// What has become of a trade that was not in the log by that offset, its expiry or settle-by time.
 /// Nothing is known of such a trade, so all counts that could have kept this node's sends out.
 pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState, StoreError> {
-    let members = [me, MemberId::SEQUENCER].map(Bottleneck::Member);
-    let began = began(db, members.into_iter().chain([Bottleneck::Admission]), offset)?;
+    let members = [me, MemberId::SEQUENCER].into_iter().flat_map(overloads_of);
+    let began = began(db, members.chain([Bottleneck::Admission]), offset)?;
     Ok(if began.is_some() { TradeState::Overloaded } else { TradeState::Refused })
 }
 
@@ -236,7 +271,7 @@ pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> 
         || has_timed_out
         || life.waiting_for.contains(&Obstacle::NextAttempt)
         || life.state == InstructionState::InFlight;
-    let needed = needed.chain([MemberId::SEQUENCER, MemberId::MEDIATOR]).map(Bottleneck::Member);
+    let needed = needed.chain([MemberId::SEQUENCER, MemberId::MEDIATOR]).flat_map(overloads_of);
     Ok(began(db, needed, end)?.is_some_and(|began| was_ready || began <= life.filed_at))
 }
 

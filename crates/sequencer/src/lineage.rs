@@ -16,7 +16,7 @@ pub struct Epoch {
     id: [u8; 8],
     /// The offset of the last entry before it.
     after: Timestamp,
-    /// The offset of its first entry, which is empty.
+    /// The offset of its first entry, which holds no more than a mark of overload.
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,

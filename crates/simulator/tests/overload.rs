@@ -216,10 +216,11 @@ fn the_leaders_mark_serves_a_node_that_gets_no_word_into_the_log_and_only_for_tr
     ] {
         let mut stage = funded();
         stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
-        let mark = OverloadMark(vec![(marked, stage.now())]).submission([member("a")].into_iter());
+        let members = vec![(marked, stage.now())];
         stage.delay("a");
         pass(&mut stage, 130);
-        stage.send(MemberId::SEQUENCER, mark);
+        let mark = OverloadMark { after: stage.now(), members };
+        stage.send(MemberId::SEQUENCER, mark.submission([member("a")].into_iter()));
         pass(&mut stage, 180);
         assert_eq!(stage.instruction("a", "c/t").unwrap().state, expected, "{marked}");
     }
@@ -231,7 +232,8 @@ fn the_overload_of_a_node_that_the_trade_does_not_need_or_a_forged_mark_leaves_a
     let mut stage = funded();
     stage.pace("registrar", Some(20));
     stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
-    let mark = OverloadMark(vec![(MemberId::SEQUENCER, stage.now())]);
+    let mark =
+        OverloadMark { after: stage.now(), members: vec![(MemberId::SEQUENCER, stage.now())] };
     pass(&mut stage, 130);
     stage.send(member("mallory"), mark.submission([member("a")].into_iter()));
     pass(&mut stage, 180);
@@ -275,4 +277,44 @@ fn a_late_report_of_overload_changes_nothing_that_has_been_shown_as_expired() {
     stage.let_through("a");
     pass(&mut stage, 10);
     assert_eq!(shown(&stage), (InstructionState::Expired, TradeState::Refused));
+}
+
+/// What `a` is told of its instruction `c/t`, and of a trade of its own that missed the log by `end`.
+fn told(stage: &Stage, end: Offset) -> (InstructionState, TradeState) {
+    let status = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/t"), Some(end)));
+    let instruction = stage.instruction("a", "c/t").expect("it was given");
+    (instruction.state, status.expect("the node answers").state)
+}
+
+#[test]
+fn a_mark_counts_for_what_ended_while_the_log_stood_still_before_it() {
+    for (marked, stalled_s, expected) in [
+        (MemberId::SEQUENCER, 4, (InstructionState::OVERLOADED, TradeState::Overloaded)),
+        (MemberId::SEQUENCER, 9, (InstructionState::OVERLOADED, TradeState::Overloaded)),
+        (member("registrar"), 4, (InstructionState::Expired, TradeState::Refused)),
+    ] {
+        let mut stage = funded();
+        stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+        let (before, after_s) = (stage.now(), Duration::from_secs);
+        stage.stall_and_mark(before.plus(after_s(stalled_s)), &[marked], "a");
+        assert_eq!(told(&stage, before.plus(after_s(3))), expected);
+        assert_eq!(told(&stage, before).1, TradeState::Refused, "this may have been told");
+    }
+}
+
+#[test]
+fn an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_has_no_aftermath() {
+    for (given_before_ms, ends_after_ms, expected) in [
+        (300, 700, (InstructionState::OVERLOADED, TradeState::Overloaded)),
+        (2_000, 700, (InstructionState::Expired, TradeState::Overloaded)),
+        (300, 1_600, (InstructionState::Expired, TradeState::Refused)),
+    ] {
+        let (mut stage, life) = (funded(), STEP * (given_before_ms + ends_after_ms) / 10);
+        let end = stage.now().plus(life);
+        stage.instruct_within(Some(life), "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+        pass(&mut stage, given_before_ms / 10);
+        stage.stall_and_mark(stage.now().plus(STEP), &[MemberId::SEQUENCER], "a");
+        pass(&mut stage, 200);
+        assert_eq!(told(&stage, end), expected, "{given_before_ms} and {ends_after_ms} ms");
+    }
 }

@@ -2,6 +2,8 @@
 //!
 //! A starved member may not run for seconds, so nothing that it sends can be sure to reach the log
 //! before a trade's time has ended. The leader's mark cannot be late, as the leader stamps that time too.
+//! It comes first in its entry, so it can speak for the time since the entry before, at which no reader
+//! can have stopped. So it is in time even after the log has stood still.
 
 use std::time::Duration;
 
@@ -10,15 +12,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Class, Delivery, MemberId, Submission, Timestamp};
 
-/// A shorter overload is a hiccup, and does not count.
+/// A shorter overload is a hiccup, which counts only for the trades whose time ends during it.
 pub const LASTING_OVERLOAD: Duration = Duration::from_millis(1250);
 /// No message of a member begins so.
 const PREFIX: &[u8] = b"\xff\xffoverload";
 
-/// The members whose overload has lasted, each with when it began. [`MemberId::SEQUENCER`] stands for
-/// the ledger as a whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OverloadMark(pub Vec<(MemberId, Timestamp)>);
+pub struct OverloadMark {
+    /// The offset of the entry before the mark's own.
+    pub after: Timestamp,
+    /// Each with when its overload began. [`MemberId::SEQUENCER`] stands for the ledger as a whole.
+    pub members: Vec<(MemberId, Timestamp)>,
+}
 
 impl OverloadMark {
     /// `readers` must be in ascending order.
@@ -33,7 +38,17 @@ impl OverloadMark {
     }
 
     pub fn of(delivery: &Delivery) -> Option<Self> {
-        let body = delivery.common.strip_prefix(PREFIX);
-        postcard::from_bytes(body.filter(|_| delivery.sender == MemberId::SEQUENCER)?).ok()
+        Self::decode(delivery.sender, &delivery.common)
+    }
+
+    pub fn decode(sender: MemberId, common: &[u8]) -> Option<Self> {
+        let body = common.strip_prefix(PREFIX);
+        postcard::from_bytes(body.filter(|_| sender == MemberId::SEQUENCER)?).ok()
+    }
+
+    /// The members whose overload has lasted by that time.
+    pub fn lasting(&self, time: Timestamp) -> impl Iterator<Item = MemberId> {
+        let lasting = self.members.iter().filter(move |(_, it)| it.plus(LASTING_OVERLOAD) <= time);
+        lasting.map(|(member, _)| *member)
     }
 }

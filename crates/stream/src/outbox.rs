@@ -14,8 +14,8 @@ use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, MemberId, Outline, OverloadMark, Position, Premise, Preview,
-    QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+    Attendance, Batch, Class, Delivery, MemberId, Outline, OverloadMark, Position, Premise,
+    Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -33,10 +33,10 @@ const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
 /// For this long after the leader has marked the whole ledger as overloaded, a call that comes after its
 /// settle-by time counts as that overload's backlog.
 const BACKLOG_WITHIN: Duration = Duration::from_secs(4);
-/// A new leader is told of the overload that the last one saw, unless the election took longer than this.
-const CARRY_OVER_WITHIN: Duration = Duration::from_secs(4);
 /// The leader is told the wall clock whenever that has moved this far, by running or by a step.
 const TELL_CLOCK_EVERY: Duration = Duration::from_secs(1);
+/// For this long after it has turned work away, a member says so to each replica that it dials.
+const TELL_REPLICAS_FOR: Duration = Duration::from_secs(1);
 
 /// What a member knows of who cannot keep up.
 #[derive(Clone, Debug, Default)]
@@ -101,12 +101,9 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 3],
     shedding: bool,
-    next_refusal_told_at: Duration,
+    refusal_told_at: Option<Duration>,
     /// See [`BACKLOG_WITHIN`].
     backlog_until: Timestamp,
-    /// As the last status gave it, and as a new leader has yet to be told it.
-    overloaded_since: Option<Timestamp>,
-    overload_to_carry_over: Option<Timestamp>,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     /// The last change of the registry that has been read. It may have changed the quota.
@@ -149,10 +146,8 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
-            next_refusal_told_at: Duration::ZERO,
+            refusal_told_at: None,
             backlog_until: Timestamp::ZERO,
-            overloaded_since: None,
-            overload_to_carry_over: None,
             usage: None,
             governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
@@ -286,11 +281,12 @@ impl Outbox {
         {
             (self.governed_at, self.usage) = (change.timestamp, None);
         }
-        let is_widespread =
-            |mark: OverloadMark| mark.0.iter().any(|it| it.0 == MemberId::SEQUENCER);
-        if let Some(mark) =
-            batch.deliveries.iter().rfind(|it| OverloadMark::of(it).is_some_and(is_widespread))
-        {
+        let is_widespread = |delivery: &&Delivery| {
+            OverloadMark::of(delivery).is_some_and(|mark| {
+                mark.lasting(delivery.timestamp).any(|it| it == MemberId::SEQUENCER)
+            })
+        };
+        if let Some(mark) = batch.deliveries.iter().rfind(is_widespread) {
             self.backlog_until = mark.timestamp.plus(BACKLOG_WITHIN);
         }
         self.unreported_deliveries += batch.deliveries.len();
@@ -379,8 +375,8 @@ impl Outbox {
     }
 
     fn tell_overload(&mut self, now: Duration) {
-        if now >= self.next_refusal_told_at {
-            (self.is_saturation_due, self.next_refusal_told_at) = (true, now + TELL_REFUSALS_EVERY);
+        if self.refusal_told_at.is_none_or(|at| now >= at + TELL_REFUSALS_EVERY) {
+            (self.is_saturation_due, self.refusal_told_at) = (true, Some(now));
         }
     }
 
@@ -417,6 +413,8 @@ impl Outbox {
         self.stage = Stage::Dialled;
         self.is_promise_due |= self.backed_up.through > Timestamp::ZERO;
         self.unreported_for = REPEAT_REPORT_AFTER;
+        self.is_saturation_due |= self.door.is_saturated
+            || self.refusal_told_at.is_some_and(|at| now < at + TELL_REPLICAS_FOR);
         self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
         for queue in &mut self.queues {
@@ -436,6 +434,10 @@ impl Outbox {
                 self.stage = Stage::Introduced;
                 Some(Request::BasedOn(self.position))
             }
+            Stage::Dialled | Stage::Introduced if std::mem::take(&mut self.is_saturation_due) => {
+                self.stage = Stage::Introduced;
+                Some(Request::Saturated)
+            }
             Stage::Dialled | Stage::Introduced => {
                 self.stage = Stage::Opened;
                 Some(Request::OpenOutbox { outbox: self.id })
@@ -450,9 +452,6 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
-            Stage::Welcomed if self.overload_to_carry_over.is_some() => {
-                self.overload_to_carry_over.take().map(Request::WasOverloaded)
-            }
             Stage::Welcomed if std::mem::take(&mut self.is_saturation_due) => {
                 Some(Request::Saturated)
             }
@@ -494,10 +493,6 @@ impl Outbox {
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
         self.door.log_time = status.time;
-        let earlier = std::mem::replace(&mut self.overloaded_since, status.overloaded_since);
-        if status.epoch != self.epoch && status.time < self.log_time.plus(CARRY_OVER_WITHIN) {
-            self.overload_to_carry_over = earlier;
-        }
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);
@@ -608,7 +603,7 @@ mod tests {
 
         let (common, part, recipients) = Default::default();
         let (timestamp, sender) = (Timestamp(20), MemberId::GOVERNANCE);
-        let deliveries = vec![crate::Delivery { timestamp, sender, common, part, recipients }];
+        let deliveries = vec![Delivery { timestamp, sender, common, part, recipients }];
         outbox.has_read(&Batch { deliveries, through: Position::default() });
         assert!(outbox.check_quota().is_ok());
         assert!(!is_over_after_status(&mut outbox, 15), "this one was on its way");

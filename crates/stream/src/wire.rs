@@ -79,13 +79,12 @@ pub enum Request {
     /// quiet reader gets its envelopes as soon as any other, but empty batches half as often.
     Quiet(bool),
     /// Calls are queueing in front of the member's API, or it is turning them away for overload. It is
-    /// repeated while that lasts, for the leader's [`OverloadMark`](crate::OverloadMark).
+    /// repeated while that lasts, for the leader's [`OverloadMark`](crate::OverloadMark). It also
+    /// comes before an outbox opens, since the replica that is dialled may be the next to lead.
     Saturated,
     /// Before `Resume`: signed changes to the registry that were lost, oldest first. Those that still
     /// count are the first that the resumed log orders.
     Replay(Vec<Submission>),
-    /// To a new leader: the [`Status::overloaded_since`] that the one before it last gave.
-    WasOverloaded(Timestamp),
     /// As a connection begins, after any `Show`, and to the leader every second: the member's wall clock.
     /// It bears witness to a long outage or suspension, and never sets the log's time.
     Clock(Timestamp),
@@ -186,9 +185,6 @@ pub struct Status {
     pub typical_delay: Option<Duration>,
     /// If the sequencers lost their disks, the log could go on from here, or from later.
     pub archived_through: Timestamp,
-    /// Of the ledger as a whole, even if that has not yet lasted. An overload often deposes the leader, so
-    /// the members carry this over to the next.
-    pub overloaded_since: Option<Timestamp>,
 }
 
 /// How much new work any one sender should give a reader.

@@ -66,6 +66,11 @@ impl Step<'_> {
     pub fn read_batch(&mut self, batch: &Batch, governance: &PublicKeys) -> Result<(), Fault> {
         self.refile_key_fates()?;
         for delivery in &batch.deliveries {
+            // It speaks for the time since the entry before it, so it comes ahead of what ends in that time.
+            if let Some(mark) = OverloadMark::of(delivery) {
+                self.pass_time(|alarm| alarm <= mark.after && alarm < delivery.timestamp)?;
+                overload::note_mark(&mut self.db, &mark, delivery.timestamp)?;
+            }
             // A verdict at the very deadline is in time.
             self.pass_time(|alarm| alarm < delivery.timestamp)?;
             self.read(delivery, governance)?;
@@ -96,8 +101,8 @@ impl Step<'_> {
         if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
             self.context.keyring = keyring.into();
         }
-        if let Some(mark) = OverloadMark::of(delivery) {
-            return Ok(overload::note_mark(&mut self.db, mark, delivery.timestamp)?);
+        if OverloadMark::of(delivery).is_some() {
+            return Ok(());
         }
         self.check_needs_no_lost_keys(delivery)?;
         match decode(&delivery.common) {

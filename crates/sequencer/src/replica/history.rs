@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shell::NodeError;
-use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Premise, Timestamp};
+use stream::{
+    Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
+};
 
 use super::once::OnceTags;
 use super::resends::Resends;
@@ -25,6 +27,8 @@ pub struct History {
     /// The sum of the changes to the registry.
     pub policy: Policy,
     pub quotas: Quotas,
+    /// With its time. It tells a new leader of the overload that the last one saw.
+    pub last_mark: Option<(Timestamp, OverloadMark)>,
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
     /// Of the segments before those.
@@ -56,6 +60,7 @@ impl History {
             resends,
             policy,
             quotas: base.quotas,
+            last_mark: None,
             closed: VecDeque::new(),
             open: Segment::new(base.checkpoint, boundary),
             spare,
@@ -94,6 +99,9 @@ impl History {
             let (sender, class, common) = (origin.sender, record.class, record.common);
             let charge = Charge { timestamp, sender, class, common, parts: &record.parts };
             self.quotas.count(&charge, &self.policy);
+            if let Some(mark) = OverloadMark::decode(sender, common) {
+                self.last_mark = Some((timestamp, mark));
+            }
             if class == Class::Registry {
                 let submission = record.submission();
                 self.policy.amend(&submission);

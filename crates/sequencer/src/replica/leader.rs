@@ -355,11 +355,12 @@ impl Leader {
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         if self.backlog < Backlog::Full
-            && let Some(mark) = self.overloads.mark(now, draft.next_timestamp())
+            && let Some(mark) =
+                self.overloads.mark(now, self.last_timestamp(), draft.next_timestamp())
         {
             draft.push(Origin { sender: MemberId::SEQUENCER, outbox: 0, number: 0 }, &mark);
         }
-        // The first entry of an epoch is empty.
+        // The first entry of an epoch holds no submission of a member or of governance.
         if self.tip.position.offset > history.offset()
             || self.tip.epoch_count == history.head.epoch_count
         {
@@ -562,7 +563,6 @@ impl Leader {
             lag: inlet.lag,
             typical_delay: self.delays.median(),
             archived_through: self.archived_through,
-            overloaded_since: self.overloads.widespread_since(),
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);

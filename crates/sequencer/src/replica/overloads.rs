@@ -2,11 +2,18 @@
 //!
 //! A node can then say of a trade whose time has run out whether a member that the trade needed was
 //! overloaded. A member that is merely down, paused or over its quota is not.
+//!
+//! A sudden overload often deposes the leader, and the next one's first entry then ends the time of many
+//! trades before any member has found it. So that entry has a mark already, for every participant. It is
+//! made of the log's last mark, and of what members have told this replica while they looked for a leader.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use stream::{LASTING_OVERLOAD, MemberId, OverloadMark, Submission, Timestamp};
+
+use super::history::History;
 
 /// An overload has ended once there has been no sign of it for this long.
 const LASTS_FOR: Duration = Duration::from_millis(750);
@@ -19,13 +26,27 @@ const WIDESPREAD: (usize, usize) = (3, 32);
 const MARKS_APART: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A member that has been away for longer gets no marks, which would keep the log from being pruned.
 const AWAY_AFTER: Duration = Duration::from_secs(30);
-/// How far back a member's word can date an overload.
+/// While the log stands still, nothing shows that an overload has ended. It is taken to last this long.
 const OLDEST_INHERITED: Duration = Duration::from_secs(10);
+/// A member that looks for a leader comes round to each replica within about this long.
+const ROUND_OF_REPLICAS: Duration = Duration::from_secs(4);
+
+/// When members have said that they are overloaded, which a replica keeps whether it leads or not.
+#[derive(Default)]
+pub struct Saturations(BTreeMap<MemberId, Range<Duration>>);
+
+impl Saturations {
+    pub fn note(&mut self, now: Duration, member: MemberId) {
+        let unbroken = self.0.get(&member).filter(|it| now < it.end + ROUND_OF_REPLICAS);
+        self.0.insert(member, unbroken.map_or(now, |it| it.start)..now);
+    }
+}
 
 struct Overload {
     since: Timestamp,
     last_sign_at: Duration,
-    is_marked: bool,
+    /// If a mark has named it, whether it had lasted by then.
+    marked_as_lasting: Option<bool>,
 }
 
 #[derive(Default)]
@@ -35,25 +56,47 @@ pub struct Overloads {
     /// When each participant was last connected.
     readers: BTreeMap<MemberId, Duration>,
     reviewed_at: Duration,
-    marked_at: Duration,
+    marked_at: Option<Duration>,
+    has_taken_over: bool,
 }
 
 impl Overloads {
     pub fn note(&mut self, now: Duration, since: Timestamp, member: MemberId) {
-        let first = Overload { since, last_sign_at: now, is_marked: false };
+        let first = Overload { since, last_sign_at: now, marked_as_lasting: None };
         let overload = self.members.entry(member).or_insert(first);
         overload.since = overload.since.min(since);
         overload.last_sign_at = overload.last_sign_at.max(now);
     }
 
-    /// A member says that the last leader saw the whole ledger overloaded. That counts only for the member
-    /// itself, so it takes as many to carry an overload over as to make one.
-    pub fn inherit(&mut self, now: Duration, head: Timestamp, since: Timestamp, member: MemberId) {
-        self.note(now, since.clamp(head.minus(OLDEST_INHERITED), head), member);
-    }
-
-    pub fn widespread_since(&self) -> Option<Timestamp> {
-        self.members.get(&MemberId::SEQUENCER).map(|it| it.since)
+    /// Call it before each entry is stamped with `time`. It acts only before the leader's first.
+    pub fn take_over(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        history: &History,
+        saturations: &Saturations,
+    ) {
+        if std::mem::replace(&mut self.has_taken_over, true) {
+            return;
+        }
+        self.reviewed_at = now;
+        history.policy.terms.keys().for_each(|member| self.add_reader(now, *member));
+        let head = history.offset();
+        // Whether the overload of which there was a sign at that time was still going on as the log stopped.
+        let is_open = |at: Timestamp| head < at.plus(LASTS_FOR) && time < at.plus(OLDEST_INHERITED);
+        if let Some((at, mark)) = &history.last_mark
+            && is_open(at.plus(MARKS_APART.1))
+        {
+            mark.members.iter().for_each(|(member, since)| self.note(now, *since, *member));
+        }
+        for (member, said) in &saturations.0 {
+            if is_open(time.minus(now - said.end)) {
+                // It may have told the other replicas first.
+                let since = time.minus(now - said.start + LASTING_OVERLOAD);
+                self.note(now, since.max(head), *member);
+                self.add_reader(now, *member);
+            }
+        }
     }
 
     /// A member that is too far behind to be sent work has no pace, and has not recovered either.
@@ -64,7 +107,7 @@ impl Overloads {
     pub fn add_reader(&mut self, now: Duration, member: MemberId) {
         if member >= MemberId::FIRST_PARTICIPANT && self.readers.insert(member, now).is_none() {
             // All of it is news to a member that has only now found this leader.
-            self.members.values_mut().for_each(|it| it.is_marked = false);
+            self.members.values_mut().for_each(|it| it.marked_as_lasting = None);
         }
     }
 
@@ -76,6 +119,10 @@ impl Overloads {
             it.last_sign_at = now.min(it.last_sign_at + blind_for);
             now < it.last_sign_at + LASTS_FOR
         });
+        self.note_whole_ledger();
+    }
+
+    fn note_whole_ledger(&mut self) {
         let others = self.members.iter().filter(|(member, _)| **member != MemberId::SEQUENCER);
         let (mut began, mut signs): (Vec<_>, Vec<_>) =
             others.map(|(_, it)| (it.since, it.last_sign_at)).unzip();
@@ -89,21 +136,29 @@ impl Overloads {
         }
     }
 
-    /// For the entry whose first timestamp is `time`, if one is due.
-    pub fn mark(&mut self, now: Duration, time: Timestamp) -> Option<Submission> {
-        let lasting =
-            self.members.iter_mut().filter(|(_, it)| it.since.plus(LASTING_OVERLOAD) <= time);
-        let lasting = Vec::from_iter(lasting.rev().take(WIDESPREAD.1));
-        let has_news = lasting.iter().any(|(_, it)| !it.is_marked);
-        let apart = if has_news { MARKS_APART.0 } else { MARKS_APART.1 };
-        if lasting.is_empty() || self.readers.is_empty() || now < self.marked_at + apart {
+    /// For the entry whose first timestamp is `time`, and which follows the one at `after`, if one is due.
+    pub fn mark(&mut self, now: Duration, after: Timestamp, time: Timestamp) -> Option<Submission> {
+        let has_waited = |span| self.marked_at.is_none_or(|at| now >= at + span);
+        let may_repeat = has_waited(MARKS_APART.1);
+        if self.members.is_empty() || self.readers.is_empty() || !has_waited(MARKS_APART.0) {
             return None;
         }
-        self.marked_at = now;
-        let named = lasting.into_iter().map(|(member, overload)| {
-            overload.is_marked = true;
+        // No review is held while the log stands still.
+        if time.since(after) >= HELD_UP {
+            self.note_whole_ledger();
+        }
+        let is_lasting = |it: &Overload| it.since.plus(LASTING_OVERLOAD) <= time;
+        let is_news = |it: &Overload| it.marked_as_lasting != Some(is_lasting(it));
+        let named = Vec::from_iter(self.members.iter_mut().rev().take(WIDESPREAD.1));
+        if !named.iter().any(|(_, it)| is_news(it) || may_repeat && is_lasting(it)) {
+            return None;
+        }
+        self.marked_at = Some(now);
+        let members = named.into_iter().map(|(member, overload)| {
+            overload.marked_as_lasting = Some(is_lasting(overload));
             (*member, overload.since)
         });
-        Some(OverloadMark(named.collect()).submission(self.readers.keys().copied()))
+        let mark = OverloadMark { after, members: members.collect() };
+        Some(mark.submission(self.readers.keys().copied()))
     }
 }

@@ -353,13 +353,13 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
     }
     let began = world.true_time().minus(Duration::from_millis(1500));
     for member in &world.members {
-        let OverloadMark(named) = member.read.last().and_then(OverloadMark::of).unwrap();
+        let named = member.read.last().and_then(OverloadMark::of).unwrap().members;
         assert!(named[0].1 < began, "{named:?}");
     }
     // The next mark says that it has lasted.
     world.run_ms(400);
     let last = world.members[WITNESS].read.last().unwrap();
-    let OverloadMark(named) = OverloadMark::of(last).unwrap();
+    let named = OverloadMark::of(last).unwrap().members;
     assert_eq!(Vec::from_iter(named.iter().map(|it| it.0)), [world.members[BUSY].id]);
     let overload = named[0].1..last.timestamp;
     assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
@@ -394,7 +394,8 @@ fn a_report_of_overload_passes_the_work_that_is_held_up_and_holds_up_no_vote() {
     world.send(BUSY, report);
     world.send(BUSY, submission(Class::Finishes, "what follows it", &[3]));
     world.run_ms(50);
-    assert_eq!(world.members[WITNESS].read.len(), 1);
+    let read = world.members[WITNESS].read.iter().filter(|it| OverloadMark::of(it).is_none());
+    assert_eq!(read.count(), 1);
 }
 
 #[test]
@@ -406,8 +407,11 @@ fn the_leader_marks_the_whole_ledger_once_many_members_are_overloaded_but_never_
             world.run_ms(250);
         }
         world.run_ms(2000);
-        let last = world.members[SENDERS].read.last().and_then(OverloadMark::of);
-        assert_eq!(last.map(|it| it.0.iter().any(|it| it.0 == MemberId::SEQUENCER)), expected);
+        let lasting = world.members[SENDERS].read.iter().filter_map(|delivery| {
+            Some(Vec::from_iter(OverloadMark::of(delivery)?.lasting(delivery.timestamp)))
+        });
+        let last = lasting.rev().find(|it| !it.is_empty());
+        assert_eq!(last.map(|it| it.contains(&MemberId::SEQUENCER)), expected);
     }
 }
 
@@ -485,7 +489,7 @@ fn late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none() {
 
 /// A sudden overload often deposes the leader, which must not start the count again.
 #[test]
-fn a_new_leader_learns_from_the_members_since_when_the_whole_ledger_has_been_overloaded() {
+fn a_new_leader_learns_from_the_log_since_when_the_whole_ledger_has_been_overloaded() {
     for saturated in [6, 2] {
         let Market { mut world, .. } = Market::new();
         let began = world.true_time();
@@ -498,7 +502,7 @@ fn a_new_leader_learns_from_the_members_since_when_the_whole_ledger_has_been_ove
         world.close_connections_of(leader);
         world.run_ms(3000);
         let marks = world.members[SENDERS].read.iter().filter_map(OverloadMark::of);
-        let whole = marks.flat_map(|it| it.0).find(|it| it.0 == MemberId::SEQUENCER);
+        let whole = marks.flat_map(|it| it.members).find(|it| it.0 == MemberId::SEQUENCER);
         let is_early = whole.map(|(_, since)| since < began.plus(Duration::from_millis(500)));
         assert_eq!(is_early, (saturated == 6).then_some(true));
     }
@@ -517,25 +521,56 @@ fn a_member_that_finds_the_leader_during_an_overload_is_sent_a_mark_at_once() {
     assert!(took < Duration::from_millis(500), "{took:?}");
 }
 
-/// On starved processors an overload can keep the log without a steady leader from its first moment. A trade
-/// whose time ends before a leader has marked it is told that it has expired.
+/// On starved processors an overload can keep the log without a leader from its first moment. The entry
+/// that ends a trade's time must then have the mark. An outage alone is no overload.
 #[test]
-#[should_panic(expected = "known issue 209")]
-fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_three_seconds_have_passed() {
-    let Market { mut world, .. } = Market::new();
-    let (settle_by, leader) = (world.true_time().plus(Duration::from_secs(3)), world.leader());
-    world.lose_power(leader);
-    world.lose_power((leader + 1) % 3);
-    for quarter in 0..60 {
-        if quarter == 12 {
-            world.start(leader);
-            world.start((leader + 1) % 3);
+fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_passes_that_time() {
+    for saturated in [6, 0] {
+        let Market { mut world, .. } = Market::new();
+        let (settle_by, leader) = (world.true_time().plus(Duration::from_secs(3)), world.leader());
+        world.lose_power(leader);
+        world.lose_power((leader + 1) % 3);
+        for quarter in 0..60 {
+            if quarter == 12 {
+                world.start(leader);
+                world.start((leader + 1) % 3);
+            }
+            world.members[..saturated].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+            world.run_ms(250);
         }
-        world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
-        world.run_ms(250);
+        let first = world.members[0].read.iter().find_map(OverloadMark::of);
+        let is_in_time = first.map(|OverloadMark { after, members }| {
+            after < settle_by && members[0].0 == MemberId::SEQUENCER && members[0].1 < settle_by
+        });
+        assert_eq!(is_in_time, (saturated > 0).then_some(true));
     }
-    let first = world.members[SENDERS].read.iter().find(|it| OverloadMark::of(it).is_some());
-    assert!(first.expect("it is marked in the end").timestamp <= settle_by, "known issue 209");
+}
+
+#[test]
+fn a_new_leader_marks_an_overload_even_for_a_member_that_has_yet_to_find_it() {
+    let mut world = super::quotas::with_a_small_quota();
+    let [busy, starved] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+    let leader = world.leader();
+    world.members[starved].is_frozen = true;
+    world.lose_power(leader);
+    let mark =
+        |world: &World, member: usize| world.members[member].read.iter().find_map(OverloadMark::of);
+    world.until("the overload is marked", |world| {
+        world.members[busy].outbox.set_saturated(true);
+        mark(world, busy).is_some()
+    });
+    world.members[starved].is_frozen = false;
+    world.until("the other has a mark", |world| mark(world, starved).is_some());
+    assert_eq!(mark(&world, starved), mark(&world, busy));
+}
+
+#[test]
+fn an_overload_is_marked_from_its_first_sign() {
+    let Market { mut world, .. } = Market::new();
+    world.members[BUSY].outbox.set_saturated(true);
+    world.run_ms(150);
+    let first = world.members[WITNESS].read.iter().find_map(OverloadMark::of);
+    assert_eq!(first.map(|it| it.members[0].0), Some(world.members[BUSY].id));
 }
 
 #[test]
