@@ -12,5 +12,4 @@ So the sender's node turns away only what is for that reader. While the first in
 The script `326-slow-link-of-one-member-refuses-others-trades.py` now holds.
 
 **The cost.** The sender gets 60% of what such a window could pass, and a member behind such a link still never gets its full window back.
-The queue is still one for each sender. So a burst that was sent before the pace began still holds up the sender's other trades until it has gone: for 3.5 s, when twenty envelopes of 290 KB a second were offered to a reader 0.45 s behind.
-That is known issue 370, which `a_burst_for_a_reader_that_lags_gets_none_of_a_senders_other_trades_turned_away` shows. To end it takes a queue for each reader, and so another way to settle submissions than in their order.
+A burst that was sent before the pace began still held up the sender's other trades, which was [bug 370](370-a-burst-holds-up-other-trades.md).

@@ -177,6 +177,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 366: [a follower on a slow link took far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
 - 367: [a full archive left a hole where a member reads back its votes](367-a-hole-where-votes-are-read-back.md)
 - 368: [`harbourline run` started a replaced sequencer again](368-a-replaced-sequencer-is-started-again.md)
+- 370: [a burst for a member that lags held up its sender's other trades](370-a-burst-holds-up-other-trades.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 377: [a replica's old machine made the object store look like an older copy](377-an-old-machine-made-the-store-look-old.md)

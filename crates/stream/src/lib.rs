@@ -10,6 +10,7 @@ mod addresses;
 mod attendance;
 mod charter;
 mod copies;
+mod credits;
 mod door;
 mod fail_slow;
 mod link;

@@ -136,6 +136,18 @@ fn bounded_parts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(MemberId, B
 }
 
 impl Submission {
+    /// How many times each of its bytes counts at a reader. A change of mandates can cost its reader a
+    /// write for every four bytes. One grantor's changes go one at a time anyway.
+    pub fn cost_per_byte(&self) -> usize {
+        if self.is_copied() { 16 } else { 1 }
+    }
+
+    /// What it takes of its sender's window at the reader of `part`. The replicas send every copy of the
+    /// common part, so the sender answers for all at each reader.
+    pub fn window_bytes(&self, part: &[u8]) -> usize {
+        self.cost_per_byte() * (self.common.len() * self.parts.len() + part.len())
+    }
+
     /// The bytes that count against [`MAX_SUBMISSION_BYTES`].
     pub fn payload_bytes(&self) -> usize {
         self.common.len() + self.parts.iter().map(|(_, part)| part.len()).sum::<usize>()

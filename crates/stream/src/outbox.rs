@@ -5,10 +5,14 @@
 //! settled, or reports a committed time past its expiry; and whatever a lost connection leaves
 //! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
+//!
+//! A submission gets its number when it is first written. It gives that up only if the one leader that
+//! has ever been sent it says that it has forgotten it, so new work can [change its order](crate::credits).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::credits::Credits;
 use crate::door::Door;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
@@ -20,6 +24,8 @@ use crate::{
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 3] = [32 << 20, 8 << 20, 8 << 20];
+/// What waits for credit has room of its own, or one reader could have all new work turned away.
+const CAPACITY_FOR_LAGGARDS: usize = 16 << 20;
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// A batch that comes this long after the last report prompts the next.
@@ -70,7 +76,7 @@ impl Busy {
 
 #[derive(Clone)]
 struct Queued {
-    number: u64,
+    number: Option<u64>,
     premise: Option<Premise>,
     submission: Submission,
 }
@@ -83,6 +89,20 @@ struct Queue {
     sent_weight: usize,
     /// On this connection.
     settled: u64,
+    /// Those up to this number may be in the log by way of an earlier connection.
+    doubtful_through: u64,
+    credits: Credits,
+    /// Unsent ones that the credits did not cover. They are tried again after the next status.
+    set_aside: Vec<Queued>,
+    recall: Recall,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Recall {
+    #[default]
+    None,
+    Due,
+    Sent,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,7 +116,7 @@ enum Stage {
 /// The core of a member's connection to the leader.
 pub struct Outbox {
     id: u64,
-    taken: u64,
+    last_number: u64,
     route: Route,
     stage: Stage,
     queues: [Queue; 3],
@@ -141,7 +161,7 @@ impl Outbox {
     pub fn new(route: Route, id: u64) -> Self {
         Self {
             id,
-            taken: 0,
+            last_number: 0,
             route,
             stage: Stage::Dialled,
             queues: Default::default(),
@@ -203,8 +223,7 @@ impl Outbox {
         }
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
-        self.taken += 1;
-        queue.unsent.push_back(Queued { number: self.taken, premise, submission });
+        queue.unsent.push_back(Queued { number: None, premise, submission });
         Ok(())
     }
 
@@ -312,7 +331,10 @@ impl Outbox {
             return Ok(());
         }
         self.check_quota()?;
-        let is_full = self.reaches_leader() && self.is_full(submission.class.into());
+        let lane = Lane::from(submission.class);
+        let is_full = self.reaches_leader()
+            && (self.is_full(lane)
+                || self.queues[lane as usize].credits.has_too_much_waiting(submission));
         self.door
             .admit(now, submission, work, is_full)
             .inspect_err(|it| self.note_refusal(now, *it))
@@ -388,12 +410,15 @@ impl Outbox {
     /// at the leader, and is not shed for the wait that the quota itself causes.
     fn is_full(&self, lane: Lane) -> bool {
         let queue = &self.queues[lane as usize];
-        queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize]
+        let apart = queue.credits.waiting_weight.min(CAPACITY_FOR_LAGGARDS);
+        queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize] + apart
             || (lane == Lane::Starts && self.shedding && self.check_quota().is_ok())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.unsent.is_empty() && queue.sent.is_empty())
+        self.queues.iter().all(|queue| {
+            queue.unsent.is_empty() && queue.set_aside.is_empty() && queue.sent.is_empty()
+        })
     }
 
     pub fn route(&mut self) -> &mut Route {
@@ -418,6 +443,9 @@ impl Outbox {
         self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
         for queue in &mut self.queues {
+            queue.take_back_what_is_aside();
+            (queue.credits, queue.recall) = Default::default();
+            queue.doubtful_through = self.last_number;
             queue.sent.append(&mut queue.unsent);
             std::mem::swap(&mut queue.sent, &mut queue.unsent);
             queue.unsent_weight += std::mem::take(&mut queue.sent_weight);
@@ -468,7 +496,7 @@ impl Outbox {
                 self.reported_through = self.read_through;
                 Some(Request::HasRead(self.read_through))
             }
-            Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next),
+            Stage::Welcomed => self.queues.iter_mut().find_map(|it| it.next(&mut self.last_number)),
         }
     }
 
@@ -479,8 +507,13 @@ impl Outbox {
         self.route.heard();
         match reply {
             Reply::Status(status) => {
+                self.queues[Lane::Starts as usize].take_back_what_is_aside();
                 self.pace(now, &status);
-                self.settle(status);
+                self.settle(&status);
+                self.queues[Lane::Starts as usize].renew_credits(&status);
+            }
+            Reply::Recalled(count) if self.queues[Lane::Starts as usize].recall == Recall::Sent => {
+                self.queues[Lane::Starts as usize].take_back_recalled(count);
             }
             Reply::Attendance(attendance) => self.door.set_attendance(now, attendance),
             Reply::Preview(_) if self.previews.len() == MAX_PREVIEWS => {}
@@ -495,11 +528,12 @@ impl Outbox {
         self.door.log_time = status.time;
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
-        let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);
+        let waiting = (queue.sent.len() + queue.unsent.len())
+            .saturating_sub(taken as usize + queue.credits.waiting_count);
         self.door.set_own_pace(now, self.own_pace.judge(status, taken, waiting));
     }
 
-    fn settle(&mut self, status: Status) {
+    fn settle(&mut self, status: &Status) {
         if std::mem::replace(&mut self.epoch, status.epoch) != status.epoch {
             self.detector.note_new_leader();
         }
@@ -529,13 +563,55 @@ impl Outbox {
 }
 
 impl Queue {
-    fn next(&mut self) -> Option<Request> {
+    fn take_back_what_is_aside(&mut self) {
+        self.set_aside.drain(..).rev().for_each(|queued| self.unsent.push_front(queued));
+    }
+
+    fn take_back_recalled(&mut self, count: u64) {
+        self.take_back_what_is_aside();
+        for _ in 0..count {
+            let Some(queued) = self.sent.pop_back() else { break };
+            self.sent_weight -= queued.submission.weight();
+            self.unsent_weight += queued.submission.weight();
+            self.unsent.push_front(Queued { number: None, ..queued });
+        }
+        self.recall = Recall::None;
+    }
+
+    fn renew_credits(&mut self, status: &Status) {
+        let [sent, unsent] =
+            [&self.sent, &self.unsent].map(|queue| queue.iter().map(|it| &it.submission));
+        self.credits = Credits::new(&status.credits, sent, unsent);
+        let oldest = self.sent.front().and_then(|it| it.number);
+        if status.is_blocked && self.recall == Recall::None && oldest > Some(self.doubtful_through)
+        {
+            self.recall = Recall::Due;
+        }
+    }
+
+    fn next(&mut self, last_number: &mut u64) -> Option<Request> {
+        if self.recall != Recall::None {
+            let is_due = std::mem::replace(&mut self.recall, Recall::Sent) == Recall::Due;
+            return is_due.then_some(Request::Recall);
+        }
         if self.sent_weight >= WINDOW_WEIGHT {
             return None;
         }
-        let queued = self.unsent.pop_front()?;
+        let mut queued = loop {
+            let queued = self.unsent.pop_front()?;
+            // One that has a number must keep its place.
+            if queued.number.is_some() || self.credits.cover(&queued.submission) {
+                break queued;
+            }
+            self.set_aside.push(queued);
+        };
+        let number = *queued.number.get_or_insert_with(|| {
+            *last_number += 1;
+            *last_number
+        });
+        self.credits.spend(&queued.submission);
         self.sent.push_back(queued.clone());
-        let Queued { number, premise, submission } = queued;
+        let Queued { premise, submission, .. } = queued;
         self.unsent_weight -= submission.weight();
         self.sent_weight += submission.weight();
         Some(match premise {
@@ -587,6 +663,23 @@ mod tests {
         assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
         outbox.receive(NOW, Reply::Status(Status { settled: [0, 1, 0], ..Status::default() }));
         assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
+    }
+
+    #[test]
+    fn what_an_earlier_leader_may_have_sequenced_is_never_recalled_and_keeps_its_number() {
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
+        outbox.send(submission(Class::Starts, 10, 1)).unwrap();
+        reconnect(&mut outbox, 0);
+        outbox.send(submission(Class::Starts, 20, 1)).unwrap();
+        assert_eq!(reconnect(&mut outbox, 0), [10, 20]);
+        for (settled, expected) in [(0, None), (1, Some(Request::Recall))] {
+            let status = Status { is_blocked: true, settled: [0, settled, 0], ..Status::default() };
+            outbox.receive(NOW, Reply::Status(status));
+            assert_eq!(outbox.next_request(), expected);
+        }
+        // The answer is lost, so nothing is known of what was recalled.
+        assert_eq!(reconnect(&mut outbox, 0), [20]);
+        assert_eq!(outbox.queues[Lane::Starts as usize].sent[0].number, Some(2));
     }
 
     #[test]

@@ -22,7 +22,8 @@ pub const WINDOW_WEIGHT: usize = 1 << 20;
 /// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
 pub const REPORT_READ_EVERY: usize = 64;
 
-/// Submissions keep their order within a lane, and no lane waits for another.
+/// Submissions keep their order within a lane, except that new work may pass what waits for [`Credit`].
+/// No lane waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Finishes = 0,
@@ -88,6 +89,9 @@ pub enum Request {
     /// As a connection begins, after any `Show`, and to the leader every second: the member's wall clock.
     /// It bears witness to a long outage or suspension, and never sets the log's time.
     Clock(Timestamp),
+    /// Forget the new work from this connection that has yet to be taken. The member sends no more of
+    /// that until [`Reply::Recalled`]. Only in answer to [`Status::is_blocked`].
+    Recall,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +133,8 @@ pub enum Reply {
     Prefer(u8),
     /// The last word, in answer to [`Request::Retire`]: ask again, as the replica waits for this.
     Pending(String),
+    /// In answer to [`Request::Recall`]: how many were forgotten, which are the last that were sent.
+    Recalled(u64),
 }
 
 /// How far an operator's order to resume the log has got.
@@ -177,6 +183,10 @@ pub struct Status {
     pub is_holding: bool,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<Pace>,
+    /// For the readers that lag and for which this connection's new work has had to wait.
+    pub credits: Vec<Credit>,
+    /// Some of it waits for one of those now, and all the rest behind it.
+    pub is_blocked: bool,
     /// Without what is still waiting. `None` for a member that has no quota.
     pub usage: Option<QuotaUsage>,
     /// How far behind the head this connection's last [`Request::HasRead`] was when it arrived.
@@ -194,6 +204,15 @@ pub struct Pace {
     pub per_s: u32,
     /// It is so far behind that even what could wait in the log should keep to this.
     pub is_swamped: bool,
+}
+
+/// What is left of one sender's window at a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    pub reader: MemberId,
+    pub envelopes: u16,
+    /// As [`Submission::window_bytes`] counts them.
+    pub bytes: u32,
 }
 
 /// A mistake of the member's, which no retry can mend.

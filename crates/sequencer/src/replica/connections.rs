@@ -167,7 +167,9 @@ impl Connections {
             Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Preview(preview) => preview.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Attendance(attendance) => attendance.bytes(),
-            Reply::Status(status) => size_of_val(&status.paces[..]),
+            Reply::Status(status) => {
+                size_of_val(&status.paces[..]) + size_of_val(&status.credits[..])
+            }
             _ => 0,
         };
         let weight = REPLY_WEIGHT + contents;

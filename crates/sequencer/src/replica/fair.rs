@@ -109,6 +109,16 @@ impl Turns {
         freed.into_iter().for_each(|(flow, _)| self.give_turn(flow));
     }
 
+    fn remove(&mut self, flow: Flow, connection: ConnectionId) -> Vec<Waiting> {
+        self.order.retain(|Reverse((_, other))| *other != flow);
+        self.held.retain(|(other, _)| *other != flow);
+        let (removed, kept): (Vec<_>, _) =
+            self.queue(flow).drain(..).partition(|it| it.connection == connection);
+        self.queue(flow).extend(kept);
+        self.give_turn(flow);
+        removed
+    }
+
     fn give_turn(&mut self, flow: Flow) {
         match self.queue(flow).front().map(Waiting::cost) {
             Some(cost) => self.order.push(Reverse((self.clock + cost, flow))),
@@ -171,13 +181,15 @@ impl FairQueue {
         queue.front()
     }
 
+    /// Takes out the connection's new work.
+    pub fn recall(&mut self, member: MemberId, connection: ConnectionId) -> Vec<Waiting> {
+        self.lanes[Lane::Starts as usize].remove(Flow { member, is_urgent: false }, connection)
+    }
+
     pub fn remove(&mut self, member: MemberId, connection: ConnectionId) {
         for lane in &mut self.lanes {
-            lane.order.retain(|Reverse((_, flow))| flow.member != member);
-            lane.held.retain(|(flow, _)| flow.member != member);
-            for flow in [false, true].map(|is_urgent| Flow { member, is_urgent }) {
-                lane.queue(flow).retain(|waiting| waiting.connection != connection);
-                lane.give_turn(flow);
+            for is_urgent in [false, true] {
+                lane.remove(Flow { member, is_urgent }, connection);
             }
         }
     }

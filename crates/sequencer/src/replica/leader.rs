@@ -47,6 +47,8 @@ const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 const SHED_AFTER: Duration = Duration::from_millis(250);
 /// A member whose new work has waited this long is told to send no faster than it is taken.
 const HOLDING_AFTER: Duration = Duration::from_millis(25);
+/// A reader that has had no room for one submission for this long gives its sender credit from then on.
+const BLOCKED_AFTER: Duration = Duration::from_millis(100);
 /// A member that has just reported is awake, so that a status then costs it little. It gets one in
 /// answer once the last is this old.
 const ANSWER_AFTER: Duration = Duration::from_millis(100);
@@ -80,6 +82,12 @@ struct Inlet {
     lag: Duration,
     /// The last edition of the [`Roll`] that it was sent.
     edition: u64,
+    /// The reader for which its first new work waits, and since when.
+    awaited: Option<(MemberId, Duration)>,
+    /// The readers for which it is told its credit.
+    laggards: BTreeSet<MemberId>,
+    /// It has been told that it is blocked since its last recall. So answers to those are as few as statuses.
+    may_recall: bool,
 }
 
 struct Proposal {
@@ -225,6 +233,9 @@ impl Leader {
             heard_at: None,
             lag: Duration::ZERO,
             edition: 0,
+            awaited: None,
+            laggards: BTreeSet::new(),
+            may_recall: false,
         };
         self.inlets.insert(connection, inlet);
         self.report(now, connection, time, connections);
@@ -277,6 +288,21 @@ impl Leader {
         *unsettled_weight += submission.weight();
         let origin = Origin { sender: inlet.member, outbox: inlet.outbox, number };
         self.queue.push(Waiting { connection, origin, since: now, premise, submission });
+        Ok(())
+    }
+
+    pub fn recall(
+        &mut self,
+        connection: ConnectionId,
+        connections: &mut Connections,
+    ) -> Result<(), Refusal> {
+        let inlet = self.inlets.get_mut(&connection).filter(|it| it.may_recall);
+        let inlet = inlet.ok_or(Refusal::OutOfTurn)?;
+        let recalled = self.queue.recall(inlet.member, connection);
+        let weight: usize = recalled.iter().map(|it| it.submission.weight()).sum();
+        inlet.unsettled_weight[Lane::Starts as usize] -= weight;
+        (inlet.awaited, inlet.may_recall) = (None, false);
+        connections.send(connection, Reply::Recalled(recalled.len() as u64));
         Ok(())
     }
 
@@ -373,6 +399,15 @@ impl Leader {
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
             let awaited = self.find_room(timestamp, sender, &waiting.submission).err();
+            if waiting.submission.class == Class::Starts
+                && let Some(inlet) = self.inlets.get_mut(&waiting.connection)
+            {
+                // Nearly all of a member's work needs itself and the mediator, so none could pass.
+                let others = MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER;
+                let since = inlet.awaited.map_or(now, |(_, since)| since);
+                let reader = awaited.filter(|it| others.contains(it) && *it != sender);
+                inlet.awaited = reader.map(|reader| (reader, since));
+            }
             if let Some(awaited) = awaited.filter(|it| may_wait_for(*it, &waiting)) {
                 self.queue.hold(waiting, awaited);
                 continue;
@@ -547,6 +582,19 @@ impl Leader {
                 shed_after = SHED_AFTER + PATIENCE;
             }
         }
+        let limited = BTreeMap::from_iter(self.unread.limits(now, inlet.member));
+        let lags = |reader| limited.contains_key(&reader) || !self.roll.is_present(reader);
+        let blocked_by =
+            inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
+        inlet.may_recall |= blocked_by.is_some();
+        inlet.laggards.extend(blocked_by.map(|(reader, _)| reader));
+        let mut credits = Vec::new();
+        inlet.laggards.retain(|reader| {
+            let credit = self.unread.credit(self.tip.position.offset, inlet.member, *reader);
+            let is_kept = lags(*reader) || credit.envelopes == 0 || credit.bytes == 0;
+            credits.extend(is_kept.then_some(credit));
+            is_kept
+        });
         let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
         // Work that waits for its sender's own quota is no sign of overload.
         if has_waited(SHED_AFTER) && usage.and_then(|it| it.wait()).is_none() {
@@ -559,6 +607,8 @@ impl Leader {
             shedding: self.backlog != Backlog::Clear || has_waited(shed_after),
             is_holding: has_waited(HOLDING_AFTER),
             paces,
+            credits,
+            is_blocked: blocked_by.is_some(),
             usage,
             lag: inlet.lag,
             typical_delay: self.delays.median(),

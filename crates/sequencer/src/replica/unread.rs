@@ -16,13 +16,14 @@
 //!
 //! A sender has one queue for all of its readers. So one whose window at a lagging reader holds only a
 //! few of its envelopes is given a [rate limit](SenderLimit) for that reader, which keeps it within the window.
+//! What it had taken on before that waits at the sender, which is told how much [`Credit`] the window has.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stream::wire::Pace;
+use stream::wire::{Credit, Pace};
 use stream::{Class, MemberId, Submission, Timestamp};
 
 use super::pacing::{Gauge, PACE_FROM_UNREAD};
@@ -32,9 +33,6 @@ use super::pacing::{Gauge, PACE_FROM_UNREAD};
 const MAX_UNREAD: [u16; 2] = [512, 4096];
 /// An ordinary sender reaches the count first.
 const MAX_UNREAD_BYTES: u32 = 2 << 20;
-/// A change of mandates can cost its reader a write for every four bytes, so its bytes count this
-/// many times. One grantor's changes go one at a time anyway.
-const MANDATES_WEIGHT: usize = 16;
 /// About four votes, which cost the mediator as much as the envelope that holds them.
 const VOTE_UNIT_BYTES: usize = 212;
 /// That of a full envelope. The mediator does not open one that is longer.
@@ -184,11 +182,6 @@ fn units(kind: Kind, submission: &Submission) -> u16 {
     }
 }
 
-/// How many times each of its bytes counts.
-fn weight(submission: &Submission) -> usize {
-    if submission.is_copied() { MANDATES_WEIGHT } else { 1 }
-}
-
 impl Unread {
     fn reader(&mut self, member: MemberId) -> &mut Reader {
         let index = usize::from(member.0);
@@ -248,6 +241,19 @@ impl Unread {
         limits.filter(move |(_, it)| now < it.until).map(|((_, reader), it)| (*reader, it.per_s))
     }
 
+    pub fn credit(&mut self, time: Timestamp, sender: MemberId, member: MemberId) -> Credit {
+        let reader = self.reader(member);
+        let allowance = reader.allowance(Kind::Request, sender);
+        let line = &mut reader.lines[Kind::Request as usize];
+        line.forget_through(time.minus(PATIENCE));
+        let (count, bytes) = line.by_sender.get(&sender).map_or((0, 0), |it| (it.count, it.bytes));
+        Credit {
+            reader: member,
+            envelopes: allowance.saturating_sub(count),
+            bytes: bytes_of(Kind::Request, allowance).saturating_sub(bytes),
+        }
+    }
+
     pub fn paces(&self, now: Duration) -> Vec<Pace> {
         let paces = (0..=u16::MAX).zip(&self.readers).filter_map(|(member, reader)| {
             let (per_s, is_swamped) = reader.as_ref()?.gauge.pace(now)?;
@@ -274,7 +280,7 @@ impl Unread {
                 return Err(sender);
             }
             *count += 1;
-            *bytes += weight(submission) * submission.payload_bytes();
+            *bytes += submission.cost_per_byte() * submission.payload_bytes();
         }
         self.admit(time, sender, submission)
     }
@@ -306,11 +312,8 @@ impl Unread {
                 return Err(*recipient);
             }
         }
-        // The replicas send every copy of the common part, so the sender answers for all at each reader.
-        let copies = submission.common.len() * submission.parts.len();
-        let weight = weight(submission);
         for (recipient, part) in &submission.parts {
-            let bytes = (weight * (copies + part.len())).min(MAX_UNREAD_BYTES as usize) as u32;
+            let bytes = submission.window_bytes(part).min(MAX_UNREAD_BYTES as usize) as u32;
             let unit_bytes = bytes.div_ceil(units.into());
             let Reader { lines, gauge, .. } = self.reader(*recipient);
             let Line { oldest_first, by_sender } = &mut lines[kind as usize];

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rand::RngExt;
+use stream::wire::Request;
 use stream::{Class, MemberId, OnceTag, Outline, OverloadMark, Shut, Submission, Timestamp, Work};
 
 use super::submission;
@@ -574,7 +575,6 @@ fn an_overload_is_marked_from_its_first_sign() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 370")]
 fn a_burst_for_a_reader_that_lags_gets_none_of_a_senders_other_trades_turned_away() {
     let mut market = Market::new();
     market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
@@ -583,5 +583,48 @@ fn a_burst_for_a_reader_that_lags_gets_none_of_a_senders_other_trades_turned_awa
     (0..20).for_each(|_| market.world.send(WITNESS + 1, large.clone()));
     market.offer(10 * 8, 0..8_000, 1, false);
     market.run_until(10_000);
-    assert_eq!(market.stops(), 0, "known issue 370");
+    assert_eq!(market.stops(), 0);
+}
+
+#[test]
+fn a_burst_for_a_reader_that_lags_or_is_paused_delays_no_other_trade_and_arrives_once_in_order() {
+    for (count, bytes, is_frozen, changes_leader) in [
+        (20u32, 290 << 10, false, false),
+        (20, 290 << 10, true, false),
+        (1_000, 100, false, false),
+        (20, 290 << 10, false, true),
+    ] {
+        let mut market = Market::new();
+        market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
+        market.world.members[BUSY].is_frozen = is_frozen;
+        for number in 0..count {
+            let mut burst = submission(Class::Starts, number.to_be_bytes().to_vec(), &[2, 5]);
+            burst.parts[0].1 = vec![0; bytes].into();
+            market.world.send(WITNESS + 1, burst);
+        }
+        market.offer(120, 0..4_000, 1, false);
+        market.run_until(1_500);
+        if changes_leader {
+            let leader = market.world.leader();
+            market.world.lose_power(leader);
+            market.world.close_connections_of(leader);
+        }
+        market.run_until(40_000);
+        if !changes_leader {
+            market.assert_untouched(|_| true, 250);
+        }
+        assert!(market.trades.iter().all(|it| it.read_ms.is_some()));
+        let read = market.world.members[WITNESS + 2].read.iter();
+        let burst = read.filter(|it| it.sender != MemberId::SEQUENCER);
+        assert!(burst.map(|it| it.common.clone().get_u32()).eq(0..count), "{count} of {bytes}");
+    }
+}
+
+#[test]
+fn a_member_cannot_pile_up_answers_to_recalls_that_it_never_reads() {
+    let Market { mut world, .. } = Market::new();
+    world.members[BUSY].is_frozen = true;
+    (0..20_000).for_each(|_| world.request(BUSY, Request::Recall));
+    world.run_ms(20);
+    assert!(world.members[BUSY].unread_weight() < 100_000);
 }
