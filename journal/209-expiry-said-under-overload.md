@@ -39,9 +39,10 @@ An open instruction keeps the list of the nodes that it needs.
 
 **How it was fixed.** A mark is first in its entry, and no reader can stop between two entries. So a mark can speak for all the time since the entry before it without changing an answer that has been given, and a node now takes it in before it lets that time pass.
 A new leader's first entry has such a mark, for every participant in the registry. It is made of the log's last mark, and of what members have said to this replica as they dialled it, which they now do whether it leads or not.
-That replaces the members' carrying over. The leader also marks an overload at its first sign. Until it has lasted, it counts only for an instruction that was ready or was given at most half a second before that sign, and it has no aftermath.
+That replaces the members' carrying over. The leader also marks an overload at its first sign. Until it has lasted, it counts only for an instruction that was ready or was given at most half a second before that sign, or 2.75 s if the whole ledger is overloaded, and it has no aftermath.
+One run in six still failed then, because starved members gave signs so seldom that their overloads began afresh each time. Signs that are up to 2 s apart now belong to one overload.
 
-**Which tests show it.** `an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_passes_that_time`, `a_new_leader_marks_an_overload_even_for_a_member_that_has_yet_to_find_it` and `an_overload_is_marked_from_its_first_sign` are in the sequencer.
+**Which tests show it.** `an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_passes_that_time`, `a_new_leader_marks_an_overload_even_for_a_member_that_has_yet_to_find_it`, `an_overload_is_marked_from_its_first_sign` and `an_overload_has_lasted_even_if_its_signs_are_over_a_second_apart` are in the sequencer.
 The first replaces the test that was expected to fail, which asked for an entry at a time when there was no leader to make one. `a_mark_counts_for_what_ended_while_the_log_stood_still_before_it` and
 `an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_has_no_aftermath` are in `simulator/tests/overload.rs`.
 

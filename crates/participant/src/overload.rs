@@ -227,8 +227,9 @@ fn began(
     for bottleneck in bottlenecks {
         let mut episodes = OVERLOADS.get(db, &bottleneck)?.unwrap_or_default().into_iter();
         let episode = episodes.find(|it| (it.counts_from..=it.until).contains(&offset));
-        let is_onset = matches!(bottleneck, Bottleneck::Onset(_));
-        let margin = if is_onset { LASTING_OVERLOAD + UNNOTICED_FOR } else { MARGIN };
+        // When the whole ledger is starved, its first signs are as late as any report.
+        let is_prompt = matches!(bottleneck, Bottleneck::Onset(it) if it != MemberId::SEQUENCER);
+        let margin = if is_prompt { LASTING_OVERLOAD + UNNOTICED_FOR } else { MARGIN };
         beginnings.extend(episode.map(|it| it.from.minus(margin)));
     }
     Ok(beginnings.into_iter().min())

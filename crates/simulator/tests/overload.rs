@@ -304,16 +304,18 @@ fn a_mark_counts_for_what_ended_while_the_log_stood_still_before_it() {
 
 #[test]
 fn an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_has_no_aftermath() {
-    for (given_before_ms, ends_after_ms, expected) in [
-        (300, 700, (InstructionState::OVERLOADED, TradeState::Overloaded)),
-        (2_000, 700, (InstructionState::Expired, TradeState::Overloaded)),
-        (300, 1_600, (InstructionState::Expired, TradeState::Refused)),
+    for (marked, given_before_ms, ends_after_ms, expected) in [
+        (member("a"), 300, 700, (InstructionState::OVERLOADED, TradeState::Overloaded)),
+        (member("a"), 2_000, 700, (InstructionState::Expired, TradeState::Overloaded)),
+        (MemberId::SEQUENCER, 2_000, 700, (InstructionState::OVERLOADED, TradeState::Overloaded)),
+        (MemberId::SEQUENCER, 4_000, 700, (InstructionState::Expired, TradeState::Overloaded)),
+        (MemberId::SEQUENCER, 300, 1_600, (InstructionState::Expired, TradeState::Refused)),
     ] {
         let (mut stage, life) = (funded(), STEP * (given_before_ms + ends_after_ms) / 10);
         let end = stage.now().plus(life);
         stage.instruct_within(Some(life), "a", trade("c/t", "a pays b 1 EUR")).unwrap();
         pass(&mut stage, given_before_ms / 10);
-        stage.stall_and_mark(stage.now().plus(STEP), &[MemberId::SEQUENCER], "a");
+        stage.stall_and_mark(stage.now().plus(STEP), &[marked], "a");
         pass(&mut stage, 200);
         assert_eq!(told(&stage, end), expected, "{given_before_ms} and {ends_after_ms} ms");
     }

@@ -17,6 +17,8 @@ use super::history::History;
 
 /// An overload has ended once there has been no sign of it for this long.
 const LASTS_FOR: Duration = Duration::from_millis(750);
+/// A starved member's signs are far apart. So one that comes this soon after the last is of the same overload.
+const RESUMES_WITHIN: Duration = Duration::from_secs(2);
 /// A longer gap between two reviews means that the leader was held up, and saw no signs for that reason.
 const HELD_UP: Duration = Duration::from_millis(200);
 /// The ledger as a whole is overloaded once a quarter of its members are, within these bounds. No mark
@@ -53,6 +55,8 @@ struct Overload {
 pub struct Overloads {
     /// The sequencer stands for the whole ledger.
     members: BTreeMap<MemberId, Overload>,
+    /// Those that have [only just](RESUMES_WITHIN) ended.
+    ended: BTreeMap<MemberId, Overload>,
     /// When each participant was last connected.
     readers: BTreeMap<MemberId, Duration>,
     reviewed_at: Duration,
@@ -63,7 +67,10 @@ pub struct Overloads {
 impl Overloads {
     pub fn note(&mut self, now: Duration, since: Timestamp, member: MemberId) {
         let first = Overload { since, last_sign_at: now, marked_as_lasting: None };
-        let overload = self.members.entry(member).or_insert(first);
+        let overload = self
+            .members
+            .entry(member)
+            .or_insert_with(|| self.ended.remove(&member).unwrap_or(first));
         overload.since = overload.since.min(since);
         overload.last_sign_at = overload.last_sign_at.max(now);
     }
@@ -115,10 +122,11 @@ impl Overloads {
         let blind_for =
             (now - std::mem::replace(&mut self.reviewed_at, now)).saturating_sub(HELD_UP);
         self.readers.retain(|_, seen_at| now < *seen_at + AWAY_AFTER);
-        self.members.retain(|_, it| {
+        self.ended.extend(self.members.extract_if(.., |_, it| {
             it.last_sign_at = now.min(it.last_sign_at + blind_for);
-            now < it.last_sign_at + LASTS_FOR
-        });
+            now >= it.last_sign_at + LASTS_FOR
+        }));
+        self.ended.retain(|_, it| now < it.last_sign_at + RESUMES_WITHIN);
         self.note_whole_ledger();
     }
 

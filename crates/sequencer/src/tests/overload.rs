@@ -566,6 +566,17 @@ fn a_new_leader_marks_an_overload_even_for_a_member_that_has_yet_to_find_it() {
 }
 
 #[test]
+fn an_overload_has_lasted_even_if_its_signs_are_over_a_second_apart() {
+    let Market { mut world, .. } = Market::new();
+    for _ in 0..2 {
+        world.members[BUSY].outbox.set_saturated(true);
+        world.run_ms(1_500);
+    }
+    let last = world.members[WITNESS].read.last().unwrap();
+    assert_eq!(OverloadMark::of(last).unwrap().lasting(last.timestamp).count(), 1);
+}
+
+#[test]
 fn an_overload_is_marked_from_its_first_sign() {
     let Market { mut world, .. } = Market::new();
     world.members[BUSY].outbox.set_saturated(true);
