@@ -109,7 +109,11 @@ impl Reader {
             | Reply::NotApproved { .. }
             | Reply::Pending(_)
             | Reply::Retired(_) => {}
-            Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
+            Reply::Alive
+            | Reply::Recalled(_)
+            | Reply::Redirect(_)
+            | Reply::Refused(_)
+            | Reply::Broken(_) => {}
         }
         Ok(())
     }
