@@ -79,8 +79,6 @@ bucket is full is neither read nor written until its turn. A good token takes it
 
 **Cost.** A client that shares an address with a flood waits for its new connections, or has them closed. A flood from hundreds of addresses delays everybody's new connections.
 
-## What stays open
+## A member that writes to itself
 
-| hole | how far it got | what shows it |
-| --- | --- | --- |
-| A member that writes to itself faster than the store accepts has others' trades refused, and no alarm names it | Not attempted. The leader would have to know whose bytes the backlog is. The test has a store that takes nothing | `a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_work_refused` in `sequencer/src/tests/quotas.rs` |
+That is [bug 470](470-one-member-fills-the-backlog.md).

@@ -18,6 +18,7 @@ use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 use super::history::History;
 use super::list;
 use super::refill::Refill;
+use super::shares::Shares;
 use crate::archive::{Backups, Findings, Pruning, Review, Stored, Task, is_covered};
 use crate::consensus::StoreAccess;
 use crate::entry::{Boundary, Checkpoint};
@@ -159,6 +160,18 @@ impl Archiving {
             weight if weight - limit <= limit / 2 + (32 << 20) => Backlog::Full,
             _ => Backlog::Overflowing,
         }
+    }
+
+    /// `None` unless the object store is working, and far behind. No member is to blame for its absence.
+    pub fn shares<'a>(&self, history: &'a History) -> Option<Shares<'a>> {
+        let Retention { local_bytes, backlog_bytes, .. } = self.retention;
+        let is_slow = self.backlog_weight(history) > backlog_bytes / 4 && self.problem().is_none();
+        is_slow.then(|| Shares {
+            archived: history.written_through(self.archived_through),
+            closed_weight: history.closed_weight() - self.archived_weight,
+            local_bytes,
+            backlog_bytes,
+        })
     }
 
     fn backlog_weight(&self, history: &History) -> usize {

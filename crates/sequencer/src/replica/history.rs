@@ -12,6 +12,7 @@ use stream::{
 
 use super::once::OnceTags;
 use super::resends::Resends;
+use super::shares::Written;
 use crate::archive::{Job, Local, Task};
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
 use crate::lineage::{self, Epoch, Lineage, Placement};
@@ -34,6 +35,9 @@ pub struct History {
     /// Of the segments before those.
     pub spare: Spare,
     closed_weight: usize,
+    pub written: Written,
+    /// As that was where each segment in memory begins, the open one included.
+    written_before: VecDeque<Written>,
     registry: Vec<RegistryChange>,
     epochs: Vec<Epoch>,
 }
@@ -65,6 +69,8 @@ impl History {
             open: Segment::new(base.checkpoint, boundary),
             spare,
             closed_weight: 0,
+            written: Written::default(),
+            written_before: [Written::default()].into(),
             registry: base.registry,
             epochs: base.epochs,
         }
@@ -99,6 +105,8 @@ impl History {
             let (sender, class, common) = (origin.sender, record.class, record.common);
             let charge = Charge { timestamp, sender, class, common, parts: &record.parts };
             self.quotas.count(&charge, &self.policy);
+            let parts: usize = record.parts.iter().map(|(_, part)| part.len()).sum();
+            self.written.add(sender, stream::weight(common.len() + parts, record.parts.len()));
             if let Some(mark) = OverloadMark::decode(sender, common) {
                 self.last_mark = Some((timestamp, mark));
             }
@@ -117,6 +125,7 @@ impl History {
             let boundary = self.open.boundary().next(stamp.position, self.open.recipients());
             let next = Segment::new(Checkpoint { id: entry.id, stamp }, boundary);
             self.closed_weight += self.open.weight();
+            self.written_before.push_back(self.written.clone());
             self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
         }
         Ok(())
@@ -127,7 +136,15 @@ impl History {
     }
 
     pub fn forget_oldest_segment(&mut self) {
-        self.closed_weight -= self.closed.pop_front().map_or(0, |segment| segment.weight());
+        if let Some(segment) = self.closed.pop_front() {
+            self.closed_weight -= segment.weight();
+            self.written_before.pop_front();
+        }
+    }
+
+    /// What had been written by the last end of a segment that is no later than `time`.
+    pub fn written_through(&self, time: Timestamp) -> &Written {
+        &self.written_before[self.closed.partition_point(|it| it.through().offset <= time)]
     }
 
     /// Where the segments in memory begin. All before it is archived.

@@ -25,6 +25,7 @@ use super::overloads::Overloads;
 use super::previews::Previews;
 use super::resends::Resends;
 use super::roll::Roll;
+use super::shares::{Shares, Written};
 use super::unread::{PATIENCE, Unread};
 use crate::Retention;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
@@ -60,6 +61,8 @@ const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
 /// Long enough for a monitor to see the alarm that one submission has raised.
 const LAGGARD_NAMED_FOR: Duration = Duration::from_secs(30);
+/// A member that writes too much for the store is held at nearly every entry, so this alarm need not linger.
+const HELD_NAMED_FOR: Duration = Duration::from_secs(5);
 /// A mediator that is further behind than this has no use for previews.
 const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 
@@ -113,14 +116,17 @@ pub struct Leader {
     pub overloads: Overloads,
     /// When a submission was last passed over because each member was behind, and the spare room full.
     passed_over_for: BTreeMap<MemberId, Duration>,
+    /// When each member last had to wait for its share of the archive's backlog.
+    held_for_the_store: BTreeMap<MemberId, Duration>,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
     previews: Previews,
-    /// These three include what is in flight.
+    /// These four include what is in flight.
     resends: Resends,
     policy: Policy,
     quotas: Quotas,
+    written: Written,
     tip: Stamp,
     retention: Retention,
     open_segment_weight: usize,
@@ -151,6 +157,7 @@ impl Leader {
             refused_at: None,
             overloads: Overloads::default(),
             passed_over_for: BTreeMap::new(),
+            held_for_the_store: BTreeMap::new(),
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -158,6 +165,7 @@ impl Leader {
             resends: history.resends.clone(),
             policy: history.policy.clone(),
             quotas: history.quotas.clone(),
+            written: history.written.clone(),
             tip: history.head.in_new_epoch(epoch),
             retention,
             open_segment_weight: history.open.weight(),
@@ -360,6 +368,12 @@ impl Leader {
         recent.map(|(member, _)| *member).collect()
     }
 
+    /// The members that have lately filled their [shares](Shares).
+    pub fn held_for_the_store(&self, now: Duration) -> Vec<MemberId> {
+        let recent = self.held_for_the_store.iter().filter(|(_, at)| now < **at + HELD_NAMED_FOR);
+        recent.map(|(member, _)| *member).collect()
+    }
+
     /// See [`Quotas::running_low`].
     pub fn running_low(&self) -> Vec<MemberId> {
         self.quotas.running_low(self.last_timestamp(), &self.policy)
@@ -372,6 +386,7 @@ impl Leader {
         time: Timestamp,
         index: u64,
         history: &History,
+        shares: Option<Shares>,
         connections: &mut Connections,
     ) -> Vec<u8> {
         // Time alone may have made room.
@@ -392,14 +407,26 @@ impl Leader {
         {
             self.replay_next(&mut draft);
         }
+        let unclosed_weight =
+            history.open.weight() + self.in_flight.iter().map(|it| it.weight).sum::<usize>();
         while self.backlog < Backlog::Full
             && taken_weight < MAX_ENTRY_WEIGHT
             && !draft.is_ended()
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
-            let awaited = self.find_room(timestamp, sender, &waiting.submission).err();
-            if waiting.submission.class == Class::Starts
+            let Submission { class, expires_at, .. } = waiting.submission;
+            let (written, weight) =
+                ((&self.written, unclosed_weight + taken_weight), waiting.submission.weight());
+            let is_over = |shares: &Shares| !shares.allow(written, sender, class, weight);
+            let lacks_share = timestamp <= expires_at && shares.as_ref().is_some_and(is_over);
+            let awaited = if lacks_share {
+                self.held_for_the_store.insert(sender, now);
+                Some(MemberId::SEQUENCER)
+            } else {
+                self.find_room(timestamp, sender, &waiting.submission).err()
+            };
+            if class == Class::Starts
                 && let Some(inlet) = self.inlets.get_mut(&waiting.connection)
             {
                 // Nearly all of a member's work needs itself and the mediator, so none could pass.
@@ -408,14 +435,14 @@ impl Leader {
                 let reader = awaited.filter(|it| others.contains(it) && *it != sender);
                 inlet.awaited = reader.map(|reader| (reader, since));
             }
-            if let Some(awaited) = awaited.filter(|it| may_wait_for(*it, &waiting)) {
+            // Nothing of its sender's could go in its place, so even an urgent one waits for the share.
+            if let Some(awaited) = awaited.filter(|it| lacks_share || may_wait_for(*it, &waiting)) {
                 self.queue.hold(waiting, awaited);
                 continue;
             }
             let Waiting { connection, origin, premise, submission, .. } = waiting;
-            settles.push((connection, submission.class.into(), submission.weight()));
-            taken_weight += submission.weight();
-            let class = submission.class;
+            settles.push((connection, class.into(), weight));
+            taken_weight += weight;
             let tagged = submission.once.map(|tag| Tagged { timestamp, sender, tag });
             let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
             // An envelope for somebody who is no member would never be covered by a backup.
@@ -440,6 +467,7 @@ impl Leader {
                 self.resends.insert(Reached { timestamp, origin, class });
                 tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
                 self.quotas.count(&charge(timestamp, sender, &submission), &self.policy);
+                self.written.add(sender, weight);
                 if class == Class::Registry {
                     self.policy.amend(&submission);
                 }
@@ -570,22 +598,20 @@ impl Leader {
         (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
         self.overloads.add_reader(now, inlet.member);
         let oldest = self.queue.oldest_starts(inlet.member);
-        let has_waited = |span| oldest.is_some_and(|it| now >= it.since + span);
-        let (mut paces, mut shed_after) = (self.paces.clone(), SHED_AFTER);
-        for (reader, per_s) in self.unread.limits(now, inlet.member) {
-            match paces.binary_search_by_key(&reader, |it| it.reader) {
-                Ok(index) => paces[index].per_s = paces[index].per_s.min(per_s),
-                Err(index) => paces.insert(index, Pace { reader, per_s, is_swamped: true }),
-            }
-            // The limit ends this wait, so the member's work for other readers need not be turned away.
-            if oldest.is_some_and(|it| it.submission.parts.iter().any(|(to, _)| *to == reader)) {
-                shed_after = SHED_AFTER + PATIENCE;
-            }
-        }
         let limited = BTreeMap::from_iter(self.unread.limits(now, inlet.member));
         let lags = |reader| limited.contains_key(&reader) || !self.roll.is_present(reader);
         let blocked_by =
             inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
+        // The member is about to end that wait, so its work for other readers need not be turned away.
+        let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
+        let has_waited = |span| oldest.is_some_and(|it| now >= it.since + span + grace);
+        let mut paces = self.paces.clone();
+        for (&reader, &per_s) in &limited {
+            match paces.binary_search_by_key(&reader, |it| it.reader) {
+                Ok(index) => paces[index].per_s = paces[index].per_s.min(per_s),
+                Err(index) => paces.insert(index, Pace { reader, per_s, is_swamped: true }),
+            }
+        }
         inlet.may_recall |= blocked_by.is_some();
         inlet.laggards.extend(blocked_by.map(|(reader, _)| reader));
         let mut credits = Vec::new();
@@ -604,7 +630,7 @@ impl Leader {
             settled: inlet.settled,
             time,
             epoch: self.tip.position.epoch,
-            shedding: self.backlog != Backlog::Clear || has_waited(shed_after),
+            shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
             paces,
             credits,

@@ -148,7 +148,8 @@ impl Market {
         let meant: Vec<_> = self.trades.iter().filter(|it| is_meant(it)).collect();
         let touched = meant.iter().filter(|it| it.stops > 0 || it.wait_ms() > longest_ms);
         assert!(meant.len() > 100);
-        assert_eq!(touched.count(), 0, "of {}", meant.len());
+        let touched = Vec::from_iter(touched.map(|it| (it.due_ms, it.stops, it.wait_ms())));
+        assert_eq!(touched, [], "of {}", meant.len());
     }
 }
 

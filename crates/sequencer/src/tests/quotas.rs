@@ -149,7 +149,6 @@ fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has
 
 /// It stays within its quota, which takes no account of what the object store accepts.
 #[test]
-#[should_panic(expected = "known issue 417")]
 fn a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_work_refused() {
     let mut world = World::new(3, Retention { backlog_bytes: 512 << 10, ..SMALL }, 0);
     let [flooder, other] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
@@ -163,6 +162,53 @@ fn a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_wo
         world.run_ms(20);
         let sent = world.members[other].outbox.send(submission(Class::Starts, "trade", &[3]));
         let alarms = world.health(leader).alarms;
-        assert!(sent.is_ok(), "known issue 417: {sent:?}, with the alarms {alarms:?}");
+        assert!(sent.is_ok(), "{sent:?}, with the alarms {alarms:?}");
     }
+    assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().ends_with("from member-2"));
+}
+
+#[test]
+fn nor_in_another_lane_and_it_goes_on_once_the_store_has_caught_up() {
+    for class in [Class::Starts, Class::Finishes, Class::Urgent] {
+        let mut world = World::new(3, Retention { backlog_bytes: 2 << 20, ..SMALL }, 0);
+        let [flooder, other] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+        world.say(flooder, "ready");
+        world.all_ready();
+        world.slow_uploader = Some(world.leader());
+        (0..100).for_each(|_| world.send(flooder, submission(class, vec![0; 64 << 10], &[2])));
+        world.run_ms(2_000);
+        assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().ends_with("from member-2"));
+        world.say(other, "trade");
+        assert!(!world.members[flooder].outbox.is_empty(), "{class:?}");
+        if class == Class::Starts {
+            world.send(flooder, submission(Class::Urgent, "cancellation", &[2]));
+            world
+                .until("it has cancelled", |world| world.members[flooder].has_read("cancellation"));
+        }
+        world.slow_uploader = None;
+        let leader = world.leader();
+        world.restart(leader, |_, _| {});
+        world.until("the flood is over", |world| world.members[flooder].outbox.is_empty());
+    }
+}
+
+/// Or an issuer would go on honouring a mandate that its grantor's node had revoked.
+#[test]
+fn an_urgent_submission_that_is_over_its_share_of_the_backlog_waits_and_is_not_passed_over() {
+    let mut world = World::new(3, Retention { backlog_bytes: 2 << 20, ..SMALL }, 0);
+    let [grantor, issuer] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(grantor, "ready");
+    world.all_ready();
+    let leader = world.leader();
+    world.slow_uploader = Some(leader);
+    (0..40).for_each(|_| world.send(grantor, submission(Class::Finishes, vec![0; 64 << 10], &[2])));
+    world.run_ms(2_000);
+    let mut revocation = submission(Class::Urgent, "revocation", &[2, 3]);
+    revocation.parts[0].1 = vec![0; 128 << 10].into();
+    world.send(grantor, revocation);
+    world.run_ms(200);
+    assert!(!world.members[issuer].has_read("revocation"));
+    world.slow_uploader = None;
+    world.restart(leader, |_, _| {});
+    world.until("the issuer is told", |world| world.members[issuer].has_read("revocation"));
 }
