@@ -10,7 +10,9 @@
 //!
 //! **Why none is starved:** an attempt that needs a silent member is [parked](parking) and has no appointment.
 //! A rescan has its own queue and a share of every period, however many repeats are turned away.
+//! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
 
+mod line;
 mod parking;
 mod waitlists;
 
@@ -22,6 +24,7 @@ use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
 use stream::{Congestion, MemberId, Shut, Submission, Work};
 
+use self::line::{Line, Ticket};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::dossier::{Chore, Dossier};
@@ -53,6 +56,7 @@ pub struct Diary {
     appointments: BTreeMap<Case, (Offset, Kind)>,
     by_due: [BTreeSet<(Offset, Case)>; QUEUES],
     parking: Parking,
+    line: Line,
     /// The attempts that overload has turned away, by when it first did.
     held_back: BTreeSet<(Offset, Case)>,
     /// Where the rescan that is under way goes on, and whether another must begin after it.
@@ -74,6 +78,15 @@ enum Kind {
     HeldBack(Offset),
     /// By a rescan.
     Found,
+}
+
+/// What a look at a case comes to.
+enum Finding {
+    Nothing,
+    /// With a ticket, it is an attempt.
+    Message(Submission, Work, Option<Ticket>),
+    /// An older attempt has just been turned away.
+    MustWait(Ticket),
 }
 
 const NEWS: usize = 0;
@@ -98,6 +111,7 @@ impl Diary {
             appointments: BTreeMap::new(),
             by_due: Default::default(),
             parking: Parking::default(),
+            line: Line::default(),
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
@@ -111,13 +125,18 @@ impl Diary {
     /// The case has changed, and next has something to send at that offset, if at all.
     pub fn set(&mut self, case: &Case, due: Option<Offset>) {
         let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
-        due.into_iter().for_each(|due| self.put(case.clone(), due, kind));
+        match due {
+            Some(due) => self.put(case.clone(), due, kind),
+            None => self.line.leave(case),
+        }
     }
 
     pub fn on_congestion(&mut self, congestion: Congestion, context: &Context, now: Offset) {
         for parked in self.parking.release(|member| !congestion.is_silent(member)) {
             self.wants_rescan |= parked.has_overflowed;
-            for case in parked.cases {
+            self.line.begin_period();
+            for (case, ticket) in parked.cases {
+                self.line.join(&case, ticket);
                 if !self.appointments.contains_key(&case) {
                     self.put(case, now, Kind::Repeat);
                 }
@@ -139,7 +158,8 @@ impl Diary {
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.waitlists.is_due(now)
-            || (self.wants_rescan || self.rescan_from.is_some()) && self.period_ends <= now
+            || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
+                && self.period_ends <= now
     }
 
     pub fn report_overload(
@@ -174,15 +194,24 @@ impl Diary {
         if self.period_ends <= now {
             self.period_ends = now.plus(PERIOD);
             (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
+            self.line.begin_period();
             self.rescan(db, now)?;
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };
             let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
             let since = self.strike(&case).unwrap_or(now);
-            let (submission, work) = match self.look(db, &desk, &case, has_turn, rng) {
-                Ok(Some(message)) => message,
-                Ok(None) => continue,
+            self.line.leave(&case);
+            let (submission, work, ticket) = match self.look(db, &desk, &case, has_turn, rng) {
+                Ok(Finding::Message(submission, work, ticket)) => (submission, work, ticket),
+                Ok(Finding::MustWait(ticket)) => {
+                    sends += self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
+                    if sends >= SENDS_PER_BATCH {
+                        break;
+                    }
+                    continue;
+                }
+                Ok(Finding::Nothing) => continue,
                 Err(DeskError::Problem(_)) => {
                     self.put(case, now.plus(TRY_AGAIN_AFTER), Kind::Repeat);
                     continue;
@@ -191,31 +220,50 @@ impl Diary {
             };
             // Its coming back changes the case. Only its expiry shows that it was lost.
             let lost_at = submission.expires_at;
-            let is_attempt = matches!(work, Work::Promised(_));
+            let is_attempt = ticket.is_some();
             let sent =
                 send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
             self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(sent.is_err());
-            match sent {
-                Ok(()) => self.put(case, lost_at, Kind::Repeat),
+            match (sent, ticket) {
+                (Ok(()), _) => self.put(case, lost_at, Kind::Repeat),
                 // The time to retry is for those who bring new work, and this goes ahead of theirs.
-                Err(Shut::Overloaded(_)) if is_attempt => {
-                    if lost_at.since(now) <= WARN_WITHIN
-                        && let Some(dossier) = Dossier::read(db, &case)?
-                        && !dossier.life.is_held_back
-                        && let Ok(warning) = desk.word(&dossier, Word::HeldBack)
-                    {
-                        let _ = send(warning, Work::Unpaced);
-                    }
-                    self.put(case, now.plus(PERIOD), Kind::HeldBack(since));
+                (Err(Shut::Overloaded(_)), Some(ticket)) => {
+                    self.line.note_refusal(&ticket, &self.reporter.congestion.paced);
+                    self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
                 }
-                Err(shut) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
+                (Err(shut), _) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
             }
             sends += 1;
-            if sends == SENDS_PER_BATCH {
+            if sends >= SENDS_PER_BATCH {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Puts an attempt in line. It warns the sides if time is short, and returns how many messages that took.
+    fn hold_back(
+        &mut self,
+        db: &dyn Read,
+        desk: &Desk,
+        case: Case,
+        (ticket, since): (Ticket, Offset),
+        send: &mut impl FnMut(Submission, Work) -> Result<(), Shut>,
+    ) -> Result<usize, StoreError> {
+        let Some(dossier) = Dossier::read(db, &case)? else { return Ok(0) };
+        let (now, warn_at) = (desk.offset(), dossier.life.term.end().minus(WARN_WITHIN));
+        let warns = warn_at <= now && !dossier.life.is_held_back;
+        if warns && let Ok(warning) = desk.word(&dossier, Word::HeldBack) {
+            let _ = send(warning, Work::Unpaced);
+        }
+        self.line.join(&case, ticket);
+        let again = now.plus(TRY_AGAIN_AFTER);
+        self.put(
+            case,
+            if now < warn_at { again.min(warn_at) } else { again },
+            Kind::HeldBack(since),
+        );
+        Ok(usize::from(warns))
     }
 
     /// Returns a case, and whether it is its turn at the funds that it has been waiting for.
@@ -235,6 +283,9 @@ impl Diary {
             self.rescan_share -= 1;
             return Ok(Some(found));
         }
+        if let Some(held_back) = self.line.next() {
+            return Ok(Some((held_back, false)));
+        }
         if let Some(news) = due(NEWS) {
             return Ok(Some(news));
         }
@@ -249,33 +300,44 @@ impl Diary {
         case: &Case,
         has_turn: bool,
         rng: &mut impl CryptoRng,
-    ) -> Result<Option<(Submission, Work)>, DeskError> {
+    ) -> Result<Finding, DeskError> {
         let now = desk.offset();
         let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
-        let Some(dossier) = dossier else { return Ok(None) };
+        let Some(dossier) = dossier else { return Ok(Finding::Nothing) };
         let found = dossier.assess(db, desk.context(), has_turn, now)?;
         if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
             // Its last turn may have been lost.
             self.waitlists.join(resource.clone(), (need, case.1.clone()));
             self.waitlists.stir(&resource);
         }
-        if matches!(found.next, Some((_, Chore::Assemble)))
-            && let Some(silent) = (found.needed_members.iter().chain([&MemberId::MEDIATOR]))
-                .find(|it| self.reporter.congestion.is_silent(**it))
-        {
-            self.parking.park(*silent, case);
-            return Ok(None);
+        let ticket = matches!(found.next, Some((_, Chore::Assemble))).then(|| Ticket {
+            filed_at: dossier.life.filed_at,
+            needed_members: found.needed_members.clone(),
+        });
+        if let Some(ticket) = &ticket {
+            let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
+            if let Some(silent) = needed.find(|it| self.reporter.congestion.is_silent(**it)) {
+                self.parking.park(*silent, case, ticket.clone());
+                return Ok(Finding::Nothing);
+            }
+            if self.line.must_wait(&ticket.needed_members) {
+                return Ok(Finding::MustWait(ticket.clone()));
+            }
         }
         match found.next {
-            Some((due, chore)) if due <= now => return desk.do_chore(&dossier, chore, rng),
+            Some((due, chore)) if due <= now => {
+                if let Some((submission, work)) = desk.do_chore(&dossier, chore, rng)? {
+                    return Ok(Finding::Message(submission, work, ticket));
+                }
+            }
             // The core has yet to hear that the funds have come, or that they have gone.
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
-                return Ok(Some((desk.recount(&dossier)?, Work::Unpaced)));
+                return Ok(Finding::Message(desk.recount(&dossier)?, Work::Unpaced, None));
             }
             Some((due, _)) => self.put(case.clone(), due, Kind::News),
             None => {}
         }
-        Ok(None)
+        Ok(Finding::Nothing)
     }
 
     /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by

@@ -506,7 +506,7 @@ impl Stage {
     }
 }
 
-/// A node as its commands see it. Nobody is silent here.
+/// A node as its commands see it. They take nobody to be silent.
 struct Host<'a> {
     node: &'a Node,
     door: Door<'a>,

@@ -320,3 +320,27 @@ fn an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_h
         assert_eq!(told(&stage, end), expected, "{given_before_ms} and {ends_after_ms} ms");
     }
 }
+
+/// The ids sort the other way round, and the last few are given while the others are held back.
+#[test]
+fn attempts_that_a_silence_or_a_pace_has_held_back_go_oldest_first() {
+    let (mut stage, minute) = (funded(), Some(Duration::from_secs(60)));
+    let names = Vec::from_iter((0..60).rev().map(|number| format!("c/t{number:02}")));
+    let give = |stage: &mut Stage, name: &String| {
+        stage.coordinate_within(minute, name, &["a", "b"]).unwrap();
+        stage.instruct_within(minute, "a", trade(name, "a pays b 1 EUR")).unwrap();
+        stage.instruct_within(minute, "b", trade(name, "a pays b 1 EUR")).unwrap();
+        pass(stage, 1);
+    };
+    stage.silence("mint", true);
+    names[..50].iter().for_each(|name| give(&mut stage, name));
+    stage.pace_one("c", "mint", Some(20));
+    stage.silence("mint", false);
+    for name in &names[50..] {
+        pass(&mut stage, 10);
+        give(&mut stage, name);
+    }
+    pass(&mut stage, 400);
+    let tried_at = |name: &String| stage.instruction("c", name).unwrap().attempts[0].requested_at;
+    assert!(names.iter().map(tried_at).is_sorted());
+}

@@ -3,10 +3,11 @@
 //! An attempt that is parked costs nothing until its member is back, and takes no room from those that
 //! wait for another. Any beyond [`MAX_PARKED`] are left to a rescan.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use stream::MemberId;
 
+use super::line::Ticket;
 use crate::schema::Case;
 
 /// For each member.
@@ -18,15 +19,15 @@ pub struct Parking(BTreeMap<MemberId, Parked>);
 #[derive(Default)]
 pub struct Parked {
     /// Some may have ended since.
-    pub cases: BTreeSet<Case>,
+    pub cases: BTreeMap<Case, Ticket>,
     pub has_overflowed: bool,
 }
 
 impl Parking {
-    pub fn park(&mut self, member: MemberId, case: &Case) {
+    pub fn park(&mut self, member: MemberId, case: &Case, ticket: Ticket) {
         let parked = self.0.entry(member).or_default();
         if parked.cases.len() < MAX_PARKED {
-            parked.cases.insert(case.clone());
+            parked.cases.insert(case.clone(), ticket);
         } else {
             parked.has_overflowed = true;
         }

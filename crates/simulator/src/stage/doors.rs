@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stream::wire::{Pace, Reply, Status};
-use stream::{MemberId, Outbox, Outline, Route, Shut, Submission, Timestamp, Work};
+use stream::{Attendance, MemberId, Outbox, Outline, Route, Shut, Submission, Timestamp, Work};
 
 use super::{NODES, Stage, member};
 
@@ -13,6 +13,7 @@ pub struct Doors {
     /// By sender.
     paces: BTreeMap<MemberId, Vec<Pace>>,
     outboxes: BTreeMap<MemberId, Outbox>,
+    attendance: Option<Attendance>,
 }
 
 /// One node's, at one moment.
@@ -30,6 +31,7 @@ impl Doors {
             ..Status::default()
         };
         outbox.receive(now, Reply::Status(status));
+        self.attendance.iter().for_each(|it| outbox.receive(now, Reply::Attendance(it.clone())));
         Door(outbox, now)
     }
 }
@@ -52,6 +54,12 @@ impl Stage {
     /// From now on each node may send this one so many envelopes a second, as if it were overloaded.
     pub fn pace(&mut self, name: &str, per_s: Option<u32>) {
         NODES.into_iter().for_each(|sender| self.pace_one(sender, name, per_s));
+    }
+
+    /// The leader strikes this node off, or takes it back. The node itself carries on.
+    pub fn silence(&mut self, name: &str, is_silent: bool) {
+        let present = NODES.into_iter().filter(|it| !is_silent || *it != name).map(member);
+        self.doors.attendance = Some(present.chain([MemberId::MEDIATOR]).collect());
     }
 
     /// As when a node's own share of the log is full, which no other is told.
