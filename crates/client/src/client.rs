@@ -249,6 +249,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn has_twins(&self) -> bool {
+        self.shared.replicas.len() > 1
+    }
+
     pub(crate) fn turn(&self) -> usize {
         self.shared.turn.load(Relaxed)
     }

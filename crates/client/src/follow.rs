@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Allegement, InstructionChange, Offset, Party, Problem, Update};
+use ledger::{Allegement, Code, InstructionChange, Offset, Party, Problem, Update};
+use tokio::time::Instant;
 use tonic::Streaming;
 
 use crate::client::rpc;
@@ -18,6 +19,9 @@ use crate::{Client, problems};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After each silence we wait twice as long, up to here, lest a large batch never get through.
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// A replica keeps history for its own streams alone. So a stream that has moved to a twin, which has
+/// pruned what it needs, tries for this long to get back.
+const FIND_HISTORY_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UpdateBatch {
@@ -82,7 +86,8 @@ impl Client {
         let (silence, stalled_for) = (self.allowed_silence(), Duration::ZERO);
         let (client, request) =
             (self.clone(), v1::FollowUpdatesRequest { party: party.to_string(), ..wanted });
-        let follower = Follower { client, request, after, open: None, silence, stalled_for };
+        let follower =
+            Follower { client, request, after, open: None, silence, stalled_for, has_moved: false };
         let batches = stream::try_unfold(follower, |mut follower| async move {
             Ok(Some((follower.next().await?, follower)))
         });
@@ -104,15 +109,24 @@ struct Follower {
     /// How long we have waited on this stream since its offset last moved. A replica that is cut
     /// off from the log is as good as frozen, though its heartbeats still come.
     stalled_for: Duration,
+    /// Whether some replica has served it.
+    has_moved: bool,
 }
 
 impl Follower {
     async fn next(&mut self) -> Result<UpdateBatch, Problem> {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut pruned_at) = (Backoff::default(), None);
+        let may_be_kept = self.has_moved && self.client.has_twins();
+        let mut is_worth_a_try = |problem: &Problem| {
+            problem.retryable()
+                || problem.code == Code::HistoryPruned
+                    && may_be_kept
+                    && pruned_at.get_or_insert_with(Instant::now).elapsed() < FIND_HISTORY_WITHIN
+        };
         loop {
             match self.receive().await {
                 Ok(batch) => return self.accept(batch),
-                Err(problem) if !problem.retryable() => return Err(problem),
+                Err(problem) if !is_worth_a_try(&problem) => return Err(problem),
                 Err(problem) => {
                     tracing::debug!(%problem, "resuming the updates");
                     if let Some((_, turn)) = self.open.take() {
@@ -136,7 +150,7 @@ impl Follower {
                 closed.insert((stream, self.client.turn()))
             }
         };
-        let started_at = tokio::time::Instant::now();
+        let started_at = Instant::now();
         let allowed = self.silence.saturating_sub(self.stalled_for);
         let received = tokio::time::timeout(allowed, stream.message()).await;
         self.stalled_for += started_at.elapsed();
@@ -156,7 +170,7 @@ impl Follower {
     fn accept(&mut self, batch: v1::UpdateBatch) -> Result<UpdateBatch, Problem> {
         let offset = Offset(batch.offset);
         if offset > self.after {
-            self.after = self.client.observe(batch.offset);
+            (self.after, self.has_moved) = (self.client.observe(batch.offset), true);
             (self.silence, self.stalled_for) = (self.client.allowed_silence(), Duration::ZERO);
         }
         let allegements = try_convert_all(batch.allegements)?;

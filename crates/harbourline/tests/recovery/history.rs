@@ -175,3 +175,29 @@ async fn the_disk_and_the_backups_shrink_once_history_has_gone() {
     let bought = (TRADES * MAX_LEGS) as u64;
     assert_eq!(balance(test.cluster(), "bank-c", "EUR", last).await, bought);
 }
+
+/// Its node comes back with more than its history to catch up on, and the client is not the first to know.
+#[tokio::test]
+async fn a_node_that_was_away_keeps_what_its_clients_have_had_no_chance_to_read() {
+    let test = forgetful_market(2).await;
+    let client = test.client("bank-a").await;
+    let paid =
+        commit(test.cluster(), trade("bank-a", "paid", vec![leg("bank-a", "bank-c", "EUR", 1)]));
+    let paid = paid.await;
+    test.nodes.kill("bank-a").unwrap();
+    let other = test.client("bank-c").await;
+    let after_s = |offset: Offset, seconds| offset.plus(Duration::from_secs(seconds));
+    let much_later = async || other.offset().await.ok().filter(|it| *it > after_s(paid.offset, 4));
+    eventually("the history has passed", much_later).await;
+    test.bring_up("bank-a").await;
+    // By then it has swept at least once.
+    let back_at = other.offset().await.unwrap();
+    eventually("a second has passed", async || {
+        other.offset().await.ok().filter(|it| *it > after_s(back_at, 1))
+    })
+    .await;
+    let mut stream = client.follow(&party("bank-a"), Offset(paid.offset.0 - 1));
+    assert_eq!(stream.next().await.unwrap().unwrap().updates[0].offset, paid.offset);
+    drop(stream);
+    pruned(&client, "bank-a", paid.offset).await;
+}

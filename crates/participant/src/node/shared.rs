@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::cursors::Cursors;
 use super::flusher::Flusher;
 use super::metrics::{METRICS, count_stop};
 use super::mirror::Mirror;
@@ -39,6 +40,7 @@ pub struct Shared {
     /// What the object store has told this run of the replicas' `history_seconds`, once it has.
     pub periods: watch::Sender<Option<Periods>>,
     pub signals: Arc<Signals>,
+    pub cursors: Cursors,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
     started: Instant,
@@ -97,6 +99,7 @@ impl Shared {
             health,
             offset,
             signals,
+            cursors: Cursors::default(),
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
             clock: Mutex::default(),
@@ -179,6 +182,10 @@ impl Shared {
             // So that the streams end at once.
             self.signals.beat();
         }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.read().is_some()
     }
 
     /// Asks a desk that reflects everything the node has read so far.

@@ -20,7 +20,7 @@ use super::Config;
 use super::backups::open_with_seed_file;
 use super::merger::MAX_REST;
 use super::shared::Shared;
-use crate::schema::PERIODS;
+use crate::schema::{PERIODS, POSITION};
 use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
@@ -98,7 +98,11 @@ impl Sweeper {
                     break longest;
                 }
             };
-            self.sweep(disk, state, history, longest).await?;
+            let read =
+                POSITION.get(&*disk.snapshot(), &())?.map_or(Offset::ZERO, |(_, it)| it.offset);
+            let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let now = shared.cursors.begin_sweep(now.min(read), shared.is_serving());
+            self.sweep(disk, state, now, history, longest).await?;
         }
     }
 
@@ -123,10 +127,10 @@ impl Sweeper {
         &self,
         disk: &LsmStore,
         state: &State,
+        now: Offset,
         history: Duration,
         longest: Option<Duration>,
     ) -> Result<(), StoreError> {
-        let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         if longest != Some(history) {
             let horizon = Sweep::begin(&*disk.snapshot(), now, history)?.horizon();
             let mut own = self.own_horizon.lock();

@@ -11,6 +11,7 @@ use stream::Abandoned;
 use tonic::Status;
 
 use super::Caller;
+use crate::node::cursors::Cursor;
 use crate::node::shared::Shared;
 use crate::node::signals::Listener;
 use crate::{Subscription, Topic};
@@ -29,9 +30,9 @@ pub async fn follow_updates(
     let mut topics = vec![Topic::Updates(party.clone()), Topic::Heartbeat];
     topics.extend(wanted.instructions.then(|| Topic::Instructions(party.clone())));
     let (shared, listener) = (shared.clone(), shared.signals.listen(topics));
-    let (abandoned, is_behind) = (None, true);
+    let (abandoned, cursor, is_behind) = (None, None, true);
     let follower =
-        Follower { shared, caller, party, wanted, listener, after, abandoned, is_behind };
+        Follower { shared, caller, party, wanted, listener, after, cursor, abandoned, is_behind };
     let batches = try_unfold(Box::new(follower), async |mut follower| {
         Ok(Some((follower.next().await.map_err(to_status)?, follower)))
     });
@@ -45,6 +46,8 @@ struct Follower {
     wanted: Subscription,
     listener: Listener,
     after: Offset,
+    /// From the first batch on, so that a stream which is refused holds nothing.
+    cursor: Option<Cursor>,
     /// As the node knew them at the last batch, if there has been one.
     abandoned: Option<Arc<[Abandoned]>>,
     is_behind: bool,
@@ -70,6 +73,7 @@ impl Follower {
             Ok((desk.news(&self.party, self.after, self.wanted)?, desk.offset()))
         })?;
         (self.after, self.is_behind) = (news.through, news.through != offset);
+        self.cursor.get_or_insert_with(|| self.shared.cursors.open(self.after)).advance(self.after);
         let batch = v1::UpdateBatch {
             updates: convert_all(news.updates),
             offset: news.through.0,
