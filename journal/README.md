@@ -214,6 +214,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 419: [a tenant could fill the object server's memory](419-a-tenant-fills-the-object-servers-memory.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
+- 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)
 - 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)
 - 481: [a restart made a node forget that it had lost its records of revocations](481-a-restart-hid-that-both-records-were-lost.md)
 - 482: [an old disk's journal of revocations outranked a damaged copy in the object store](482-an-old-disk-outranked-a-damaged-copy.md)

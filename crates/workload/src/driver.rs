@@ -140,6 +140,8 @@ pub async fn replay(
     context.auditor = testbed.auditor.clone();
     let (context, mut others) = (Arc::new(context), earlier.commits);
     note_as_sent(&context, &others);
+    // The set-up may take longer than the nodes keep their history.
+    let share = Share::new(context.clone(), earlier.until);
     let set_up = setup::run(&context, &mut others).await;
     // A node's last words say more than a call that it did not answer.
     set_up.map_err(|error| testbed.crash().map_or(error, ReplayError::from))?;
@@ -150,8 +152,7 @@ pub async fn replay(
     let opening = Opening { others: keys, earlier: earlier.until, head: context.head() };
     let caught_up = testbed.all_catch_up(opening.head.0).await;
     caught_up.map_err(|message| ReplayError::new("NOT_READY", message))?;
-    let share = Share::open(context.clone(), opening.clone());
-    let (share, ()) = tokio::try_join!(share, crew.open(parts, &opening, began))?;
+    tokio::try_join!(share.open(&opening), crew.open(parts, &opening, began))?;
     let disks = Disks::read(&testbed).await;
     let (before, offset) = ((Meters::read(&testbed).await, disks), now(&context).await?);
     drop(settling);
@@ -173,9 +174,8 @@ pub async fn replay(
     let ended_at = Instant::now();
 
     let closing = progress::spinner("closing");
-    let offset = closing_offset(&testbed, &played).max(context.head());
-    let mut failures = Vec::from_iter(testbed.all_catch_up(offset.0).await.err());
-    let offset = failures.is_empty().then_some(offset);
+    let offset = catch_up_to_close(&testbed, &context, closing_offset(&testbed, &played)).await;
+    let (mut failures, offset) = (Vec::from_iter(offset.clone().err()), offset.ok());
     let (mut closed, elsewhere) = tokio::join!(share.close(offset), crew.close(offset));
     let assistants = crew.merge(&context, elsewhere?, &mut closed).await?;
     let (recording, failed) = closed;
@@ -216,9 +216,22 @@ fn closing_offset(testbed: &Testbed, played: &[Played]) -> Offset {
     decided_by.chain(played.iter().map(|it| it.head)).max().unwrap_or_default()
 }
 
+/// Returns an offset from `least` on that every node has reached. It is a recent one, since the first nodes
+/// may prune an offset while the last is still on its way there.
+async fn catch_up_to_close(
+    testbed: &Testbed,
+    context: &Context,
+    least: Offset,
+) -> Result<Offset, String> {
+    testbed.all_catch_up(least.max(context.head()).0).await?;
+    let offset = least.max(context.head());
+    testbed.all_catch_up(offset.0).await.map(|()| offset)
+}
+
 /// Somebody sent the earlier trades, and what they were told is not known.
 fn note_as_sent(context: &Context, earlier: &[Trade]) {
     for (place, trade) in earlier.iter().enumerate() {
+        context.add_other(place, trade.submitter, trade.id.clone());
         context.scribe.note(Note::Answer(Answer {
             trade: index_of_other(&context.trace, place),
             party: trade.submitter,

@@ -105,7 +105,11 @@ async fn open(
     let hosts = Host::connect_all(&cluster, &trace.world).await?;
     let context = Arc::new(Context::new(trace, hosts, part, scratch.clone(), epoch));
     now(&context).await?;
-    Share::open(context, opening).await
+    for (place, (submitter, id)) in opening.others.iter().enumerate() {
+        context.add_other(place, *submitter, id.clone());
+    }
+    let share = Share::new(context, opening.earlier);
+    share.open(&opening).await.map(|()| share)
 }
 
 fn lend_disk(link: &Link, scratch: &Scratch, epoch: Instant) -> Result<(), ReplayError> {

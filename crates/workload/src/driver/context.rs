@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 use client::{Client, Profile};
 use cluster::Cluster;
 use ledger::{Code, Offset, Problem};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
 use tokio::sync::Semaphore;
 
 use super::ReplayError;
 use super::names::{Ids, Names};
 use super::scribe::{Note, Scribe};
-use super::share::Part;
+use super::share::{Part, index_of_other};
 use crate::audit::Auditor;
 use crate::check::{Call, Node};
 use crate::spill::Scratch;
@@ -80,6 +83,8 @@ pub struct Context {
     pub auditor: Option<Auditor>,
     /// Zero on the clock of the checker's record.
     pub epoch: Instant,
+    /// The trades that are not the trace's, by their submitters and ids.
+    others: RwLock<FxHashMap<(PartyId, SmolStr), TradeIndex>>,
     head: AtomicU64,
     calls: Semaphore,
     /// The first offset that a node reported. A read before the ledger's founding would be an error.
@@ -103,6 +108,7 @@ impl Context {
             scratch,
             auditor: None,
             epoch,
+            others: RwLock::default(),
             head: AtomicU64::new(0),
             calls: Semaphore::new(MAX_CALLS),
             first_head: Default::default(),
@@ -117,6 +123,15 @@ impl Context {
 
     pub fn own_parties(&self) -> impl Iterator<Item = PartyId> {
         self.trace.world.party_ids().filter(|&party| self.acts_for(party))
+    }
+
+    /// Call it before any stream can show that trade.
+    pub fn add_other(&self, place: usize, submitter: PartyId, id: SmolStr) {
+        self.others.write().insert((submitter, id), index_of_other(&self.trace, place));
+    }
+
+    pub fn find_trade(&self, key: &(PartyId, SmolStr)) -> Option<TradeIndex> {
+        self.others.read().get(key).copied().or_else(|| self.part.find(&self.trace, &key.1))
     }
 
     pub fn ids(&self) -> Ids<'_> {

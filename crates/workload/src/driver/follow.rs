@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use ledger::{Offset, Outcome};
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -14,10 +13,9 @@ use tokio_util::sync::CancellationToken;
 use super::context::Context;
 use super::names::{self, Stranger};
 use super::scribe::Note;
-use super::share::{Opening, index_of_other};
 use super::testbed::STALL_PATIENCE;
 use crate::check::{Batch, Fingerprint, StreamId, StreamRecorder, Update};
-use crate::trace::{PartyId, TradeIndex};
+use crate::trace::PartyId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -29,8 +27,6 @@ pub struct Followers {
 
 struct Shared {
     context: Arc<Context>,
-    /// The trades that are not the trace's.
-    others: FxHashMap<(PartyId, SmolStr), TradeIndex>,
     /// Aborts up to here are somebody else's, and have left nothing to explain.
     earlier: Offset,
     /// How far each party's stream has got.
@@ -39,11 +35,9 @@ struct Shared {
 
 impl Followers {
     /// Those of this process's parties, from the beginning of the ledger.
-    pub fn start(context: &Arc<Context>, Opening { others, earlier, .. }: Opening) -> Self {
-        let indices = (0..).map(|place| index_of_other(&context.trace, place));
+    pub fn start(context: &Arc<Context>, earlier: Offset) -> Self {
         let shared = Arc::new(Shared {
             context: context.clone(),
-            others: others.into_iter().zip(indices).collect(),
             earlier,
             reached: context.trace.world.party_ids().map(|_| AtomicU64::new(0)).collect(),
         });
@@ -115,8 +109,9 @@ impl Shared {
     fn condense(&self, update: ledger::Update) -> Result<Update, Stranger> {
         let ids = self.context.ids();
         let key = (ids.party(&update.submitter)?, SmolStr::from(update.trade_id.as_str()));
-        let Context { part, trace, .. } = &*self.context;
-        let trade = (self.others.get(&key).copied().or_else(|| part.find(trace, &key.1)))
+        let trade = self
+            .context
+            .find_trade(&key)
             .ok_or_else(|| format!("{}'s trade {}", update.submitter, update.trade_id))?;
         if let Outcome::Aborted(code) = update.outcome {
             self.context.note_reason(trade, code);

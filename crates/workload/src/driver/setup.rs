@@ -103,6 +103,7 @@ async fn issue(
                 legs: issue.legs.iter().map(|(leg, _)| leg.clone()).collect(),
             };
             let key = context.names.key(&trade);
+            context.add_other(others.len(), trade.submitter, trade.id.clone());
             others.push(trade);
             (index, key)
         };

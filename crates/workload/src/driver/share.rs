@@ -130,12 +130,15 @@ pub struct Share {
 }
 
 impl Share {
+    /// Begins to follow its parties' updates. See [`Opening::earlier`].
+    pub fn new(context: Arc<Context>, earlier: Offset) -> Self {
+        let (player, followers) = (Player::new(&context), Followers::start(&context, earlier));
+        Self { context, followers, player, restarts: Default::default() }
+    }
+
     /// Returns once its parties' updates have got past the opening.
-    pub async fn open(context: Arc<Context>, opening: Opening) -> Result<Self, ReplayError> {
-        let (head, player) = (opening.head, Player::new(&context));
-        let followers = Followers::start(&context, opening);
-        followers.reach(head).await.map_err(|message| ReplayError::new("NOT_READY", message))?;
-        Ok(Self { context, followers, player, restarts: Default::default() })
+    pub async fn open(&self, Opening { head, .. }: &Opening) -> Result<(), ReplayError> {
+        self.followers.reach(*head).await.map_err(|message| ReplayError::new("NOT_READY", message))
     }
 
     /// Returns once every send has been answered or given up.
