@@ -112,6 +112,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
+- 220: [a node pruned history that no client had had a chance to read](220-history-pruned-before-it-could-be-read.md)
 - 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
@@ -187,7 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 383: [a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
 - 384: [a robbed node stopped for votes that it did not need](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
-- 390: [under overload, instructions that were taken starve behind new ones](390-taken-instructions-starve-behind-new-ones.md)
+- 390: [under overload, instructions that were taken starved behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 
