@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbourline_simulator::stage::{NODES, Stage, key, keys, member, party, trade};
-use ledger::{Code, Coordination, InstructionState, Offset, Term};
+use ledger::{Code, Coordination, InstructionState, Offset, Term, TradeState};
 use participant::{Desk, DeskError, Participant};
 use stream::{Batch, Congestion, MemberId, Position, Shut};
 
@@ -214,5 +214,30 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
         assert_eq!(sent, 1, "the payment is attempted");
         assert!(!is_silent || wasted == 0, "{wasted} were made for a silent node");
         assert_eq!(run(40, false), (BONDS, 0));
+    }
+}
+
+/// Bug 292. The node makes the attempt before it has read the cancellation, which is ahead of it in the log.
+#[test]
+fn a_cancelled_coordination_is_refused_even_while_an_attempt_that_it_overtook_is_in_flight() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    stage.instruct_within(Some(HOUR), "a", trade("c/t", "a pays b 10 EUR")).unwrap();
+    stage.delay("c");
+    assert!(!stage.cancel("c", "c/t").unwrap());
+    stage.instruct_within(Some(HOUR), "b", trade("c/t", "a pays b 10 EUR")).unwrap();
+    pass(&mut stage, 1);
+    // Any vote would end the attempt.
+    ["a", "b", "c"].into_iter().for_each(|name| stage.pause(name));
+    stage.let_through("c");
+    stage.delay("c");
+    stage.wake("c");
+    assert_eq!(stage.instruction("c", "c/t").unwrap().state, InstructionState::Cancelled);
+    let expired = Some(stage.now().minus(PERIOD));
+    for _ in 0..2 {
+        let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), expired));
+        assert_eq!(status.unwrap().state, TradeState::Refused);
+        stage.let_through("c");
     }
 }

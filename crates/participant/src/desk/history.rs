@@ -41,10 +41,12 @@ impl Desk<'_> {
             _ => {
                 let life = LIVES.get(self.db, &(party.clone(), key.clone()))?;
                 let fate = life.as_ref().map(|it| self.fate(it)).transpose()?.flatten();
-                let is_open = life.filter(|_| !fate.is_some_and(InstructionState::is_final));
-                match is_open.map(|it| it.term) {
+                let is_over = fate.is_some_and(InstructionState::is_final);
+                // An attempt that came after the end of the submitter's instruction has been rejected here.
+                let is_free = record.as_ref().is_none_or(|it| is_over && !it.is_conclusive());
+                match life.filter(|_| !is_over).map(|it| it.term) {
                     Some(Term::SettleBy(_)) => TradeState::Pending,
-                    None if has_expired && *party == key.submitter && record.is_none() => {
+                    None if has_expired && *party == key.submitter && is_free => {
                         match (fate, expires_at) {
                             (Some(InstructionState::OVERLOADED), _) => TradeState::Overloaded,
                             (None, Some(expires_at)) => {
