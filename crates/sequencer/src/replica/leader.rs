@@ -118,6 +118,9 @@ pub struct Leader {
     passed_over_for: BTreeMap<MemberId, Duration>,
     /// When each member last had to wait for its share of the archive's backlog.
     held_for_the_store: BTreeMap<MemberId, Duration>,
+    /// Until when each member's new work last waited for its quota, or `Duration::MAX` if it still does.
+    /// No wait before that is overload.
+    held_for_quota: BTreeMap<MemberId, Duration>,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
@@ -158,6 +161,7 @@ impl Leader {
             overloads: Overloads::default(),
             passed_over_for: BTreeMap::new(),
             held_for_the_store: BTreeMap::new(),
+            held_for_quota: BTreeMap::new(),
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -426,14 +430,8 @@ impl Leader {
             } else {
                 self.find_room(timestamp, sender, &waiting.submission).err()
             };
-            if class == Class::Starts
-                && let Some(inlet) = self.inlets.get_mut(&waiting.connection)
-            {
-                // Nearly all of a member's work needs itself and the mediator, so none could pass.
-                let others = MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER;
-                let since = inlet.awaited.map_or(now, |(_, since)| since);
-                let reader = awaited.filter(|it| others.contains(it) && *it != sender);
-                inlet.awaited = reader.map(|reader| (reader, since));
+            if class == Class::Starts {
+                self.note_wait(now, &waiting, awaited.filter(|_| !lacks_share));
             }
             // Nothing of its sender's could go in its place, so even an urgent one waits for the share.
             if let Some(awaited) = awaited.filter(|it| lacks_share || may_wait_for(*it, &waiting)) {
@@ -490,6 +488,23 @@ impl Leader {
         self.cadence.note_entry(now, data.len());
         self.previews.finish_entry(self.tip.position, connections);
         data
+    }
+
+    /// The first of a member's new work has just been looked at. `awaited` is as [`Self::find_room`] gave it.
+    fn note_wait(&mut self, now: Duration, waiting: &Waiting, awaited: Option<MemberId>) {
+        let sender = waiting.origin.sender;
+        if awaited == Some(MemberId::SEQUENCER) {
+            self.held_for_quota.insert(sender, Duration::MAX);
+        } else if let Some(until) = self.held_for_quota.get_mut(&sender) {
+            *until = now.min(*until);
+        }
+        if let Some(inlet) = self.inlets.get_mut(&waiting.connection) {
+            // Nearly all of a member's work needs itself and the mediator, so none could pass.
+            let others = MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER;
+            let since = inlet.awaited.map_or(now, |(_, since)| since);
+            let reader = awaited.filter(|it| others.contains(it) && *it != sender);
+            inlet.awaited = reader.map(|reader| (reader, since));
+        }
     }
 
     /// A heavy log has none, since the leader's link is then dearer than a round.
@@ -597,14 +612,17 @@ impl Leader {
         let Some(inlet) = inlet else { return };
         (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
         self.overloads.add_reader(now, inlet.member);
-        let oldest = self.queue.oldest_starts(inlet.member);
+        let held_for_quota = self.held_for_quota.get(&inlet.member).copied().unwrap_or_default();
+        let waiting_since =
+            self.queue.oldest_starts(inlet.member).map(|it| it.since.max(held_for_quota));
         let limited = BTreeMap::from_iter(self.unread.limits(now, inlet.member));
         let lags = |reader| limited.contains_key(&reader) || !self.roll.is_present(reader);
         let blocked_by =
             inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
         // The member is about to end that wait, so its work for other readers need not be turned away.
         let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
-        let has_waited = |span| oldest.is_some_and(|it| now >= it.since + span + grace);
+        let has_waited =
+            |span| waiting_since.is_some_and(|since| now.saturating_sub(since) >= span + grace);
         let mut paces = self.paces.clone();
         for (&reader, &per_s) in &limited {
             match paces.binary_search_by_key(&reader, |it| it.reader) {
@@ -622,8 +640,7 @@ impl Leader {
             is_kept
         });
         let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
-        // Work that waits for its sender's own quota is no sign of overload.
-        if has_waited(SHED_AFTER) && usage.and_then(|it| it.wait()).is_none() {
+        if has_waited(SHED_AFTER) {
             self.overloads.note(now, time, inlet.member);
         }
         let status = Status {

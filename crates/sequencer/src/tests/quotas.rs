@@ -13,8 +13,8 @@ const BYTES_PER_S: u64 = 10_000;
 const BURST_BYTES: u64 = 200_000;
 const JUNK_BYTES: usize = 2_000;
 
-/// Members 2 to 4 are all there are, and member 3 has these terms.
-fn govern(world: &mut World, terms: Terms) {
+/// Members 2 to 4 are all there are, and member 3 has these terms. Returns their sender.
+fn send_terms(world: &mut World, terms: Terms) -> usize {
     let mut policy = Policy::default();
     policy.terms.extend([2, 4].map(|id| (MemberId(id), Terms::default())));
     policy.terms.insert(MemberId(3), terms);
@@ -22,6 +22,11 @@ fn govern(world: &mut World, terms: Terms) {
     change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
     let governance = world.join(0, stream::Start::Recent(Duration::ZERO), 0);
     world.send(governance, change);
+    governance
+}
+
+fn govern(world: &mut World, terms: Terms) {
+    let governance = send_terms(world, terms);
     world.until("the terms are in the log", |world| world.members[governance].outbox.is_empty());
     world.members[governance].is_frozen = true;
 }
@@ -211,4 +216,24 @@ fn an_urgent_submission_that_is_over_its_share_of_the_backlog_waits_and_is_not_p
     world.slow_uploader = None;
     world.restart(leader, |_, _| {});
     world.until("the issuer is told", |world| world.members[issuer].has_read("revocation"));
+}
+
+/// Bug 392.
+#[test]
+fn work_that_has_waited_for_a_quota_is_no_overload_once_that_is_raised() {
+    let mut world = with_a_small_quota();
+    let [member, reader] = [3, 2].map(|id| world.join_from_the_beginning(id, 0));
+    flood(&mut world, member, &submission(Class::Starts, vec![0; JUNK_BYTES], &[2]));
+    world.run_ms(3_000);
+    let governance = send_terms(&mut world, Terms::default());
+    for _ in 0..1_000 {
+        world.run_ms(1);
+        let barrier = submission(Class::Starts, "barrier", &[3]);
+        let outbox = &mut world.members[member].outbox;
+        assert!(!outbox.congestion().is_own);
+        outbox.send(barrier).unwrap();
+    }
+    assert!(world.members[governance].outbox.is_empty());
+    assert!(world.members[member].has_read("barrier"));
+    assert!(world.members[reader].read.iter().all(|it| it.sender != MemberId::SEQUENCER));
 }
