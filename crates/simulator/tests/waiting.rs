@@ -182,9 +182,9 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
         let disk = Arc::new(stage.disk("c"));
         let mut core = Participant::open(me, keys(me), governance, disk).unwrap();
         core.on_head(stage.now());
-        // Returns how many attempts went out, and how many were made only to be turned away.
+        // Returns how many attempts went out at the payment and at the bonds, and how many were made only to be turned away.
         let mut run = |periods, is_shut: bool| {
-            let (mut sent, mut wasted) = (0, 0);
+            let (mut sent, mut wasted) = ([0, 0], 0);
             for _ in 0..periods {
                 let offset = core.position().offset.plus(PERIOD);
                 let through = Position { offset, ..Position::default() };
@@ -199,8 +199,9 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
                     ..Default::default()
                 });
                 core.follow_up(&mut stage.rng, |attempt, _| {
-                    if !is_shut || attempt.parts.iter().all(|it| it.0 != member("registrar")) {
-                        sent += 1;
+                    let is_bond = attempt.parts.iter().any(|it| it.0 == member("registrar"));
+                    if !is_shut || !is_bond {
+                        sent[usize::from(is_bond)] += 1;
                         return Ok(());
                     }
                     wasted += 1;
@@ -211,9 +212,10 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
             (sent, wasted)
         };
         let (sent, wasted) = run(if is_silent { 10 } else { 100 }, true);
-        assert_eq!(sent, 1, "the payment is attempted");
+        assert_eq!(sent, [1, 0], "the payment is attempted");
         assert!(!is_silent || wasted == 0, "{wasted} were made for a silent node");
-        assert_eq!(run(40, false), (BONDS, 0));
+        // Nothing is sequenced here, so the payment's attempt expires after 100 periods and is made again.
+        assert_eq!(run(40, false), ([usize::from(!is_silent), BONDS], 0));
     }
 }
 
