@@ -140,14 +140,14 @@ where
                 Err(_) => Err(Problem::new(Code::Unavailable, "The connection is being closed")),
             };
             request.headers_mut().remove(AUTHORIZATION);
-            let account = match &identified {
+            let (account, token_use) = match &identified {
                 Ok(claims) => connection::caller(&visit, &accounts, claims),
                 Err(_) => connection::stranger(&visit),
             };
             let is_grpc = is_grpc(&request);
             let mut request = metered(request, is_grpc, &account);
             request.extensions_mut().insert(account.clone());
-            let unsent = Unsent::in_format(account, !is_grpc);
+            let unsent = Unsent::of_call(account, token_use, !is_grpc);
             if is_reflection {
                 unsent.hold(hidden_bytes, &visit);
             }

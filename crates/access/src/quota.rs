@@ -177,6 +177,14 @@ impl Account {
         }
     }
 
+    /// Whether more than half of either of its budgets of memory is taken.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| {
+            it.unsent_bytes.load(Relaxed) > it.quota.unsent_bytes.get() / 2
+                || it.unfinished_bytes.load(Relaxed) > it.quota.unfinished_bytes.get() / 2
+        })
+    }
+
     fn is_idle(&self) -> bool {
         self.0.as_ref().is_none_or(|usage| {
             let ((now, quotas), buckets) = (usage.terms(), *usage.buckets.lock());

@@ -27,18 +27,15 @@ pub async fn follow_revocations(
 }
 
 async fn keep_reading(file: PathBuf, revocations: Revocations, accounts: Arc<Accounts>) {
-    let (mut was_failing, mut closed) = (false, revocations.count());
+    let mut was_failing = false;
     loop {
         tokio::time::sleep(READ_INTERVAL).await;
-        // Those of the last reading, whose streams have had time to say why they end.
-        if std::mem::replace(&mut closed, revocations.count()) < revocations.count() {
-            connection::close_those_of_revoked_tokens(&accounts);
-        }
         let failure = read(&file, &revocations).await.err();
         if let Some(error) = failure.as_ref().filter(|_| !was_failing) {
             tracing::warn!(%error, "cannot read all of the revoked tokens");
         }
         was_failing = failure.is_some();
+        connection::close_those_of_stale_tokens(&accounts);
     }
 }
 

@@ -19,6 +19,7 @@ use shell::Visit;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderMap, HeaderValue, Response};
 
+use crate::connection::TokenUse;
 use crate::quota::Account;
 
 /// About what an open response takes, apart from its bytes. No answer up to this size is refused.
@@ -34,6 +35,7 @@ pub struct Unsent(Arc<Count>);
 
 struct Count {
     account: Account,
+    _token_use: Option<Arc<TokenUse>>,
     is_json: bool,
     bytes: Mutex<Sizes>,
 }
@@ -48,11 +50,15 @@ struct Sizes {
 
 impl Unsent {
     pub fn new(account: Account) -> Self {
-        Self::in_format(account, false)
+        Self::of_call(account, None, false)
     }
 
-    pub(crate) fn in_format(account: Account, is_json: bool) -> Self {
-        Self(Arc::new(Count { account, is_json, bytes: Mutex::default() }))
+    pub(crate) fn of_call(
+        account: Account,
+        token_use: Option<Arc<TokenUse>>,
+        is_json: bool,
+    ) -> Self {
+        Self(Arc::new(Count { account, _token_use: token_use, is_json, bytes: Mutex::default() }))
     }
 
     /// Counts a message that has just been made, or refuses it and counts nothing.

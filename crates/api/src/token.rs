@@ -98,10 +98,6 @@ impl Revocations {
         result
     }
 
-    pub fn count(&self) -> usize {
-        self.0.read().len()
-    }
-
     /// From now on the `claims` of that token hold only while it is not in this list.
     pub fn watch(&self, token: &str, mut claims: Claims) -> Claims {
         claims.signer.token = Some((id_of(token), self.clone()));
@@ -156,12 +152,16 @@ impl Claims {
         Err(Problem::new(Code::PermissionDenied, format!("This token may not {verb} {party}")))
     }
 
+    pub fn is_withdrawn(&self) -> bool {
+        self.signer.is_withdrawn()
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.signer.token.as_ref().is_some_and(|(id, revoked)| revoked.0.read().contains(id))
     }
 
     pub fn check_live(&self) -> Result<(), Problem> {
-        if self.signer.is_withdrawn() {
+        if self.is_withdrawn() {
             return Err(rejected("The identity provider has withdrawn the token's key"));
         }
         if self.is_revoked() {

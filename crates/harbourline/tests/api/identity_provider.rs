@@ -309,6 +309,19 @@ async fn an_open_stream_ends_when_its_key_is_withdrawn_and_not_before() {
     assert_eq!(problem.await.code, ledger::Code::Unauthenticated);
 }
 
+/// Bug 420. Its calls were refused, but each still counted against the tokens that allow the same.
+#[tokio::test]
+async fn an_exchange_ends_when_its_key_is_withdrawn() {
+    let (test, server, _) = start("refresh_seconds = 1").await;
+    let [old, new] = ["old", "new"].map(Key::new);
+    server.publish(&[&old]);
+    let raw = Raw::connect(Profile { token: old.sign(&claims()), ..test.profile("bank-b") }).await;
+    let open = async || raw.stub().exchange(raw.request(futures::stream::pending())).await.ok();
+    let mut exchange = eventually("the node has the key", open).await;
+    server.publish(&[&new]);
+    in_time(exchange.get_mut().message()).await.unwrap_err();
+}
+
 #[tokio::test]
 async fn keys_that_cannot_be_fetched_again_are_not_trusted_for_ever() {
     let (_test, server, curl) = start("refresh_seconds = 1\ntrust_seconds = 4").await;

@@ -164,3 +164,22 @@ async fn a_stolen_token_can_be_revoked_alone() {
         }
     }
 }
+
+/// Bug 420. The thief is another customer of the node, and shows its own token last.
+#[tokio::test]
+async fn no_other_token_on_its_connection_keeps_a_revoked_tokens_calls_open() {
+    let test = TestCluster::start().await;
+    let (stolen, own) = (test.profile("bank-b"), test.profile("pension-fund"));
+    let [thief, proxy] = [Raw::connect(stolen.clone()).await, Raw::connect(stolen.clone()).await];
+    let mut kept = thief.stub().exchange(thief.request(futures::stream::pending())).await.unwrap();
+    proxy.stub().get_offset(proxy.request(v1::GetOffsetRequest {})).await.unwrap();
+    let own = Raw::connect(own).await;
+    thief.stub().get_offset(own.request(v1::GetOffsetRequest {})).await.unwrap();
+    let follow = v1::FollowUpdatesRequest { party: "pension-fund".into(), ..Default::default() };
+    let mut innocent = proxy.stub().follow_updates(own.request(follow)).await.unwrap();
+
+    cluster::revoke_token(&test.cluster().node_file("custodian"), &stolen.token).unwrap();
+    in_time(kept.get_mut().message()).await.unwrap_err();
+    let later = test.client("pension-fund").await.offset().await.unwrap();
+    while in_time(innocent.get_mut().message()).await.unwrap().unwrap().offset <= later.0 {}
+}

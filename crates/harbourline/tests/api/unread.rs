@@ -88,6 +88,32 @@ async fn a_tokens_unread_answers_are_bounded_and_its_neighbours_are_served() {
     committed(settle(&client, second).await);
 }
 
+/// Bug 420. Tokens that allow the same have one budget.
+#[tokio::test]
+async fn the_unread_answers_of_an_expired_token_do_not_shut_its_successor_out() {
+    let test = market_with_long_answers().await;
+    let (deaf, successor) =
+        (deaf_connection(&test).await, Raw::connect(test.profile("bank-b")).await);
+    let list = async |raw: &Raw, token: &str| {
+        let request = http::Request::get("/v1/contracts?party=bank-b&page_size=10000");
+        let request = request.header("authorization", format!("Bearer {token}"));
+        in_time(raw.channel.clone().oneshot(request.body(tonic::body::Body::empty()).unwrap()))
+            .await
+    };
+    let own = api::token::Parties::from_iter([party("bank-b")]);
+    let (file, mut unread) = (test.cluster().node_file("custodian"), Vec::new());
+    in_time(async {
+        while unread.last().is_none_or(|it: &http::Response<_>| it.status() != 429) {
+            let claims = api::token::Claims::new(own.clone(), own.clone(), Duration::from_secs(3));
+            unread.extend(list(&deaf, &cluster::issue_token(&file, &claims).unwrap()).await);
+        }
+    })
+    .await;
+    let token = test.profile("bank-b").token;
+    let is_served = async || list(&successor, &token).await.ok().filter(|it| it.status() == 200);
+    eventually("the successor is served", is_served).await;
+}
+
 /// Opens streams of reflection that ask for the API's definition, and returns how many stay open.
 async fn reflections_kept(channel: &Channel, most: usize) -> usize {
     let message_request =
