@@ -13,6 +13,6 @@ the server's port would no longer have been plain S3.
 **The tests.** `a_put_that_never_arrived_is_not_taken_for_stored`, `an_answer_that_was_once_true_is_not_taken_again` and
 `no_object_or_listing_is_altered_cut_short_or_said_to_be_missing` all failed with `proves_answers` off.
 
-**The cost.** Each download is hashed once at either end, and a proxy in front of the server must pass on two headers.
+**The cost.** Each download is hashed once at either end, and a proxy in front of the server must pass on the headers that begin with `harbourline-`.
 
-**What is left.** Whoever is on the path can still repeat a request for a day, a deletion included. [SECURITY.md](../SECURITY.md#the-api) says so.
+**What is left.** Whoever is on the path can still repeat a request for a day, though [no deletion takes a later object](423-a-deletion-was-repeated.md). [SECURITY.md](../SECURITY.md#the-api) says so.

@@ -14,3 +14,5 @@ at a time. A deletion has at most 256 KiB. The archive, which only the sequencer
 
 **What held.** A put whose body was emptied, cut, lengthened, altered or sent in chunks under a good signature stored nothing, and an altered deletion deleted nothing. No altered method or path got a proved success
 or a proved "no such object" for another object. Odd ranges, names, dates and XML were all answered, and none left the tenant's folder.
+
+**A second reader** got round these bounds by [hanging up](421-a-tenant-hangs-up.md), and gave [listings](422-a-listing-had-no-bound.md) a bound too.

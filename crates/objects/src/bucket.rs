@@ -1,47 +1,47 @@
 //! The few calls of S3 that nodes make, each confined to its caller's folder.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt};
 use s3s::dto::{
-    CommonPrefix, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput,
-    GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput,
-    PutObjectOutput, Range, StreamingBlob,
+    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput, GetObjectOutput,
+    ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput, Range, StreamingBlob,
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
-use shell::objects::LABEL;
+use shell::objects::{LABEL, deletes_as_of};
 use tokio::sync::RwLock;
 use tokio::time::timeout;
 
+use crate::listing::{PAGE_BYTES, Page};
 use crate::metrics::METRICS;
 use crate::quota::{FolderQuota, Unsent};
 
 /// Longer than a node waits. An upload whose sender was cut off must give its folder's memory back.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
-/// What a listing counts for, since its size is not known until it has been made.
-const LISTING_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Bucket {
     store: Arc<dyn ObjectStore>,
+    /// The folder of that store.
+    root: PathBuf,
     /// By key id. The signature has been checked by the time a call gets here.
     folders: BTreeMap<String, Path>,
-    quotas: BTreeMap<Path, FolderQuota>,
+    quotas: BTreeMap<Path, Arc<FolderQuota>>,
     /// Whoever labels the bucket holds this for writing.
     puts: Arc<RwLock<()>>,
 }
 
 impl Bucket {
-    pub(crate) fn new(store: Arc<dyn ObjectStore>, puts: Arc<RwLock<()>>) -> Self {
-        Self { store, folders: BTreeMap::new(), quotas: BTreeMap::new(), puts }
+    pub(crate) fn new(store: Arc<dyn ObjectStore>, root: PathBuf, puts: Arc<RwLock<()>>) -> Self {
+        Self { store, root, folders: BTreeMap::new(), quotas: BTreeMap::new(), puts }
     }
 
     pub(crate) fn admit(&mut self, key_id: String, folder: &str, quota: FolderQuota) {
-        self.quotas.insert(folder.into(), quota);
+        self.quotas.insert(folder.into(), quota.into());
         self.folders.insert(key_id, folder.into());
     }
 
@@ -94,18 +94,24 @@ impl S3 for Bucket {
         let quota = &self.quotas[self.folder_of(&request)?];
         let length = request.input.content_length.and_then(|length| length.try_into().ok());
         let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
-        let _in_memory = quota.begin_upload(length).await?;
+        let in_memory = quota.begin_upload(length).await?;
         let mut body = Body::from(request.input.body.ok_or_else(|| s3_error!(IncompleteBody))?);
         let content = timeout(UPLOAD_PATIENCE, body.store_all_limited(length)).await;
         let content = content.map_err(|_| s3_error!(RequestTimeout))?;
         let content = content.map_err(|_| s3_error!(IncompleteBody))?;
-        // Only now, since a client that is still sending would not hear the refusal.
-        quota.admit(content.len(), path.parts().count()).await?;
-        let _not_being_labelled = self.puts.read().await;
-        let (began, bytes) = (Instant::now(), content.len() as u64);
-        let put = self.store.put(&path, content.into()).await.map_err(failed)?;
-        METRICS.put.observe(began.elapsed().as_secs_f64());
-        METRICS.put_bytes.inc_by(bytes);
+        let (store, puts, room) = (self.store.clone(), self.puts.clone(), quota.clone());
+        let storing = async move {
+            let _in_memory = in_memory;
+            // Only now, since a client that is still sending would not hear the refusal.
+            room.admit(content.len(), path.parts().count()).await?;
+            let _not_being_labelled = puts.read().await;
+            let (began, bytes) = (Instant::now(), content.len() as u64);
+            let put = store.put(&path, content.into()).await.map_err(failed)?;
+            METRICS.put.observe(began.elapsed().as_secs_f64());
+            METRICS.put_bytes.inc_by(bytes);
+            Ok(put)
+        };
+        let put = quota.at_the_disk(storing).await?;
         let e_tag = put.e_tag.map(|tag| s3s::dto::ETag::Strong(tag.replace('"', "")));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..PutObjectOutput::default() }))
     }
@@ -126,11 +132,13 @@ impl S3 for Bucket {
             Range::Suffix { length } => GetRange::Suffix(length),
         });
         let options = GetOptions::new().with_range(range.clone());
-        let found = self.store.get_opts(&path, options).await.map_err(failed)?;
+        let (quota, store) = (&self.quotas[self.folder_of(&request)?], self.store.clone());
+        let opening = async move { store.get_opts(&path, options).await.map_err(failed) };
+        let found = quota.at_the_disk(opening).await?;
         let (part, size) = (found.range.clone(), found.meta.size);
-        let quota = &self.quotas[self.folder_of(&request)?];
         let unsent = quota.begin_answer(part.end.saturating_sub(part.start)).await;
-        let content = found.bytes().await.map_err(failed)?;
+        let reading = async move { Ok((found.bytes().await.map_err(failed)?, unsent)) };
+        let (content, unsent) = quota.at_the_disk(reading).await?;
         METRICS.got_bytes.inc_by(content.len() as u64);
         let last = part.end.saturating_sub(1);
         Ok(holding(
@@ -144,7 +152,7 @@ impl S3 for Bucket {
         ))
     }
 
-    /// In one page. A prefix is a whole folder, and any delimiter is taken for a slash.
+    /// A prefix is a whole folder, and any delimiter is taken for a slash.
     async fn list_objects_v2(
         &self,
         request: S3Request<ListObjectsV2Input>,
@@ -155,44 +163,55 @@ impl S3 for Bucket {
             true => own.clone(),
             false => self.path(&request, asked)?,
         };
-        let unsent = self.quotas[own].begin_answer(LISTING_BYTES).await;
-        let (found, folders) = if request.input.delimiter.is_some() {
-            let listed = self.store.list_with_delimiter(Some(&folder)).await.map_err(failed)?;
-            (listed.objects, listed.common_prefixes)
-        } else {
-            (self.store.list(Some(&folder)).try_collect().await.map_err(failed)?, Vec::new())
+        let (quota, store) = (&self.quotas[own], self.store.clone());
+        let page = Page::after(request.input.continuation_token.clone().unwrap_or_default());
+        let on_disk = request.input.delimiter.is_some().then(|| self.root.join(folder.as_ref()));
+        let unsent = quota.begin_answer(PAGE_BYTES as u64).await;
+        let listing = async move {
+            let page = match on_disk {
+                Some(on_disk) => page.of_one_level(folder, on_disk).await,
+                None => page.of_all_levels(&*store, &folder).await,
+            };
+            Ok(holding(unsent, page.map_err(failed)?))
         };
-        let mut objects = Vec::from_iter(found.into_iter().map(|object| Object {
-            key: Some(object.location.into()),
-            size: Some(object.size as i64),
-            last_modified: Some(SystemTime::from(object.last_modified).into()),
-            ..Object::default()
-        }));
-        let folders = folders.iter().map(|it| CommonPrefix { prefix: Some(format!("{it}/")) });
-        objects.sort_by(|a, b| a.key.cmp(&b.key));
-        Ok(holding(
-            unsent,
-            ListObjectsV2Output {
-                contents: Some(objects),
-                common_prefixes: Some(folders.collect()),
-                is_truncated: Some(false),
-                ..ListObjectsV2Output::default()
-            },
-        ))
+        quota.at_the_disk(listing).await
     }
 
     async fn delete_objects(
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> S3Result<S3Response<DeleteObjectsOutput>> {
-        let mut deleted = Vec::new();
-        for object in &request.input.delete.objects {
-            match self.store.delete(&self.path(&request, &object.key)?).await {
-                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(failed(error)),
+        let keys = request.input.delete.objects.iter().map(|it| &it.key);
+        let paths = keys.clone().map(|key| self.path(&request, key));
+        let paths = paths.collect::<S3Result<Vec<_>>>()?;
+        let (store, as_of) = (self.store.clone(), deletes_as_of(&request.headers));
+        let deleting = async move {
+            for path in paths {
+                delete(&*store, &path, as_of).await?;
             }
-            deleted.push(DeletedObject { key: Some(object.key.clone()), ..Default::default() });
-        }
-        Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), ..Default::default() }))
+            Ok(())
+        };
+        self.quotas[self.folder_of(&request)?].at_the_disk(deleting).await?;
+        let deleted =
+            keys.map(|key| DeletedObject { key: Some(key.clone()), ..Default::default() });
+        let deleted = Some(deleted.collect());
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+}
+
+/// The refusal gives a node the present time, with which it asks again. Whoever only repeats its request cannot.
+async fn delete(store: &dyn ObjectStore, path: &Path, as_of: Option<SystemTime>) -> S3Result<()> {
+    // A time that is yet to come says only that the clock has been set back.
+    if let Some(as_of) = as_of
+        && let Ok(found) = store.head(path).await
+        && let stored_at = SystemTime::from(found.last_modified)
+        && as_of < stored_at
+        && stored_at <= SystemTime::now()
+    {
+        return Err(s3_error!(ServiceUnavailable, "the object is newer than this request"));
+    }
+    match store.delete(path).await {
+        Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+        Err(error) => Err(failed(error)),
     }
 }

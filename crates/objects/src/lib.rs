@@ -10,6 +10,7 @@
 
 mod bucket;
 mod labelling;
+mod listing;
 mod metrics;
 mod quota;
 mod screen;
@@ -44,7 +45,8 @@ pub const BUCKET: &str = "ledger";
 /// Connections that have yet to make a call that a tenant has signed.
 const MAX_STRANGERS: usize = 1024;
 /// S3 allows a quarter of an hour. Here one wrong clock, this server's, would then stop all backups.
-/// A request that is played again does little harm, as a name is never used for other contents.
+/// A request that is played again does little harm: a name is never used for other contents, and a
+/// node's deletion takes nothing that was stored after it.
 const MAX_CLOCK_ERROR_S: u32 = 24 * 3600;
 /// A deletion is held whole before it is carried out. This is enough for S3's thousand names.
 const MAX_DELETION_BYTES: usize = 256 << 10;
@@ -89,7 +91,7 @@ pub async fn run(
         label_if_new(&folder, &config.ledger, &puts, &health).await;
         let store = ObjectStoreConfig::Directory { path: folder.clone() };
         store.remove_unfinished_uploads("");
-        let bucket = Bucket::new(store.open()?, puts.clone());
+        let bucket = Bucket::new(store.open()?, folder.clone(), puts.clone());
         let service = Arc::new(Service::new(bucket, &folder, &config.tenants)?);
         let listener = shell::listen(&config.listen)?;
         health.send_replace(Health { ready: true, ..Health::default() });

@@ -14,12 +14,14 @@ use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shell::{Seats, Visit};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// Twice the largest segment of the log. A folder's uploads in progress share this much memory, and
 /// its answers as much again.
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
 const MAX_CONNECTIONS: usize = 512;
+/// A small part of the threads that all tenants' calls share.
+const MAX_CALLS_AT_THE_DISK: usize = 32;
 const FREE_SPACE_FACTOR: u64 = 2;
 /// A member needs few files, so it gets only a small part of the inodes that are still free.
 const FREE_INODES_DIVISOR: u64 = 4;
@@ -40,9 +42,10 @@ pub struct FolderQuota {
     path: PathBuf,
     limit: Limit,
     /// A permit for each byte of the uploads in progress.
-    memory: Semaphore,
+    memory: Arc<Semaphore>,
     /// The same for answers that have yet to be written.
     answers: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
     connections: Seats,
     count: Mutex<Count>,
     archive: Option<PathBuf>,
@@ -94,10 +97,20 @@ impl Room {
 
 impl FolderQuota {
     pub fn new(path: PathBuf, limit: Limit) -> Self {
-        let memory = Semaphore::new(MAX_OBJECT_BYTES);
+        let memory = Arc::new(Semaphore::new(MAX_OBJECT_BYTES));
+        let turns = Arc::new(Semaphore::new(MAX_CALLS_AT_THE_DISK));
         let answers = Arc::new(Semaphore::new(MAX_OBJECT_BYTES));
         let connections = Seats::new(MAX_CONNECTIONS);
-        Self { path, limit, memory, answers, connections, count: Mutex::default(), archive: None }
+        Self {
+            path,
+            limit,
+            memory,
+            answers,
+            turns,
+            connections,
+            count: Mutex::default(),
+            archive: None,
+        }
     }
 
     /// The archive is in that folder, on the same disk.
@@ -112,6 +125,23 @@ impl FolderQuota {
         }
     }
 
+    /// Waits for one of the folder's turns. A thread that has begun goes on if the caller hangs up, so
+    /// the `work` then runs to its end too, and keeps the turn and whatever permits it has.
+    pub async fn at_the_disk<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = S3Result<T>> + Send + 'static,
+    ) -> S3Result<T> {
+        let turn = match self.limit {
+            Limit::None => None,
+            _ => Some(self.turns.clone().acquire_owned().await.expect("it is never closed")),
+        };
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            work.await
+        });
+        task.await.map_err(|_| s3_error!(InternalError))?
+    }
+
     /// Waits until the folder's other answers leave room in memory.
     pub async fn begin_answer(&self, bytes: u64) -> Unsent {
         if matches!(self.limit, Limit::None) {
@@ -123,12 +153,12 @@ impl FolderQuota {
     }
 
     /// Waits until the folder's other uploads leave room in memory. Keep the permit until it is stored.
-    pub async fn begin_upload(&self, bytes: usize) -> S3Result<SemaphorePermit<'_>> {
+    pub async fn begin_upload(&self, bytes: usize) -> S3Result<OwnedSemaphorePermit> {
         if bytes > MAX_OBJECT_BYTES {
             return Err(s3_error!(EntityTooLarge));
         }
         let permits = bytes.max(BLOCK_BYTES as usize) as u32;
-        Ok(self.memory.acquire_many(permits).await.expect("it is never closed"))
+        Ok(self.memory.clone().acquire_many_owned(permits).await.expect("it is never closed"))
     }
 
     /// Counts an upload that has begun, with the folders that it may create, or refuses it.

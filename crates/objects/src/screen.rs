@@ -6,13 +6,15 @@
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, RANGE};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method};
+use shell::objects::AS_OF;
 
-const LISTING_PARAMETERS: [&str; 3] = ["list-type", "prefix", "delimiter"];
+const LISTING_PARAMETERS: [&str; 4] = ["list-type", "prefix", "delimiter", "continuation-token"];
 
 /// Whether a header's value has the form that a node gives it.
 type Form = fn(&str) -> bool;
 
-const HEADERS: [(HeaderName, Form); 9] = [
+const HEADERS: [(HeaderName, Form); 10] = [
+    (AS_OF, |time| has_shape(time, &"9".repeat(time.len().clamp(1, 19)))),
     (AUTHORIZATION, is_signature),
     (HOST, |host| consists_of(host, "-._:[]")),
     (CONTENT_LENGTH, |length| has_shape(length, &"9".repeat(length.len().clamp(1, 18)))),

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
 use self::paced::Paced;
-pub use self::proof::{Challenge, ProofKey};
+use self::proof::Tenant;
+pub use self::proof::{AS_OF, Challenge, ProofKey, deletes_as_of};
 use self::timeouts::IdleTimeouts;
 use crate::NodeError;
 
@@ -172,7 +173,7 @@ impl ObjectStoreConfig {
                 if let Some(path) = credentials {
                     let S3Credentials { key_id, secret } = S3Credentials::load(path)?;
                     if *proves_answers {
-                        s3 = s3.with_http_connector(ProofKey::new(&secret));
+                        s3 = s3.with_http_connector(Tenant::new(&key_id, &secret));
                     }
                     s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
                 }

@@ -90,3 +90,31 @@ async fn no_object_or_listing_is_altered_cut_short_or_said_to_be_missing() {
     let store = client_behind(&server, |it| it, |it| it.replace("200 OK", "404 Not Found")).await;
     assert!(!matches!(read(&*store).await, Ok(_) | Err(object_store::Error::NotFound { .. })));
 }
+
+/// Bug 423. A part that was found damaged is deleted, and then stored again under the same name.
+#[tokio::test]
+async fn a_deletion_that_is_repeated_or_held_back_takes_no_later_object_of_that_name() {
+    static SEEN: Mutex<String> = Mutex::new(String::new());
+    let server = server_with_a_backup().await;
+    let record = |request: String| {
+        request.clone_into(&mut SEEN.lock().unwrap());
+        request
+    };
+    let store = client_behind(&server, record, |it| it).await;
+    store.delete(&"own/backup".into()).await.unwrap();
+    read(&*server.2).await.unwrap_err();
+    // A file's time is that of the kernel's last tick.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    server.2.put(&"own/backup".into(), "ours".into()).await.unwrap();
+
+    let deletion = SEEN.lock().unwrap().clone();
+    let without_ours = deletion.split("\r\n").filter(|line| !line.starts_with("harbourline-"));
+    for request in [Vec::from_iter(without_ours).join("\r\n"), deletion] {
+        let mut connection = TcpStream::connect(&server.1).await.unwrap();
+        connection.write_all(request.as_bytes()).await.unwrap();
+        read_message(&mut connection).await.unwrap();
+        assert_eq!(read(&*server.2).await.unwrap(), b"ours");
+    }
+    store.delete(&"own/backup".into()).await.unwrap();
+    read(&*server.2).await.unwrap_err();
+}

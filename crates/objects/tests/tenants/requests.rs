@@ -163,3 +163,62 @@ async fn a_tenant_has_only_so_many_connections_and_no_huge_deletion_on_any() {
     let answered = tokio::time::timeout(Duration::from_secs(60), connection.read(&mut [0])).await;
     assert!(answered.is_ok(), "the server waits for all of it");
 }
+
+/// Bug 421. A pipe stands for a disk that is slow, since whoever opens it waits for a writer.
+#[test]
+fn calls_that_a_tenant_hangs_up_on_count_against_it_until_the_disk_has_done_with_them() {
+    const THREADS: usize = 64;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.max_blocking_threads(THREADS).enable_all().build().unwrap();
+    let is_served = runtime.block_on(async {
+        let (dir, address, store) = start().await;
+        store.put(&"own/backup".into(), "ours".into()).await.unwrap();
+        let pipe = dir.path().join(BUCKET).join("own/slow");
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let get = signed("GET", "/ledger/own/slow", ("range", "bytes=0-"), "").unwrap();
+        for _ in 0..4 * THREADS {
+            let mut connection = TcpStream::connect(&address).await.unwrap();
+            connection.write_all(get.as_bytes()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        // Every other tenant's call needs one of these threads.
+        let others_call = tokio::task::spawn_blocking(|| ());
+        let is_served = tokio::time::timeout(Duration::from_secs(30), others_call).await.is_ok();
+        let _writer = fs::File::options().read(true).write(true).open(pipe).unwrap();
+        store.get(&"own/backup".into()).await.unwrap();
+        is_served
+    });
+    runtime.shutdown_background();
+    assert!(is_served, "one tenant's calls have taken every thread");
+}
+
+/// Bug 422.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_comes_in_pages_that_fit_the_memory_which_it_is_counted_for() {
+    const FILES: usize = 9_000;
+    let (dir, address, store) = start().await;
+    // Each of these signs takes five bytes in XML.
+    let folder = format!("own{}", format!("/{}", "&".repeat(240)).repeat(3));
+    let on_disk = dir.path().join(BUCKET).join(&folder);
+    fs::create_dir_all(on_disk.join("within")).unwrap();
+    let names = Vec::from_iter((0..FILES).map(|it| format!("{it:05}{}", "&".repeat(240))));
+    for name in names.iter().map(String::as_str).chain(["unfinished#1", "within/last"]) {
+        fs::write(on_disk.join(name), "").unwrap();
+    }
+    for delimiter in ["", "&delimiter=%2F"] {
+        let prefix = folder.replace('&', "%26").replace('/', "%2F");
+        let target = format!("/ledger?list-type=2&prefix={prefix}{delimiter}");
+        let list = signed("GET", &target, ("range", "bytes=0-"), "").unwrap();
+        let list = list.replacen("\r\n", "\r\nconnection: close\r\n", 1);
+        let bytes = begin(&address, &list, 200).await.read_to_end(&mut Vec::new()).await.unwrap();
+        assert!(bytes < 32 << 20, "one answer has {bytes} bytes");
+    }
+
+    let folder = Path::parse(folder).unwrap();
+    let name = |it: &object_store::ObjectMeta| it.location.filename().unwrap().to_owned();
+    let level = store.list_with_delimiter(Some(&folder)).await.unwrap();
+    assert!(level.objects.iter().map(name).eq(names.clone()));
+    assert_eq!(level.common_prefixes, [folder.clone().join("within")]);
+    let all: Vec<_> = futures::TryStreamExt::try_collect(store.list(None)).await.unwrap();
+    assert!(all.iter().map(name).eq(names.into_iter().chain(["last".to_owned()])));
+}

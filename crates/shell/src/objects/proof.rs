@@ -6,7 +6,13 @@
 //! **Invariant.** A node takes a success, or "there is no such object", only from somebody who has
 //! its secret, and only for the very request that it made. Any other answer is a failure whoever
 //! sent it, and whoever is on the path can cause a failure anyway.
+//!
+//! **Why a deletion cannot be used again.** Each proof has the server's time, and a node signs the latest
+//! that it has been given into each deletion. The server deletes nothing that it has stored since then.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
 use async_trait::async_trait;
@@ -14,10 +20,11 @@ use blake3::{Hash, Hasher};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, RANGE};
-use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use object_store::ClientOptions;
+use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
@@ -26,8 +33,12 @@ use object_store::client::{
 use super::timeouts::IdleTimeouts;
 
 const CHALLENGE: HeaderName = HeaderName::from_static("harbourline-challenge");
-/// The length of the answer's body, its hash, and the keyed hash, with a space between each two.
+/// The length of the answer's body, its hash, the server's time, and the keyed hash, with a space between each two.
 const PROOF: HeaderName = HeaderName::from_static("harbourline-proof");
+/// In a deletion: a time that the server has given, in nanoseconds since the Unix epoch.
+pub const AS_OF: HeaderName = HeaderName::from_static("harbourline-as-of");
+/// An object server takes any.
+const REGION: &str = "local";
 
 /// What a tenant and its object server derive from the tenant's secret.
 #[derive(Clone)]
@@ -59,68 +70,107 @@ impl ProofKey {
     /// Adds the proof to an answer's headers.
     pub fn prove(&self, challenge: &Challenge, answer: &mut http::response::Parts, body: &[u8]) {
         let (length, digest) = (body.len() as u64, blake3::hash(body));
-        let proof = format!("{length} {digest} {}", self.mac(challenge, answer, length, digest));
+        let time_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let mac = self.mac(challenge, answer, &Proved { length, digest, time_ns });
+        let proof = format!("{length} {digest} {time_ns} {mac}");
         answer.headers.insert(PROOF, proof.try_into().expect("it has only digits and spaces"));
     }
 
-    /// The length and the hash that the body must have, if the proof is good.
-    fn verify(&self, challenge: &Challenge, answer: &http::response::Parts) -> Option<(u64, Hash)> {
+    fn verify(&self, challenge: &Challenge, answer: &http::response::Parts) -> Option<Proved> {
         let mut words = answer.headers.get(PROOF)?.to_str().ok()?.split(' ');
         let (length, digest) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let proved = Proved { length, digest, time_ns: words.next()?.parse().ok()? };
         // Hashes are compared in constant time.
-        let is_good =
-            words.next()?.parse::<Hash>().ok()? == self.mac(challenge, answer, length, digest);
-        is_good.then_some((length, digest))
+        let is_good = words.next()?.parse::<Hash>().ok()? == self.mac(challenge, answer, &proved);
+        is_good.then_some(proved)
     }
 
-    fn mac(
-        &self,
-        challenge: &Challenge,
-        answer: &http::response::Parts,
-        length: u64,
-        digest: Hash,
-    ) -> Hash {
+    fn mac(&self, challenge: &Challenge, answer: &http::response::Parts, proved: &Proved) -> Hash {
         let mut hasher = Hasher::new_keyed(&self.0);
         hasher.update(challenge.0.as_bytes()).update(&answer.status.as_u16().to_be_bytes());
         hash_header(&mut hasher, answer.headers.get(CONTENT_RANGE));
-        hasher.update(&length.to_be_bytes()).update(digest.as_bytes()).finalize()
+        hasher.update(&proved.length.to_be_bytes()).update(proved.digest.as_bytes());
+        hasher.update(&proved.time_ns.to_be_bytes()).finalize()
     }
 }
 
-impl fmt::Debug for ProofKey {
+/// The length and the hash that an answer's body must have, and the server's time.
+struct Proved {
+    length: u64,
+    digest: Hash,
+    time_ns: u64,
+}
+
+/// `None` if the request is from a plain client of S3.
+pub fn deletes_as_of(request: &HeaderMap) -> Option<SystemTime> {
+    let time_ns = request.get(AS_OF)?.to_str().ok()?.parse().ok()?;
+    SystemTime::UNIX_EPOCH.checked_add(Duration::from_nanos(time_ns))
+}
+
+/// A node's end.
+#[derive(Clone)]
+pub(super) struct Tenant {
+    key: ProofKey,
+    credential: Arc<AwsCredential>,
+    server_time_ns: Arc<AtomicU64>,
+}
+
+impl Tenant {
+    pub(super) fn new(key_id: &str, secret: &str) -> Self {
+        let (key, server_time_ns) = (ProofKey::new(secret), Arc::default());
+        let (key_id, secret_key) = (key_id.to_owned(), secret.to_owned());
+        let credential = AwsCredential { key_id, secret_key, token: None }.into();
+        Self { key, credential, server_time_ns }
+    }
+
+    /// It signs the request again, so that nobody can take the time out.
+    fn date(&self, deletion: &mut HttpRequest) -> Result<(), HttpError> {
+        deletion.headers_mut().insert(AS_OF, self.server_time_ns.load(Relaxed).into());
+        let signed =
+            AwsAuthorizer::new(&self.credential, "s3", REGION).try_authorize(deletion, None);
+        signed.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))
+    }
+}
+
+impl fmt::Debug for Tenant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("ProofKey")
+        f.write_str("Tenant")
     }
 }
 
-impl HttpConnector for ProofKey {
+impl HttpConnector for Tenant {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = IdleTimeouts.connect(options)?;
-        Ok(HttpClient::new(Challenger { key: self.clone(), client }))
+        Ok(HttpClient::new(Challenger { tenant: self.clone(), client }))
     }
 }
 
 #[derive(Debug)]
 struct Challenger {
-    key: ProofKey,
+    tenant: Tenant,
     client: HttpClient,
 }
 
 #[async_trait]
 impl HttpService for Challenger {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.method() == Method::POST {
+            self.tenant.date(&mut request)?;
+        }
         let mut nonce = [0; 16];
         aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
         request.headers_mut().insert(CHALLENGE, hex::encode(nonce).try_into().expect("it is hex"));
         let challenge = Challenge::of(request.headers()).expect("it has just been given one");
         let (mut answer, body) = self.client.execute(request).await?.into_parts();
+        let proved = self.tenant.key.verify(&challenge, &answer);
+        self.tenant.server_time_ns.fetch_max(proved.as_ref().map_or(0, |it| it.time_ns), Relaxed);
         // These say why wrong credentials were refused, for which there can be no proof.
         let is_failure = answer.status.is_server_error()
             || [StatusCode::BAD_REQUEST, StatusCode::FORBIDDEN].contains(&answer.status);
         if is_failure {
             return Ok(HttpResponse::from_parts(answer, body));
         }
-        let (length, digest) = self.key.verify(&challenge, &answer).ok_or_else(forged)?;
+        let Proved { length, digest, .. } = proved.ok_or_else(forged)?;
         answer.headers.insert(CONTENT_LENGTH, length.into());
         Ok(HttpResponse::from_parts(answer, checked(body, length, digest)))
     }
