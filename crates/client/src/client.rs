@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     has_resumed: AtomicBool,
     pub patience: Duration,
     pub sealing_key: SealingKey,
+    /// The profile names no party, so each submitter's key derives from that one.
+    pub is_participants: bool,
     pub channels: Channels,
     pub clock: Cached<Reading>,
     pub registry: Cached<(Arc<Registry>, Instant)>,
@@ -101,6 +103,7 @@ impl Client {
             has_resumed: AtomicBool::new(false),
             patience,
             sealing_key: profile.sealing_key.clone(),
+            is_participants: profile.party.is_none(),
             channels: Channels::default(),
             clock: Cached::default(),
             registry: Cached::default(),

@@ -27,6 +27,7 @@ pub struct Profile {
     pub server_name: Option<String>,
     pub token: String,
     /// A retry must be sealed with the same key as the first send. The node must never have it.
+    /// Without a `party`, each submitter's key derives from it, and is the one in that party's profile.
     pub sealing_key: SealingKey,
     /// The party that the command line speaks for, unless told otherwise.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -229,7 +229,9 @@ impl Client {
 
     /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
     pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
-        let (key, channels) = (&self.shared.sealing_key, &self.shared.channels);
+        let (own, channels) = (&self.shared.sealing_key, &self.shared.channels);
+        let derived = seal::sealing_key_of(&trade.key.submitter, own);
+        let key = if self.shared.is_participants { &derived } else { own };
         let seal = |registry: &Registry| {
             seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
                 .map(|it| it.encode())

@@ -97,7 +97,8 @@ pub(crate) fn add_profile(
     let token = issue_token(&node_file, &Claims::new(parties.clone(), parties, TOKEN_LIFETIME))?;
     let hosts = Profile::load(hosts)?;
     let authority = hosts.authority.file_name().unwrap_or_default().into();
-    let profile = Profile { authority, token, party: Some(party), ..hosts };
+    let sealing_key = seal::sealing_key_of(&party, &hosts.sealing_key);
+    let profile = Profile { authority, token, sealing_key, party: Some(party), ..hosts };
     files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| Some(path))
 }
 

@@ -81,7 +81,7 @@ fn a_nodes_folder_can_be_moved() {
 }
 
 #[test]
-fn a_partys_token_is_for_that_party_alone_and_its_sealing_key_is_its_participants() {
+fn a_partys_token_and_its_sealing_key_are_for_that_party_alone() {
     let (_dir, cluster) = founded();
     let key = fs::read_to_string(cluster.node_dir("custodian").join("keys/token.key")).unwrap();
     let key: TokenKey = key.parse().unwrap();
@@ -94,7 +94,9 @@ fn a_partys_token_is_for_that_party_alone_and_its_sealing_key_is_its_participant
     key.verify(&own.token).unwrap().may_read(&neighbour).unwrap_err();
     key.verify(&shared.token).unwrap().may_act(&neighbour).unwrap();
     key.verify(&foreign.token).unwrap_err();
-    assert_eq!(own.sealing_key, shared.sealing_key);
+    let neighbours = Profile::load(cluster.party_profile("pension-fund")).unwrap();
+    assert_ne!(own.sealing_key, neighbours.sealing_key);
+    assert_eq!(own.sealing_key, seal::sealing_key_of(&bank_b, &shared.sealing_key));
     assert_ne!(own.sealing_key, foreign.sealing_key);
     assert!(own.authority.is_file() && shared.authority.is_file());
 }

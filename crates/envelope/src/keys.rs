@@ -33,6 +33,11 @@ impl Seed {
     pub fn key(&self, purpose: Purpose) -> SymmetricKey {
         SymmetricKey::derive(purpose, &self.0)
     }
+
+    /// A seed that tells nothing about this one, or about that of another `name`.
+    pub fn child(&self, purpose: Purpose, name: &str) -> Self {
+        Self(self.key(purpose).fingerprint(name.as_bytes()))
+    }
 }
 
 impl FromStr for Seed {

@@ -34,7 +34,7 @@ pub use instructed::{
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, Listing, Registry};
-pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal};
+pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal, sealing_key_of};
 pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{
     Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use commit::codec::{decode, encode, require};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
 use envelope::{Channels, Seed};
-use ledger::{Code, Offset, Problem, Trade};
+use ledger::{Code, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Version};
@@ -20,6 +20,11 @@ use crate::{Directory, Registry, SideLeaves};
 /// sealed afresh from other terms under the same id, yet cannot test a guess at the legs that it
 /// does not see.
 pub type SealingKey = Seed;
+
+/// One party's key, from the key that a participant's own applications have for all of its parties.
+pub fn sealing_key_of(party: &Party, participants: &SealingKey) -> SealingKey {
+    participants.child("harbourline party's sealing key", party.as_str())
+}
 
 /// Seals a trade that its submitter hands in whole, under mandates.
 pub fn seal(

@@ -108,7 +108,7 @@ fn write_secret(path: &Path, secret: &str) -> Result<(), ClusterError> {
     files::create(path, &format!("{}\n", secret.trim_end()), Readers::Owner)
 }
 
-/// They share one sealing key, so that a retry from another profile is known for a retry.
+/// A party's sealing key derives from its participant's, so that a retry from either profile is known for a retry.
 fn write_profiles(
     cluster: &Cluster,
     plan: &ParticipantPlan,
@@ -125,7 +125,8 @@ fn write_profiles(
             participant: Some(plan.name.clone()),
             server_name: None,
             token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
-            sealing_key: sealing_key.clone(),
+            sealing_key: (party.as_ref())
+                .map_or(sealing_key.clone(), |it| seal::sealing_key_of(it, &sealing_key)),
             party,
         };
         files::create(&path, &profile.to_toml()?, Readers::Owner)

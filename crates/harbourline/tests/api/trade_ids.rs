@@ -52,6 +52,16 @@ async fn a_retry_gets_the_same_outcome_even_when_sealed_afresh_by_a_new_client()
     assert_eq!(balance(test.cluster(), "bank-c", "XS0001", offset).await, 10);
 }
 
+/// Bug 424.
+#[tokio::test]
+async fn a_retry_from_the_participants_own_profile_is_a_retry() {
+    let test = brokered_market().await;
+    let first = committed(settle(&test.client("bank-a").await, brokered("t1", 10)).await);
+    let own = client::Profile::load(test.cluster().participant_profile("bank-a")).unwrap();
+    let own = client::Client::connect(&own).await.unwrap();
+    assert_eq!(decided(settle(&own, brokered("t1", 10)).await), first);
+}
+
 #[tokio::test]
 async fn the_same_id_with_other_terms_is_a_conflict_even_in_a_hidden_leg() {
     let test = brokered_market().await;
