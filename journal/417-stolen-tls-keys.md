@@ -82,3 +82,11 @@ bucket is full is neither read nor written until its turn. A good token takes it
 ## A member that writes to itself
 
 That is [bug 470](470-one-member-fills-the-backlog.md).
+
+## A second reading
+
+A second reader got round the closing of a revoked token's connections, which is [bug 420](420-a-dead-token-kept-its-calls.md). Reading the knock, the bounded decoder, the pacing and the directory's new keys found no way round them.
+For the directory that covered two rotations in a row, lost keys, a newcomer and a resumed log.
+
+The changed tests were judged too. Those of the directory, of decoding and of revocation ask all that they did, and more. The test of bad tokens had asked that half of 500 go unchecked, which presumed the rival design.
+It now bounds their rate, and has a good caller connect meanwhile. The test of bug 488 keeps its limit, and now stops once the node has taken nothing for 3 s.

@@ -215,6 +215,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
 - 418: [open requests kept memory that no budget counted](418-open-requests-kept-memory.md)
 - 419: [a tenant could fill the object server's memory](419-a-tenant-fills-the-object-servers-memory.md)
+- 420: [a token that held no longer kept its calls open](420-a-dead-token-kept-its-calls.md)
+- 421: [a tenant that hung up got round the object server's bounds](421-a-tenant-hangs-up.md)
+- 422: [a listing's memory had no bound](422-a-listing-had-no-bound.md)
+- 423: [a deletion that was repeated took a later backup](423-a-deletion-was-repeated.md)
+- 424: [the parties of a node shared one sealing key](424-parties-shared-a-sealing-key.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)
