@@ -23,7 +23,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
 | **Governing it** | [changing the registry](changing-the-registry.md), [the size of the registry](the-size-of-the-registry.md), [shutting out old keys](shutting-out-old-keys.md), [a thief who votes](a-thief-who-votes.md), [forged backups](forged-backups.md) |
 | **No single key** | [a quorum of governors](a-quorum-of-governors.md), [suspending without splitting a trade](suspensions.md), [keys in hardware](keys-in-hardware.md) |
-| **Reading it** | [one trade, with fresh eyes](reading-one-trade.md), [one node](reading-one-node.md) |
+| **Reading it** | [one trade, with fresh eyes](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
 | **Bounds on members** | [quotas](quotas.md), [releasing the archive](releasing-the-archive.md) |
 | **Speed** | [hot contracts](hot-contracts.md), [dust as ranges](dust-as-ranges.md), [the memory of a bulk issue](memory-of-a-bulk-issue.md), [a paused node](a-paused-node.md), [overload](overload.md), [delivering keys](delivering-keys.md), [CPU per trade](cpu-per-trade.md), [the cost of a call](the-cost-of-a-call.md), [tags for signatures](tags-for-signatures.md), [staging writes](staging-writes.md), [how often to wake whom](cadence.md), [toward 12,000 a second](capacity.md) |
 | **Fewer rounds** | [early verdicts, and a mediator on several threads](early-verdicts.md) |
@@ -220,6 +220,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 422: [a listing's memory had no bound](422-a-listing-had-no-bound.md)
 - 423: [a deletion that was repeated took a later backup](423-a-deletion-was-repeated.md)
 - 424: [the parties of a node shared one sealing key](424-parties-shared-a-sealing-key.md)
+- 425: [reading counts against no quota](425-reading-has-no-quota.md)
+- 426: [a former governor reads later names](426-a-former-governor-reads-later-names.md)
+- 427: [the archive's key cannot be replaced](427-the-archives-key-cannot-be-replaced.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)

@@ -191,3 +191,13 @@ fn an_instruction_waits_out_a_suspension_without_using_up_its_attempts() {
         assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed), "{subject:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 426")]
+fn a_former_governor_with_a_copy_of_the_log_reads_no_later_names() {
+    let mut stage = two_of_three();
+    let change = Change::AddParty { party: party("later"), host: "b".into() };
+    stage.govern_with(&change, &["x", "y"].map(governor)).unwrap();
+    let former = stage.governor();
+    assert!(former.registry().directory.host(&party("later")).is_err(), "known issue 426");
+}

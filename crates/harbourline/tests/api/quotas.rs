@@ -125,3 +125,21 @@ async fn a_token_cannot_have_the_node_hold_requests_that_it_never_finishes() {
         post("bank-b", PIECE_BYTES).await.ok();
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 425")]
+async fn a_token_answers_for_what_it_reads() {
+    let (bytes_per_s, burst_seconds) = (figure(1), figure(10_000));
+    let test = market_with(TokenQuota { bytes_per_s, burst_seconds, ..Default::default() }).await;
+    let (greedy, mut bytes) = (Raw::connect(test.profile("pension-fund")).await, 0);
+    let ask = async || greedy.stub().get_registry(greedy.request(Default::default())).await;
+    eventually("the node answers", async || ask().await.ok()).await;
+    loop {
+        match ask().await {
+            Ok(answer) => bytes += prost::Message::encoded_len(answer.get_ref()),
+            Err(status) if status.code() == tonic::Code::ResourceExhausted => return,
+            Err(_) => {}
+        }
+        assert!(bytes < 100_000, "known issue 425: it has been sent {bytes} bytes");
+    }
+}

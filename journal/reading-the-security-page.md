@@ -1,0 +1,29 @@
+# Reading SECURITY.md against the code
+
+A reader who had written none of the fixes compared the page with its text at `544b398`, and its sections on the API, the object server, the directory and backups with the code. The rest was compared with the other documents only.
+
+## Where it says less than it did
+
+| then | now | why |
+| --- | --- | --- |
+| A member's quota bounds its use of others' disks | It has an overdraft of 4 MiB | A member over its quota must be able to cancel and revoke. It repays the overdraft |
+| A grantee that may only give can only give | It can learn that a balance would reach 2^63 | The old sentence was untrue, since it could learn any balance ([480](480-a-giver-timed-the-receivers-room.md)) |
+| A waiver lets a robbed node go on | It first waits for each participant's answer | Or it would give up legs that another node has |
+| Nothing was said of whoever is on the path to a sequencer | It sees which node is calling | The price of [a handshake that no flood crowds out](417-stolen-tls-keys.md#a-flood-of-handshakes) |
+| A health port names no trade | An alarm has the offset of a request that a thief approved | The alarm had it then too. The sequencer knows every offset, and no id or party is shown |
+
+## The holes that it admits
+
+| hole | outcome |
+| --- | --- |
+| A listing's memory, and a tenant's calls, have no bound | Fixed: [422](422-a-listing-had-no-bound.md) and [421](421-a-tenant-hangs-up.md) |
+| A request to the object server can be repeated | Fixed for deletions: [423](423-a-deletion-was-repeated.md) |
+| A node's parties share a sealing key | Fixed: [424](424-parties-shared-a-sealing-key.md) |
+| Reading has no quota, at a replica or at an API | Open: [425](425-reading-has-no-quota.md) |
+| A former governor reads later names | Open: [426](426-a-former-governor-reads-later-names.md) |
+| The archive's key is not replaced | Open: [427](427-the-archives-key-cannot-be-replaced.md) |
+| A flood of handshakes takes time | A port must do some work to learn that a caller is a stranger, so only a firewall removes that |
+| A member vetoes, waits, feigns overload, or says that the books differ | An honest member can be in each of these states, and nobody else sees its data |
+| An issuer with a mandate gives many contracts | The party has agreed, and the sequencer must not see what a request makes |
+| A browser checks only the host | That is the browser's rule. Give the member a host or an authority of its own |
+| No forward secrecy in the log | A node that restores must read its past with the seed alone |
