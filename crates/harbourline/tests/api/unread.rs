@@ -104,7 +104,7 @@ async fn the_unread_answers_of_an_expired_token_do_not_shut_its_successor_out() 
     let (file, mut unread) = (test.cluster().node_file("custodian"), Vec::new());
     in_time(async {
         while unread.last().is_none_or(|it: &http::Response<_>| it.status() != 429) {
-            let claims = api::token::Claims::new(own.clone(), own.clone(), Duration::from_secs(3));
+            let claims = api::token::Claims::new(own.clone(), own.clone(), Duration::from_secs(10));
             unread.extend(list(&deaf, &cluster::issue_token(&file, &claims).unwrap()).await);
         }
     })
