@@ -15,9 +15,12 @@ of instructions. A ledger passed as wholly lost on the sequencers' own word. And
   the run is judged to the end.
 - A member that does not come back after a disaster fails the run.
 - The simulated node vouches for its backups as a real one does, and so does `new-keys`. An operator vouches only where [the guide](../docs/recovery.md#after-a-rotation) says that one must, and any other wait for one fails the run.
+  A replica may wait for its twin to vouch for a later backup, but no operator helps it.
 - Every run with instructions ends with one that nothing stands in the way of, and that must settle within 5 s. During [an outage that does not end](503-faults-that-were-never-drawn.md) five such must settle.
 - A plain instruction that was told `REFUSED` must never settle. `ID_CONFLICT` is accepted of one only if its node shows, at that moment, that the party's other role stands for longer. The fix of
   [bug 219](219-smaller-wrong-answers.md) had accepted it whenever the party had merely planned a later time.
+- An instruction had counted as finished in any final state, and `TOO_LATE` and `CANCELLED` were accepted of any call. Now it may be cancelled only if a party asked for that, and out of time only once its time has passed.
+  A plain one may fail only for a lot's label or after 100 attempts. Only a cancellation may be too late, and the instruction must then have settled or failed.
 - A new kind of run prunes history while legs are hidden. The runs that never ended were those in which the only other node had pruned the legs, for which governance has a waiver.
 
 A first form of the rule on losses demanded all that a spared disk held, and failed 8 of 370 disasters, by up to 0.56 s of the log. That is the cost which
@@ -28,6 +31,7 @@ The stricter rules found no bug in 2,800 disasters and 1,800 other runs. Two of 
 
 **What it cost.** Plain `simulate` runs other seeds than it did.
 
-**What the run still does for the product, and why.** It labels an object store that was lost, since only an operator may accept that. If the store has lost backups, a disaster waits until every member has a new
-one within the archive, since a member that loses both is lost. An instruction with a short time that expires amid faults counts as finished, since nothing promises more. The streams of instructions' changes are
+**What the run still does for the product, and why.** It takes the steps that the guides give to an operator, and only where they give them. It labels an object store that was lost, puts back a damaged label, and puts back other damaged objects in runs that also lose
+members' disks. It orders the log to be resumed, empties a disk that has ended with `LOG_ABANDONED`, and waives legs that every other node has pruned. If the store has lost backups, a disaster waits until every member has a new
+one within the archive, since a member that loses both is lost. An instruction with a short time that expires amid faults counts as finished, since nothing promises more. One whose id is also handed in by other ways need not settle, and may fail with any code. The streams of instructions' changes are
 not judged after a disaster, and the shells are still mirrored by hand.

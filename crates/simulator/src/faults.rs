@@ -78,6 +78,7 @@ faults! {
     ObjectCutShort "objects cut short",
     ParticipantDiskFull "participant's disk full",
     LongOutage "long outage everywhere",
+    LoneLeader "leader that syncs alone, and then loses its disk",
 }
 
 pub enum Event {
@@ -88,6 +89,8 @@ pub enum Event {
     /// Cuts the power of every replica of the last participant until the calm.
     Straggle,
     Start(ProcessId),
+    /// A sequencer loses its disk and is down for this long, unless another's has yet to be repaired.
+    Wipe(ProcessId, Duration),
     Resume(Life),
     /// Freezes a process for this long in each [`STUTTER_PERIOD`], until the time given.
     Stutter(ProcessId, Duration, Duration),
@@ -96,6 +99,8 @@ pub enum Event {
     /// An operator accepts the object store as it is.
     LabelStore,
     PutBack(Vec<Damaged>),
+    /// Half of the processes reach only the old machine of this replica, until the time given.
+    Split(ProcessId, Duration),
     /// An operator switches off the machine that a replica was moved from, if that was this move.
     Scrap(u64),
     /// An operator goes on with retiring a replica, or with reinstating it.
@@ -117,6 +122,14 @@ pub fn plan(env: &mut Environment) -> Vec<Duration> {
             schedule::Event::Fault(Event::Strike(Fault::LongOutage, scenario.long_outage)),
         );
         moments.extend([begins, begins + scenario.long_outage]);
+        // One replica must then catch up on old entries, and their sender may stall before it adds any.
+        let behind = Event::Strike(Fault::Partition, millis(400));
+        env.schedule.at(begins - millis(200), schedule::Event::Fault(behind));
+        let (stalls_at, stall) = (
+            moments[1] + millis(500) + env.dice.up_to(millis(700)),
+            Event::Strike(Fault::Pause, millis(1_500)),
+        );
+        env.schedule.at(stalls_at, schedule::Event::Fault(stall));
     }
     for _ in 0..scenario.fault_count {
         let begins = match moments.len() {
@@ -174,6 +187,11 @@ pub fn handle(
                 env.schedule.after(millis(20), schedule::Event::Fault(Event::Start(process)));
             }
         }
+        Event::Wipe(replica, lasts) => {
+            if *env.witness.log.damaged.get_or_insert(replica) == replica {
+                crash(env, nodes, replica, Loss::Everything, lasts);
+            }
+        }
         Event::Resume(life) if env.schedule.is_alive(life) => {
             narrate!(env, "{} wakes", nodes.get(life.process).name());
             return Ok(env
@@ -196,6 +214,7 @@ pub fn handle(
             env.objects.label_afresh();
         }
         Event::PutBack(objects) => objects.into_iter().for_each(Damaged::put_back),
+        Event::Split(replica, until) => machines::split(env, replica, until),
         Event::Scrap(number) => machines::scrap(env, nodes, number),
         Event::Retire => machines::go_on_retiring(env, nodes)?,
     }
@@ -319,13 +338,31 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
             let chosen = env.dice.below(nodes.participants.len());
             nodes.participants[chosen].disk_full_until = until;
         }
+        Fault::LoneLeader => {
+            let leader = nodes.sequencers.iter().position(|it| it.is_leader()).unwrap_or(sequencer);
+            for follower in (0..nodes.sequencers.len()).filter(|it| *it != leader) {
+                match env.dice.below(4) {
+                    0 => nodes.sequencers[follower].disk_full_until = until,
+                    1 => nodes.sequencers[follower].disk_slow_until = until,
+                    2 => env.network.narrow(leader, follower, until),
+                    _ => crash(env, nodes, follower, Loss::Nothing, lasts),
+                }
+            }
+            let down_for = env.dice.up_to(lasts / 2);
+            let wipe = schedule::Event::Fault(Event::Wipe(leader, down_for));
+            env.schedule.at(until - down_for, wipe);
+        }
         Fault::LongOutage => {
-            let frozen_percent = env.dice.pick(&[0, 30, 70]);
+            let (frozen_percent, suspended_percent) =
+                (env.dice.pick(&[0, 30, 70, 100]), env.dice.pick(&[0, 50, 100]));
             for process in 0..env.schedule.process_count() {
                 let lasts = lasts + env.dice.up_to(millis(300));
                 match env.dice.chance(frozen_percent) {
                     true => pause(env, process, env.now() + lasts),
                     false => crash(env, nodes, process, Loss::Unsynced, lasts),
+                }
+                if env.dice.chance(suspended_percent) {
+                    env.schedule.suspend(process);
                 }
             }
         }

@@ -83,7 +83,7 @@ impl Objects {
         }
     }
 
-    /// Flips a bit in some objects, or cuts them short. The log is at `head`.
+    /// Flips a bit in some objects or gives them a neighbour's bytes, or else cuts them short. The log is at `head`.
     pub fn damage(&mut self, dice: &mut Dice, cuts_short: bool, head: Timestamp) -> Vec<Damaged> {
         let bucket = dice.pick(&self.buckets);
         let mut objects = bucket.objects();
@@ -95,9 +95,12 @@ impl Objects {
         let damage = |_| {
             let (name, sound) = objects.swap_remove(dice.below(objects.len()));
             let (mut left, place) = (sound.clone(), dice.below(sound.len()));
-            match cuts_short {
-                true => left.truncate(dice.pick(&[0, place, place])),
-                false => left[place] ^= 1 << dice.below(8),
+            let folder = |name: &str| name.rsplit_once('/').map(|(folder, _)| folder.to_owned());
+            let neighbour = objects.iter().find(|(other, _)| folder(other) == folder(&name));
+            match (cuts_short, neighbour.filter(|_| dice.chance(30))) {
+                (false, Some((_, other))) => left.clone_from(other),
+                (true, _) => left.truncate(dice.pick(&[0, place, place])),
+                (false, None) => left[place] ^= 1 << dice.below(8),
             }
             let path = Path::from(name.as_str());
             bucket.volumes().damaged.push((name, left.clone()));

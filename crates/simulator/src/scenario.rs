@@ -94,9 +94,13 @@ pub const PUT_BACK_SEEDS: Range<u64> = 55_000_000_000..56_000_000_000;
 pub const SECOND_DISASTER_SEEDS: Range<u64> = 56_000_000_000..57_000_000_000;
 /// In these the thieves keep legs from the real nodes while history is pruned.
 pub const PRUNED_HIDING_SEEDS: Range<u64> = 57_000_000_000..58_000_000_000;
+/// In these the leader is deposed just before the disaster, or the disk that takes the operator's order is lost with it and turns up later.
+pub const TANGLED_DISASTER_SEEDS: Range<u64> = 58_000_000_000..59_000_000_000;
+/// In these a leader's followers cannot sync or are down, and it then loses its disk.
+pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 26] = [
+const KINDS: [u64; 28] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -123,6 +127,8 @@ const KINDS: [u64; 26] = [
     PUT_BACK_SEEDS.start,
     SECOND_DISASTER_SEEDS.start,
     PRUNED_HIDING_SEEDS.start,
+    TANGLED_DISASTER_SEEDS.start,
+    LONE_LEADER_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -201,6 +207,8 @@ pub struct Scenario {
     pub hinders_the_resumption: bool,
     /// If they come back old, and every other witness is away or has been rolled back too.
     pub sole_witness: Option<SoleWitness>,
+    /// Whether the leader is frozen, cut off or kept from its answers when the disks are lost.
+    pub deposes_the_leader: bool,
     pub aftermath: Option<Aftermath>,
     /// What fails after the calm, and is not mended while any instruction can still settle.
     pub outage: Option<Outage>,
@@ -237,6 +245,8 @@ pub enum Aftermath {
     DisksPutBack,
     /// One is back once the ledger has gone on without it.
     DiskTurnsUp,
+    /// The disk that takes the order is lost at once, and is back when the ledger has gone on without it.
+    OrderCutShort,
     /// Old disks may then be from before the first, and hold what was given up.
     SecondDisaster,
 }
@@ -296,7 +306,7 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
-        if (MOVING_SEEDS.start..PRUNED_HIDING_SEEDS.end).contains(&seed) {
+        if (MOVING_SEEDS.start..LONE_LEADER_SEEDS.end).contains(&seed) {
             return Self::draw_on_an_earlier_kind(seed, dice);
         }
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
@@ -406,6 +416,7 @@ impl Scenario {
             loses_a_majority: false,
             hinders_the_resumption: false,
             sole_witness: None,
+            deposes_the_leader: false,
             aftermath: None,
             outage: None,
             long_outage: Duration::ZERO,
@@ -436,10 +447,23 @@ impl Scenario {
             _ if DAMAGE_SEEDS.contains(&seed) => storm(&ordinary).damage_objects(dice),
             _ if OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).end_with_an_outage(dice),
             _ if LONG_OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).stop_everything(dice),
+            _ if LONE_LEADER_SEEDS.contains(&seed) => storm(&ordinary).leave_leaders_alone(),
             _ if PUT_BACK_SEEDS.contains(&seed) => {
                 let (storm, back) =
                     (storm(&disasters), [Aftermath::DisksPutBack, Aftermath::DiskTurnsUp]);
                 Self { aftermath: Some(dice.pick(&back)), ..storm }
+            }
+            _ if TANGLED_DISASTER_SEEDS.contains(&seed) => {
+                let storm = storm(&[DISASTER_SEEDS.start, FIRST_GOVERNED_DISASTER_SEED]);
+                let aftermath = dice.pick(&[
+                    None,
+                    Some(Aftermath::DisksPutBack),
+                    Some(Aftermath::OrderCutShort),
+                ]);
+                let deposes_the_leader =
+                    aftermath != Some(Aftermath::OrderCutShort) || dice.chance(30);
+                let storm = Self { deposes_the_leader, aftermath, ..storm };
+                if dice.chance(40) { storm.outrun_the_archive() } else { storm }
             }
             _ if SECOND_DISASTER_SEEDS.contains(&seed) => {
                 Self { aftermath: Some(Aftermath::SecondDisaster), ..storm(&disasters) }
@@ -464,6 +488,25 @@ impl Scenario {
         }
         self.sequencer_percent = dice.pick(&[50, 100]);
         if dice.chance(50) { self.that_must_heal(dice) } else { self }
+    }
+
+    fn leave_leaders_alone(mut self) -> Self {
+        self.add_faults(&[Fault::LoneLeader]);
+        Self { sequencers: 3, longest_fault: millis(2_000), lingering_percent: 0, ..self }
+    }
+
+    /// Backups are many and few are kept, while a segment is closed only by time.
+    fn outrun_the_archive(self) -> Self {
+        let retention = Retention {
+            segment_bytes: 8 << 20,
+            backlog_bytes: 1 << 30,
+            archive_ms: 0,
+            local_bytes: 0,
+            ..self.retention
+        };
+        let backup_limits = Limits { spare_bytes: 0, ..self.backup_limits };
+        let calm_at = millis(12_000);
+        Self { retention, backup_limits, backup_interval: millis(100), calm_at, ..self }
     }
 
     fn cramp(mut self, dice: &mut Dice) -> Self {
@@ -508,11 +551,17 @@ impl Scenario {
     }
 
     /// The storm before it is short, and the sequencers have room for all that the store does not take.
-    fn end_with_an_outage(self, dice: &mut Dice) -> Self {
+    fn end_with_an_outage(mut self, dice: &mut Dice) -> Self {
         use Outage::*;
         let of_a_sequencer =
             [Sequencer, Retired, Mute, Deaf, NarrowLink, FullDisk, HungDisk, StoreAwayFromOne];
         let outage = dice.pick(&[&of_a_sequencer[..], &[Store, Member, Member, Member]].concat());
+        if outage == Retired {
+            // Every replica is then down at once, so wrong clocks would make the time jump past a settle-by time.
+            self.faults.retain(|fault| *fault != Fault::ClockJump);
+            self.faults.push(Fault::Kill);
+            self.clock_skew = Duration::ZERO;
+        }
         Self {
             outage: Some(outage),
             sequencers: if outage == Retired { 5 } else { self.sequencers },

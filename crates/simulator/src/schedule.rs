@@ -77,6 +77,8 @@ struct Process {
     state: State,
     lives: u32,
     started_at: Duration,
+    /// Since when its monotonic clock has stood still, if its whole machine is suspended.
+    suspended_at: Option<Duration>,
     held: Vec<Step>,
 }
 
@@ -162,12 +164,14 @@ impl Schedule {
 
     /// What the monotonic clock of `process` reads.
     pub fn uptime(&self, process: ProcessId) -> Duration {
-        self.now - self.processes[process].started_at
+        let it = &self.processes[process];
+        it.suspended_at.unwrap_or(self.now) - it.started_at
     }
 
     pub fn start(&mut self, process: ProcessId) {
         let it = &mut self.processes[process];
         (it.state, it.lives, it.started_at) = (State::Running, it.lives + 1, self.now);
+        it.suspended_at = None;
     }
 
     /// Drops all that was meant for the process so far. It keeps running, and so does its clock.
@@ -203,9 +207,19 @@ impl Schedule {
         self.processes[process].state = State::Paused;
     }
 
+    /// Also stops the monotonic clock of a process that is paused.
+    pub fn suspend(&mut self, process: ProcessId) {
+        let it = &mut self.processes[process];
+        if it.state == State::Paused {
+            it.suspended_at.get_or_insert(self.now);
+        }
+    }
+
     /// Returns the steps that were held meanwhile, oldest first.
     pub fn resume(&mut self, process: ProcessId) -> Vec<Step> {
-        self.processes[process].state = State::Running;
-        std::mem::take(&mut self.processes[process].held)
+        let it = &mut self.processes[process];
+        it.state = State::Running;
+        it.started_at += it.suspended_at.take().map_or(Duration::ZERO, |at| self.now - at);
+        std::mem::take(&mut it.held)
     }
 }

@@ -7,8 +7,8 @@ use harbourline_simulator::{
     COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
     FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
     FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
-    Group, HIDING_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS,
-    PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
+    Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS,
+    OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
     SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
@@ -284,7 +284,7 @@ fn all_agree_after_a_disaster_that_follows_faults_of_the_object_store_and_undoes
 #[test]
 fn a_replica_that_is_moved_or_retired_while_it_runs_makes_no_second_majority() {
     let named = [
-        (Group::Faults, Fault::Move.name()),
+        (Group::Faults, "splits with a machine of one replica on each side"),
         (Group::Recovery, "orders to retire or reinstate that took effect"),
     ];
     exercising(MOVING_SEEDS, 40, &named);
@@ -342,4 +342,9 @@ fn nodes_get_their_legs_or_a_waiver_while_history_is_pruned() {
         (Group::Recovery, "steps that pruned history"),
     ];
     exercising(PRUNED_HIDING_SEEDS, 20, &named);
+}
+
+#[test]
+fn the_log_goes_on_after_a_leader_has_lost_entries_that_it_alone_had_synced() {
+    exercising(LONE_LEADER_SEEDS, 30, &[(Group::Faults, Fault::LoneLeader.name())]);
 }

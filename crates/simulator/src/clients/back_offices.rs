@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset, Party,
-    Problem, Term, TradeKey, TradeState,
+    Code, Coordination, Instruction, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle,
+    Offset, Party, Problem, Term, TradeKey, TradeState,
 };
 use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
 use workload::check::{self, Answer, Request, Said};
@@ -43,11 +43,15 @@ struct Plan {
     settle_by: Offset,
     /// Whether nothing stands in its way, so that it may neither expire nor fail.
     must_settle: bool,
+    /// Whether any party means to cancel it.
+    may_be_cancelled: bool,
+    /// Whether that party has been told that it has settled or failed already.
+    was_too_late: bool,
     /// Whether some party has been told that it can never settle.
     is_cancelled: bool,
     /// Whether some party has been shown that it has ended for good, unsettled.
     is_over: bool,
-    /// The head of the log when either of those was last learnt.
+    /// The head of the log when any of those was last learnt.
     ended_by: Offset,
     /// If it is also handed in by other ways: until when. Then it need not settle at all.
     mixed_until: Option<Offset>,
@@ -88,11 +92,29 @@ impl Plan {
             parties,
             settle_by,
             must_settle: false,
+            may_be_cancelled: false,
+            was_too_late: false,
             is_cancelled: false,
             is_over: false,
             ended_by: Offset::ZERO,
             mixed_until: None,
             instructed: BTreeMap::new(),
+        }
+    }
+
+    /// Whether a node has a documented reason to show it as it does. Otherwise a
+    /// node could get an instruction off its hands by ending it.
+    fn explains(&self, status: &InstructionStatus) -> bool {
+        match status.state {
+            InstructionState::Cancelled => self.may_be_cancelled,
+            _ if self.mixed_until.is_some() => true,
+            InstructionState::Expired | InstructionState::OVERLOADED => {
+                self.settle_by <= status.offset
+            }
+            InstructionState::Failed(code) => {
+                code == Code::LotLabelTaken || status.attempts.len() >= MAX_ATTEMPTS as usize
+            }
+            _ => true,
         }
     }
 }
@@ -136,7 +158,7 @@ impl BackOffices {
     /// What was said of a plan's end at these offsets has been lost with the log.
     pub fn forget(&mut self, lost: &Range<Offset>) {
         for plan in self.plans.iter_mut().filter(|plan| lost.contains(&plan.ended_by)) {
-            (plan.is_cancelled, plan.is_over) = (false, false);
+            (plan.is_cancelled, plan.is_over, plan.was_too_late) = (false, false, false);
         }
     }
 
@@ -237,7 +259,8 @@ impl Clients {
         let coordination = Coordination { key: key.clone(), sides };
         tasks.push((trade.submitter, Task::Coordinate(coordination, term(env))));
         let parties = Vec::from_iter(tasks.iter().map(|(party, _)| *party));
-        if env.dice.chance(30) {
+        let may_be_cancelled = env.dice.chance(30);
+        if may_be_cancelled {
             tasks.push((env.dice.pick(&parties), Task::Cancel));
         }
 
@@ -255,9 +278,11 @@ impl Clients {
         narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
         let (deal, plan) =
             (self.add_deal(&key, trade, is_forbidden), self.back_offices.plans.len());
-        self.back_offices
-            .plans
-            .push(Plan { mixed_until, ..Plan::new(deal, key, parties, settle_by) });
+        self.back_offices.plans.push(Plan {
+            mixed_until,
+            may_be_cancelled,
+            ..Plan::new(deal, key, parties, settle_by)
+        });
         for (after, party, task) in mixed {
             Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
             self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
@@ -301,7 +326,7 @@ impl Clients {
         let BackOffices { plans, chores } = &mut self.back_offices;
         let chore = &mut chores[index];
         let plan = &mut plans[chore.plan];
-        let ending = (plan.is_cancelled, plan.is_over);
+        let ending = (plan.is_cancelled, plan.is_over, plan.was_too_late);
         let waiting = chore.call.take().filter(|it| it.is_alive(env) && env.dice.chance(60));
         let process =
             waiting.as_ref().map_or_else(|| pick_node(env, nodes, chore.party), ChoreCall::process);
@@ -380,12 +405,15 @@ impl Clients {
                     patience = patience.min(millis(5));
                 }
                 Err(problem)
-                    if matches!(problem.code, Code::TooLate | Code::Cancelled)
+                    if problem.code == Code::TooLate && matches!(chore.task, Task::Cancel)
+                        || problem.code == Code::Cancelled && plan.may_be_cancelled
                         || problem.code == Code::IdConflict
                             && (plan.mixed_until.is_some()
                                 || chore.is_outlasted(node, &party, &plan.key)?) =>
                 {
                     env.tally.count(Group::Instructions, problem.code.as_str());
+                    plan.was_too_late |=
+                        problem.code == Code::TooLate && plan.mixed_until.is_none();
                     chore.is_done = true;
                 }
                 Err(problem) => {
@@ -393,7 +421,7 @@ impl Clients {
                 }
             }
         }
-        if ending != (plan.is_cancelled, plan.is_over) {
+        if ending != (plan.is_cancelled, plan.is_over, plan.was_too_late) {
             plan.ended_by = env.witness.log.head().offset;
         }
         if !chore.is_done {
@@ -505,7 +533,14 @@ impl Clients {
                 "that had to settle in time",
                 plan.must_settle.into(),
             );
+            let has_failed =
+                shown.iter().any(|(_, it)| matches!(it.state, InstructionState::Failed(_)));
+            require!(
+                !plan.was_too_late || commit.is_some() || has_failed,
+                "it was too late to cancel {id}, which has neither settled nor failed"
+            );
             for (_, status) in &shown {
+                require!(plan.explains(status), "{id} has ended for no reason: {status:?}");
                 let is_settled = status.state == InstructionState::Settled;
                 // Its own instruction came after the trade, and so was turned away.
                 let is_left_out =

@@ -29,7 +29,10 @@ pub fn move_replica(env: &mut Environment, nodes: &mut Nodes, chosen: ProcessId,
     let delay = env.dice.up_to(lasts / 2);
     env.schedule.after(delay, schedule::Event::Fault(Event::Start(replica)));
 
-    match env.dice.below(3) {
+    let splits = env.dice.chance(50);
+    let until =
+        if splits { calm_at.min(until + env.dice.span(millis(300), millis(1_500))) } else { until };
+    match env.dice.below(if splits { 2 } else { 3 }) {
         0 => pause(env, old, until),
         1 => (0..old).for_each(|other| {
             env.network.cut(old, other, until);
@@ -38,8 +41,12 @@ pub fn move_replica(env: &mut Environment, nodes: &mut Nodes, chosen: ProcessId,
         _ => {}
     }
     let scrapped_at = calm_at.min(until + env.dice.span(millis(300), millis(6_000)));
+    if splits {
+        let begins = until.saturating_sub(env.dice.up_to(millis(200)));
+        env.schedule.at(begins, schedule::Event::Fault(Event::Split(replica, scrapped_at)));
+    }
     for process in 0..old {
-        let is_misled = env.dice.chance(50);
+        let is_misled = !splits && env.dice.chance(50);
         let misled_until = until + env.dice.up_to(scrapped_at - until);
         env.network.misroute(
             process,
@@ -50,6 +57,25 @@ pub fn move_replica(env: &mut Environment, nodes: &mut Nodes, chosen: ProcessId,
     env.witness.log.seat_contested_until = scrapped_at + TIME_TO_LOSE_A_SEAT;
     let number = env.tally.get(Group::Faults, Fault::Move.name());
     env.schedule.at(scrapped_at, schedule::Event::Fault(Event::Scrap(number)));
+}
+
+/// Divides the processes into two camps, each of which has a majority with one of the replica's machines.
+pub fn split(env: &mut Environment, replica: ProcessId, until: Duration) {
+    let (count, old) = (env.scenario.sequencers, env.scenario.old_machine());
+    let mut peers = Vec::from_iter((0..count).filter(|it| *it != replica));
+    let mut camp =
+        Vec::from_iter((0..count / 2).map(|_| peers.remove(env.dice.below(peers.len()))));
+    camp.extend((count..old).filter(|_| env.dice.chance(50)));
+    narrate!(env, "processes {camp:?} reach only each other and the old machine");
+    env.tally.count(Group::Faults, "splits with a machine of one replica on each side");
+    camp.iter().for_each(|process| env.network.misroute(*process, replica, until));
+    camp.push(old);
+    for outsider in (0..old).filter(|it| !camp.contains(it)) {
+        for &insider in &camp {
+            env.network.cut(insider, outsider, until);
+            env.network.cut(outsider, insider, until);
+        }
+    }
 }
 
 pub fn scrap(env: &mut Environment, nodes: &mut Nodes, number: u64) {

@@ -484,9 +484,10 @@ impl ParticipantNode {
                 self.open(env)?;
             }
             (Done::Restore(Ok(restored)), _) if restored.damage.contains(&Damage::Unvouched) => {
-                self.check_need_of_an_operator(env)?;
-                env.tally.count(Group::Recovery, "backups that an operator had to vouch for");
-                self.operator_vouches = true;
+                if self.needs_an_operator(env)? {
+                    env.tally.count(Group::Recovery, "backups that an operator had to vouch for");
+                    self.operator_vouches = true;
+                }
                 self.wake_after(env, RETRY_RESTORE);
             }
             // No backup reaches far enough, but the log may have got its segments back.
@@ -523,20 +524,22 @@ impl ParticipantNode {
     }
 
     /// Only an operator can tell a backup from a forgery if `new-keys` found an old disk or none named
-    /// on it, or if the one that it vouched for has been lost since.
-    fn check_need_of_an_operator(&self, env: &Environment) -> Checked {
+    /// on it, or if the one that it vouched for has been lost since. Otherwise the node can only be
+    /// waiting for a twin that is ahead to vouch for its own, which that must do by itself.
+    fn needs_an_operator(&self, env: &Environment) -> Checked<bool> {
         let key_epoch = env.keyring(member_of(self.node.participant)).key_epoch() as usize;
         let Some((voucher, was_old)) = key_epoch.checked_sub(1).map(|it| &self.vouchers[it]) else {
             return Err(
                 self.halted("it waits for its operator, though its keys have never been rotated")
             );
         };
+        let needs_one = voucher.is_none() || *was_old || env.objects.has_lost;
         require!(
-            voucher.is_none() || *was_old || env.objects.has_lost,
+            needs_one || env.scenario.twins.get(self.node.participant.0 as usize) > Some(&1),
             "{} waits for its operator, though its new keys vouched for {voucher:?}",
             self.name()
         );
-        Ok(())
+        Ok(needs_one)
     }
 
     fn work(&mut self, env: &mut Environment) -> Checked {

@@ -37,6 +37,8 @@ struct Wreck {
     head: Position,
     /// The disks as they were, by replica.
     disks: Vec<(ProcessId, Platter)>,
+    /// Whether the next disk to take the operator's order is to be lost too.
+    cuts_the_order_short: bool,
 }
 
 impl Simulation<'_> {
@@ -46,7 +48,9 @@ impl Simulation<'_> {
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         let wreck = self.suffer_and_recover()?;
         match self.env.scenario.aftermath {
-            Some(Aftermath::DiskTurnsUp) => self.start_on_a_lost_disk(wreck),
+            Some(Aftermath::DiskTurnsUp | Aftermath::OrderCutShort) => {
+                self.start_on_a_lost_disk(wreck)
+            }
             Some(Aftermath::SecondDisaster) => self.suffer_and_recover().map(drop),
             Some(Aftermath::DisksPutBack) | None => Ok(()),
         }
@@ -116,7 +120,11 @@ impl Simulation<'_> {
             self.env.witness.log.strays.extend(victims);
         }
         let disks = victims.iter().map(|it| (*it, self.nodes.sequencers[*it].platter()));
-        Wreck { head: self.env.witness.log.head(), disks: disks.collect() }
+        Wreck {
+            head: self.env.witness.log.head(),
+            disks: disks.collect(),
+            cuts_the_order_short: self.env.scenario.aftermath == Some(Aftermath::OrderCutShort),
+        }
     }
 
     /// The first step of the operator's guide, for this many of the lost disks.
@@ -213,8 +221,14 @@ impl Simulation<'_> {
         let count = self.nodes.sequencers.len();
         let mut survivors = Vec::from_iter(0..count);
         let lost = if self.env.dice.chance(25) { count } else { count / 2 + 1 };
+        let leader = self.nodes.sequencers.iter().position(|it| it.is_leader());
+        let spared = leader.filter(|_| {
+            self.env.scenario.deposes_the_leader && lost < count && self.env.dice.chance(60)
+        });
+        survivors.retain(|it| Some(*it) != spared);
         let draw = |_| survivors.remove(self.env.dice.below(survivors.len()));
         let victims = Vec::from_iter((0..lost).map(draw));
+        survivors.extend(spared);
         let mut losses = Vec::from_iter(match self.env.dice.below(4) {
             _ if self.env.scenario.hinders_the_resumption => vec![Loss::Everything; lost],
             0 | 1 => vec![Loss::Everything; lost],
@@ -231,13 +245,16 @@ impl Simulation<'_> {
             self.nodes.crash(&mut self.env, victims[0], Loss::Everything);
             self.env.witness.log.damaged = Some(victims[0]);
             losses[0] = Loss::Unsynced;
-        } else if self.env.dice.chance(80) {
+        } else if !self.env.scenario.deposes_the_leader && self.env.dice.chance(80) {
             survivors.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Nothing));
         }
         if self.env.scenario.rotations > 0 {
             self.nodes.governance.rotate_now(&mut self.env)?;
         }
-        let span = self.env.dice.span(millis(20), millis(2_000));
+        let span = match self.env.scenario.deposes_the_leader {
+            true => self.depose_the_leader()?,
+            false => self.env.dice.span(millis(20), millis(2_000)),
+        };
         self.trade_for(span)?;
         if is_half_repaired {
             self.nodes.start(&mut self.env, victims[0])?;
@@ -276,6 +293,49 @@ impl Simulation<'_> {
             self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
         }
         Ok((wreck, straggler))
+    }
+
+    /// Its log then ends in entries that were never committed, or that it does not know to be.
+    /// Returns how long it is until the disaster.
+    fn depose_the_leader(&mut self) -> Checked<Duration> {
+        self.trade_for(millis(100))?;
+        let Self { env, nodes, .. } = self;
+        let mut span = env.dice.up_to(millis(2_000));
+        let Some(leader) = nodes.sequencers.iter().position(|it| it.is_leader()) else {
+            return Ok(span);
+        };
+        if env.dice.chance(50) {
+            // No note then tells of its successor's commits.
+            span = env.dice.span(millis(400), millis(1_000));
+            env.objects.away_until = env.now() + span;
+        }
+        narrate!(env, "sequencer-{leader} is deposed");
+        env.tally.count(Group::Faults, "leaders deposed just before a disaster");
+        let (way, until) = (env.dice.below(3), env.now() + env.dice.up_to(millis(300)) + span);
+        for other in (0..nodes.sequencers.len()).filter(|it| *it != leader) {
+            match way {
+                0 => pause(env, leader, until),
+                1 => env.network.cut(other, leader, until),
+                _ => env.network.jam(other, leader, until),
+            }
+            if way != 0 && env.dice.chance(70) {
+                env.network.cut(leader, other, until);
+            }
+        }
+        Ok(span)
+    }
+
+    /// The `chosen` replica loses its disk just as that has the order, and is started on an empty one.
+    fn cut_the_order_short(&mut self, wreck: &mut Wreck, chosen: ProcessId) -> Checked {
+        let span = self.env.dice.up_to(8 * self.env.scenario.disk_delay);
+        self.run_until(self.env.now() + span)?;
+        self.env.tally.count(Group::Faults, "disks lost with the order to resume");
+        self.env.witness.log.spare_nothing();
+        self.env.witness.log.strays.insert(chosen);
+        wreck.disks.retain(|(replica, _)| *replica != chosen);
+        wreck.disks.push((chosen, self.nodes.sequencers[chosen].platter()));
+        self.nodes.crash(&mut self.env, chosen, Loss::Everything);
+        self.start_within(millis(500), [chosen].into_iter())
     }
 
     fn require_a_loud_stop(&mut self) -> Checked {
@@ -353,6 +413,12 @@ impl Simulation<'_> {
                         if self.env.scenario.hinders_the_resumption =>
                     {
                         self.hinder(replica)?
+                    }
+                    Some(Reply::Resumption(Resumption::Begun { .. }))
+                        if wreck.cuts_the_order_short =>
+                    {
+                        wreck.cuts_the_order_short = false;
+                        self.cut_the_order_short(wreck, replica)?;
                     }
                     Some(Reply::Resumption(Resumption::Waiting(_) | Resumption::Begun { .. })) => {}
                     _ => replica = (replica + 1) % self.nodes.sequencers.len(),

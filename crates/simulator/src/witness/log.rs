@@ -203,6 +203,11 @@ impl TrueLog {
         disaster.spared_through = disaster.spared_through.max(provable);
     }
 
+    /// The disaster has also taken the best of the disks that it had spared.
+    pub fn spare_nothing(&mut self) {
+        self.disaster.iter_mut().for_each(|it| it.spared_through = Timestamp::ZERO);
+    }
+
     /// Zero if the disaster has spared no disk that can show anything.
     pub fn spared_through(&self) -> Timestamp {
         self.disaster.as_ref().map_or(Timestamp::ZERO, |it| it.spared_through)
@@ -427,8 +432,8 @@ impl TrueLog {
         if let Some((earlier, this)) = times(self.head()).zip(times(position)) {
             self.clocks.check(earlier, this)?;
         }
-        let entry = self.proposed.get_mut(&key(position)).expect("the caller has just found it");
-        for sequenced in entry.submissions.drain(..) {
+        // An entry may be lost to old disks, and count again once a real one is put back.
+        for sequenced in self.proposed[&key(position)].submissions.clone() {
             let Sequenced { timestamp, sender, ref submission } = sequenced;
             require!(
                 latest < timestamp && timestamp <= position.offset,
