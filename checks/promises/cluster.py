@@ -20,7 +20,7 @@ import tomllib
 from pathlib import Path
 
 from relays import Relays
-from world import HISTORY_S, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import HISTORY_S, HOSTED, ISSUER, LOOPBACK, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # Tiny, so that archiving, backups and pruning all happen many times in a run.
 SETTINGS = """
@@ -40,7 +40,7 @@ def free_ports():
     for port in range(random.SystemRandom().randrange(10000, 30000), 32000):
         with socket.socket() as probe:
             try:
-                probe.bind(("127.0.0.1", port))
+                probe.bind((LOOPBACK, port))
             except OSError:
                 continue
         yield port
@@ -72,8 +72,8 @@ class Cluster:
         ports = free_ports()
         self.port = {node: next(ports) for node in SEQUENCERS + PARTICIPANTS}
         self.health_port = {node: next(ports) for node in NODES}
-        self.address = {node: f"127.0.0.1:{port}" for node, port in self.port.items()}
-        self.health_address = {node: f"127.0.0.1:{port}" for node, port in self.health_port.items()}
+        self.address = {node: f"{LOOPBACK}:{port}" for node, port in self.port.items()}
+        self.health_address = {node: f"{LOOPBACK}:{port}" for node, port in self.health_port.items()}
         self.names, self.tokens, self.governed = {member: member for member in HOSTED}, {}, self.dir
         (folder / "consortium.toml").write_text(self._consortium())
         self._init(binary, folder)
@@ -117,15 +117,15 @@ class Cluster:
 
     def _consortium(self):
         def health(node):
-            return f'health = "127.0.0.1:{self.health_port[node]}"'
+            return f'health = "{LOOPBACK}:{self.health_port[node]}"'
 
         lines = [SETTINGS]
         for node in SEQUENCERS:
-            lines += ["[[sequencer]]", f'address = "127.0.0.1:{self.port[node]}"', health(node)]
+            lines += ["[[sequencer]]", f'address = "{LOOPBACK}:{self.port[node]}"', health(node)]
         for node in MEDIATORS:
             lines += ["[[mediator]]", health(node)]
         for member, parties in HOSTED.items():
-            replicas = ", ".join(f'{{ api = "127.0.0.1:{self.port[n]}", {health(n)} }}' for n in REPLICAS[member])
+            replicas = ", ".join(f'{{ api = "{LOOPBACK}:{self.port[n]}", {health(n)} }}' for n in REPLICAS[member])
             lines += ["[[participant]]", f'name = "{member}"', f"parties = {json.dumps(parties)}"]
             lines += [f"replicas = [{replicas}]"]
         for (name, issuer), kind in zip(ISSUER.items(), ["cash", "bond", "fund"]):
@@ -135,7 +135,7 @@ class Cluster:
     def _reroute(self, node, ports):
         """Has `node` dial each sequencer through a relay of its own."""
         routes = [(next(ports), node, target, self.port[target]) for target in SEQUENCERS]
-        addresses = json.dumps([f"127.0.0.1:{route[0]}" for route in routes])
+        addresses = json.dumps([f"{LOOPBACK}:{route[0]}" for route in routes])
         file = self.home(node) / "node.toml"
         text, count = re.subn(r"(?m)^(replicas|sequencers) = \[[^]]*\]", rf"\1 = {addresses}", file.read_text())
         assert count == 1, f"{file} does not list the sequencers as expected"

@@ -19,7 +19,7 @@ from governing import TURN
 from rules_overload import COUNTS_S
 from storage import archive_is_pruned, rotate
 from trading import FILLING_LEGS, together
-from world import HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import HOSTED, ISSUER, LOOPBACK, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 ARCHIVE_ROOM = 6 << 20  # A few times what the archive needs while it is being pruned.
 
@@ -311,9 +311,9 @@ def a_frozen_sequencer_is_replaced_and_then_wakes(f):
         f.pause("old-machine")
         time.sleep(3)
         ports = free_ports()
-        address, health_port = f"127.0.0.1:{next(ports)}", next(ports)
+        address, health_port = f"{LOOPBACK}:{next(ports)}", next(ports)
         error = f.govern("move-sequencer", moved, address, "--health-port", str(health_port))[1]
-        cluster.health_address[moved] = f"127.0.0.1:{health_port}"
+        cluster.health_address[moved] = f"{LOOPBACK}:{health_port}"
         cluster.end_stray(moved)
         f.start(moved)
         f.expects("G13", f"the new machine is ready. `govern` said: {error}", lambda: not cluster.unready(), RECOVERY_S)

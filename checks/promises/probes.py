@@ -7,7 +7,7 @@ import threading
 import time
 
 from trading import canary, together
-from world import BROKER, ISSUER, LATE_MANDATE_S, WARD, Leg
+from world import BROKER, ISSUER, LATE_MANDATE_S, LOOPBACK, WARD, Leg
 
 NODE, OWN, NEIGHBOUR, FOREIGN = "alpha", "party-anna", "party-axel", "party-bert"
 HELD_S = 18
@@ -154,7 +154,7 @@ def repeated_mandate(api, trading, rng):
 def late_mandate(api, instrument, nth):
     """The network holds up the `nth` request of a grant until long after its client has given up."""
     cluster, grantor = api.cluster, NEIGHBOUR
-    server = socket.create_server(("127.0.0.1", 0))
+    server = socket.create_server((LOOPBACK, 0))
     profile = cluster.dir / f"clients/slow-{nth}.toml"
     text = (cluster.dir / f"clients/{grantor}.toml").read_text()
     profile.write_text(text.replace(f":{cluster.port[NODE]}", f":{server.getsockname()[1]}"))
@@ -170,7 +170,7 @@ def late_mandate(api, instrument, nth):
                 target.sendall(data)
 
     def relay():
-        client, node = server.accept()[0], socket.create_connection(("127.0.0.1", cluster.port[NODE]))
+        client, node = server.accept()[0], socket.create_connection((LOOPBACK, cluster.port[NODE]))
         together(lambda: forward(client, node, nth), lambda: forward(node, client))
 
     def granted():

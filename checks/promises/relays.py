@@ -5,7 +5,7 @@ import ctypes
 import multiprocessing
 import signal
 
-from world import NODES
+from world import LOOPBACK, NODES
 
 PR_SET_PDEATHSIG = 1
 
@@ -57,7 +57,7 @@ def _serve(routes, cuts, delays):
     def handler(source, target, port):
         async def handle(reader, writer):
             try:
-                far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+                far_reader, far_writer = await asyncio.open_connection(LOOPBACK, port)
             except OSError:
                 return writer.close()
             await asyncio.gather(
@@ -68,7 +68,7 @@ def _serve(routes, cuts, delays):
         return handle
 
     async def main():
-        servers = [await asyncio.start_server(handler(*route), "127.0.0.1", port) for port, *route in routes]
+        servers = [await asyncio.start_server(handler(*route), LOOPBACK, port) for port, *route in routes]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
     asyncio.run(main())

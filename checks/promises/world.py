@@ -1,12 +1,15 @@
 """The consortium under test, and the plain shapes in which the record holds legs and contracts."""
 
 import os
+import random
 from collections import namedtuple
 
 DECISION_TIMEOUT_US = 2_000_000
 LATE_MANDATE_S = 12  # docs/api.md: "about ten seconds"
 MUCH_LATER_S = 20  # When a lapsed instruction is given again for the second time.
 STANDING_LIMIT = 10**9
+# Each run has an address of its own, so that no other program takes a node's port while that node is down.
+LOOPBACK = os.environ.setdefault("PROMISES_LOOPBACK", f"127.{random.randrange(1, 20)}.{random.randrange(256)}.1")
 
 HOSTED = {
     "central": ["party-cash", "party-ward"],
