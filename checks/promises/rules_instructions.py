@@ -193,7 +193,10 @@ def claimed(books):
         for claim in claims.get((key, call["party"]), ()):
             other = call["method"] == "Submit" or not claim[form] or claim["state"] == "CANCELLED"
             if other and claim["node"] == call["node"] and claim["at"] < call["began"]:
-                retried = call["status"] == "ABORTED" and form == "expires_at" and books.outcome(key)
+                # A trade that was sent before the claim was known is rejected, and its retry is told how it stands.
+                end = form == "expires_at" and books.outcome(key)
+                in_flight = end and end["status"] == "ABORTED" and end["requested_at"] <= (call["offset"] or 0) < end["offset"]
+                retried = end and call["status"] == "ABORTED" or in_flight and call["status"] == "PENDING"
                 yield call["error"] or retried, ("taken after the claim:", call, claim)
                 break
     for asked in books.events["unknown_instruction"]:

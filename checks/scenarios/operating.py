@@ -1,5 +1,6 @@
 """Scenarios of what operators rely on: `run`, metrics, health, versions, hardware and the object server."""
 from support import *
+from datetime import datetime
 import hashlib, hmac, power
 
 
@@ -67,13 +68,16 @@ def those_who_limp_give_way():
     c, cash, a, b = bank(replicas=2)
     issue(cash, "bank-a", 10**6)
     alarmed = lambda code: [node for node in c.nodes if code in c.health(node).get("alarms", ())]
+    logged = lambda node, words: [datetime.fromisoformat(line.split()[0]).timestamp() for line in c.log(node).splitlines() if line.endswith(words)]
     with repeating(lambda: a.pay(leg("bank-a", "bank-b", 1)), 2):
         for _ in range(6):
             time.sleep(1.5)
             c.kill(old := leader(c), number=signal.SIGTERM)
             must(until(lambda: any(c.health(node).get("leader") for node in SEQUENCERS), 10), "nobody leads after", old)
-            last = c.log(old).rsplit("stopping", 1)[1]
-            must("leader=false" in last, old, "ended as the leader:", last)
+            # It can end before it has logged that it leads no more. No successor of a dead leader orders within 0.13 s of its last answer.
+            last, stopped = c.log(old).rsplit("stopping", 1)[1], logged(old, "stopping")[-1]
+            is_succeeded = lambda: any(0 < at - stopped < 0.05 for node in SEQUENCERS for at in logged(node, "ready=true leader=true"))
+            must("leader=false" in last or until(is_succeeded, 1), old, "ended as the leader:", last)
             c.up(old)
         for role in "leader", "follower":
             time.sleep(16)

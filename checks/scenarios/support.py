@@ -237,5 +237,46 @@ def other_build():
 
 
 def start_with(c, binary, node):
-    with open("%s/nodes/%s/node.log" % (c.dir, node), "a") as log:
-        c.processes[node] = subprocess.Popen([binary, "node", "--owner", str(os.getpid()), "%s/nodes/%s/node.toml" % (c.dir, node)], stdout=log, stderr=log)
+    """An older build ends at a setting that it does not know, so such settings are first taken out, as its operator would."""
+    for _ in range(20):
+        with open("%s/nodes/%s/node.log" % (c.dir, node), "a") as log:
+            before = len(c.log(node))
+            c.processes[node] = subprocess.Popen([binary, "node", "--owner", str(os.getpid()), "%s/nodes/%s/node.toml" % (c.dir, node)], stdout=log, stderr=log)
+        until(lambda: "\n" in c.log(node)[before:], 20)
+        if not (unknown := re.search(r"BAD_CONFIG.*unknown field `(\w+)`", c.log(node)[before:])):
+            return
+        c.processes[node].wait(), edit(c, node, r"^%s = .*\n" % unknown[1], "")
+
+
+CLOCK = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static volatile long *skew;
+__attribute__((constructor)) static void begin(void) { skew = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SKEW"), O_RDONLY), 0); }
+int clock_gettime(clockid_t id, struct timespec *t) {
+    int failed = syscall(SYS_clock_gettime, id, t);
+    if (skew && (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE)) t->tv_sec += *skew;
+    return failed;
+}"""
+
+
+class Clocks:
+    """Starts nodes whose time of day can be moved while they run. It needs a C compiler."""
+
+    def __init__(self, c):
+        self.c = c
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", c.root + "/clock.so", "-"], input=CLOCK.encode(), check=True)
+
+    def skew(self, node, seconds):
+        os.pwrite(file := os.open("%s/%s.skew" % (self.c.root, node), os.O_CREAT | os.O_WRONLY), seconds.to_bytes(8, "little", signed=True), 0)
+        os.close(file)
+
+    def start(self, node):
+        os.environ.update(LD_PRELOAD=self.c.root + "/clock.so", SKEW="%s/%s.skew" % (self.c.root, node))
+        self.c.start(node)
+        del os.environ["LD_PRELOAD"]

@@ -43,6 +43,7 @@ def unpinned_certificates_open_nothing():
 
 def write_output(file, *words):
     open(file, "w").write(subprocess.check_output([BINARY, *words], text=True, stderr=subprocess.DEVNULL))
+    return file
 
 
 @scenario
@@ -244,3 +245,82 @@ def a_thiefs_mandate_is_listed():
     a.call("set-mandates", grantor="bank-a", revoke=[dict(grantee="mallory")])
     must(takes() == "ABORTED NO_MANDATE", "it cannot be revoked")
     return "a mandate that a copy of the keys had granted behind the node's back was listed after a rotation and a restore, and could be revoked"
+
+
+@scenario
+def receipts_cannot_be_signed_afresh():
+    """V4, for a forger who runs unmodified nodes on a copy of the ledger"""
+    c, cash, a, b = bank()
+    keys = lambda name: write_output(c.root + "/" + name, "public-keys", "--as", "central-bank", "--dir", c.dir)
+    verifies = lambda receipt, file: subprocess.run([BINARY, "verify", receipt, "--keys", file], capture_output=True).returncode == 0
+
+    def receipt(id):
+        assert outcome(a.pay(leg("bank-a", "bank-b", 1), id=id, retry=True)) == "COMMITTED"
+        return write_output("%s/%s.json" % (c.root, id), "receipt", id, "--as", "bank-a", "--dir", c.dir)
+
+    def forged(id, *rotated):
+        """On the copy, these members get keys that the real ledger never announced."""
+        os.rename(c.dir, c.root + "/real"), shutil.copytree(c.root + "/loot", c.dir), c.up()
+        [c.cli("govern", "rotate-keys", member) for member in rotated]
+        assert verifies(file := receipt(id), keys("false-keys")), "the forger's own keys refuse it"
+        c.kill(*c.nodes), shutil.rmtree(c.dir), os.rename(c.root + "/real", c.dir)
+        return file
+
+    issue(cash, "bank-a", 100)
+    genuine, before = receipt("genuine"), keys("before")
+    c.kill(*c.nodes), shutil.copytree(c.dir, c.root + "/loot")
+    must(not verifies(forged("by-the-node", "mediator"), before), "the party's keys were enough for a receipt")
+    must(not verifies(forged("by-the-mediator", "bank-a"), before), "the mediator's keys were enough for a receipt")
+    for member in "bank-a", "mediator":
+        c.up(), c.cli("govern", "rotate-keys", member, "--overlap", "1m"), time.sleep(3)
+        after = keys("after")
+        c.kill(*c.nodes)
+        must(not verifies(forged("retired-" + member), after), "a retired key of", member, "signed for a later trade")
+        must(verifies(genuine, after), "the genuine receipt fails after the rotation of", member)
+        shutil.rmtree(c.root + "/loot"), shutil.copytree(c.dir, c.root + "/loot")
+    return "receipts that lacked the mediator's or the party's true key, or had a retired one of either, were refused"
+
+
+@scenario
+def revoked_tokens_open_nothing():
+    """A12, Q8"""
+    c, cash, a, b = bank(replicas=2)
+    twins, config = ["bank-a", "bank-a-1"], c.dir + "/nodes/bank-a/node.toml"
+    c.kill("bank-a"), edit(c, "bank-a", r"^connections = .*", "connections = 20"), c.up("bank-a"), issue(cash, "bank-a", 100)
+    stolen, other = (c.cli("token", config, "--act", "bank-a").strip() for _ in range(2))
+
+    def caller(token, replica=0):
+        party = Party(c, "bank-a", replica)
+        party.headers = {"authorization": "Bearer " + token}
+        return party
+
+    def is_closed(link):
+        link.settimeout(0.01)
+        try:
+            while link.recv(65536):
+                pass
+        except TimeoutError:
+            return False
+        except OSError:
+            pass
+        return True
+
+    codes = lambda token: [caller(token, replica).call("offset").get("error", {}).get("code") for replica in (0, 1)]
+    streams = [c.connect("bank-a", replica) for replica in (0, 1)]
+    for stream in streams:
+        stream.request("POST", "/v1/updates/stream", json.dumps({"party": "bank-a"}), caller(stolen).headers)
+    assert codes(stolen) == [None, None] and not any(is_closed(stream.sock) for stream in streams)
+    c.cli("token", config, "--revoke", stolen), time.sleep(2)
+    must(until(lambda: all(is_closed(stream.sock) for stream in streams), 5), "a stream outlasts its token's revocation")
+    for when in "at once", "after a loss of the disks":
+        must(codes(stolen) == ["UNAUTHENTICATED"] * 2 and codes(other) == [None] * 2, when, codes(stolen), codes(other))
+        for spelling in stolen + "=", stolen + " ", stolen[:-1] + chr(ord(stolen[-1]) + 1):
+            must(None not in codes(spelling), when, "another spelling of the token is served")
+        c.kill(*twins), c.wipe(*twins), c.up(*twins)
+
+    bystander, many = caller(c.cli("token", config, "--read", "bank-a").strip()), [caller(other) for _ in range(60)]
+    must(all("offset" in party.call("offset") for party in [bystander, *many]), "a new connection is refused")
+    still_open = lambda: sum(not is_closed(party.local.link.sock) for party in many)
+    must(until(lambda: still_open() <= 20, 10), still_open(), "connections of one caller stay open, under a quota of 20")
+    must(not is_closed(many[-1].local.link.sock) and not is_closed(bystander.local.link.sock), "the newest connection, or another caller's, was closed")
+    return "a revoked token and its streams were refused at both replicas, also after a restore, and a caller kept 20 connections of 60"
