@@ -21,6 +21,7 @@ from world import KINDS, PARTICIPANTS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 HTTP_SHARE = 0.35
+STALLED = ("NOT_READY", "OVERLOADED")
 OPTIONS = [
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.initial_reconnect_backoff_ms", 100),
@@ -103,7 +104,18 @@ class Api:
         return getattr(self.stubs[node], method)(request, timeout=timeout, metadata=metadata)
 
     def call(self, node, caller, method, timeout=4, token=None, **fields):
-        """Returns (reply, None) or (None, error code)."""
+        """Returns (reply, None) or (None, error code).
+
+        Before and after the faults, the short form repeats what a stall of the machine has kept from going out.
+        """
+        deadline = time.time() + timeout * (self.patiently(1) - 1)
+        while (result := self._call(node, caller, method, timeout, token, fields))[1] in STALLED:
+            if time.time() >= deadline:
+                break
+            time.sleep(0.2)
+        return result
+
+    def _call(self, node, caller, method, timeout, token, fields):
         began = time.time()
         if node in self.stranded:
             return None, "grpc:UNAVAILABLE"

@@ -137,12 +137,14 @@ def wrong_units(api, trading):
 def repeated_mandate(api, trading, rng):
     """Neither a copy of an old grant, at the other replica, nor an expired grant may undo a revocation."""
     grantor, now = ISSUER["CASH"], int(time.time() * 1e6)
-    grant = {"grant": [trading.mandate(BROKER, 7, now + 10**9)], "change_id": canary(rng), "expires_at": now + 10**7}
+    grant = {"grant": [trading.mandate(BROKER, 7, now + 10**9)], "change_id": canary(rng)}
+    grant["expires_at"] = now + api.patiently(10**7)
 
     def granted_after(node, **change):
         api.call(node, grantor, "SetMandates", 15, grantor=grantor, **change)
         time.sleep(0.3)
-        return bool(api.call(node, grantor, "ListMandates", grantor=grantor, grantee=BROKER)[0].mandates)
+        own = {"grantor": grantor, "grantee": BROKER, "min_offset": api.highest}  # The other replica may lag.
+        return bool(api.call(node, grantor, "ListMandates", **own)[0].mandates)
 
     assert granted_after("central", **grant), "the grant was not made"
     settled = granted_after("central", revoke=[api.pb.Revocation(grantee=BROKER)])
