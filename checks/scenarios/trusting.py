@@ -324,3 +324,59 @@ def revoked_tokens_open_nothing():
     must(until(lambda: still_open() <= 20, 10), still_open(), "connections of one caller stay open, under a quota of 20")
     must(not is_closed(many[-1].local.link.sock) and not is_closed(bystander.local.link.sock), "the newest connection, or another caller's, was closed")
     return "a revoked token and its streams were refused at both replicas, also after a restore, and a caller kept 20 connections of 60"
+
+
+@scenario
+def a_thiefs_commit_is_applied():
+    """P7, for a thief who sends every leg. It needs to write to the memory of the nodes that it starts."""
+    c = Cluster({"central-bank": 2, "mallory": 1}, SMALL)
+    c.up()
+    cash, mallory, limit = Party(c, "central-bank"), Party(c, "mallory"), 2**48 + 2 * random.getrandbits(40)
+    mints = lambda id: outcome(mallory.pay(leg("central-bank", "mallory", limit + 1, kind="KIND_ISSUE"), id=id, retry=True))
+    is_alarmed = lambda: "KEYS_STOLEN" in c.health("central-bank").get("alarms", ())
+    c.kill("central-bank-1"), shutil.copytree(c.dir + "/objects", c.root + "/loot")
+    edit(c, "central-bank-1", r'^path = .*backups"', 'path = "%s/loot/backups"' % c.root), c.up("central-bank-1")
+    grant = dict(grantee="mallory", instruments=["EUR"], rights=["RIGHT_ISSUE"], limit=limit, expires_at=FAR)
+    assert "offset" in cash.call("set-mandates", grantor="central-bank", grant=[grant]) and mints("refused") == "ABORTED NO_MANDATE"
+
+    # The twin stands for the thief. It is made to believe in a higher limit, and approves while the member's own node is down.
+    c.kill("central-bank"), c.send_signal(signal.SIGSTOP, "central-bank-1"), time.sleep(0.1)
+    alter_memory(c.processes["central-bank-1"].pid, limit, limit + 1), c.send_signal(signal.SIGCONT, "central-bank-1")
+    assert (got := mints("stolen")) == "COMMITTED", got
+    c.kill("central-bank-1"), c.up("central-bank")
+    must(until(is_alarmed, 20), "the robbed node raises nothing:", c.health("central-bank"))
+    c.cli("govern", "rotate-keys", "central-bank")
+    for when in "after the rotation", "after a restore":
+        must(until(lambda: not is_alarmed(), 30), when, "the alarm stays")
+        held = [one["amount"] for page in cash.pages("contracts", as_issuer=True) for one in page["contracts"] if one["owner"] == "mallory"]
+        must(c.shows("central-bank", "mallory", "stolen") == "COMMITTED" and held == [str(limit + 1)] == [str(c.balance("mallory"))], when, "the issuer's books have", held)
+        must(mints("again-%d" % len(when)) == "ABORTED NO_MANDATE", when, "the thief's limit counts")
+        c.traffic(13, legs=1), c.kill("central-bank"), c.wipe("central-bank"), c.up("central-bank")
+    return "a commit that only a thief had approved was applied and raised KEYS_STOLEN, and a rotation cleared that"
+
+
+@scenario
+def twins_agree_on_a_seed_that_was_given_up():
+    """R2, when a rotation gives up a seed that one replica has after all"""
+    for is_up in False, True:
+        c = Cluster({"central-bank": 2, "bank-a": 1, "bank-b": 1})
+        c.up(), c.fund("bank-a", 100), c.grant("bank-b", "bank-a", "EUR")
+        twins, a, b = ["central-bank", "central-bank-1"], Party(c, "bank-a"), Party(c, "bank-b")
+        config, seeds = (lambda node: "%s/nodes/%s/node.toml" % (c.dir, node)), (lambda node: glob.glob("%s/nodes/%s/keys/*seed*" % (c.dir, node))[0])
+        rotate = lambda node: c.cli("govern", "rotate-keys", "central-bank", "--trust-file", "--to", write_output(c.root + "/keys", "new-keys", config(node)))
+        c.kill(*twins[is_up:]), rotate(twins[0])
+        c.grant("bank-a", "bank-b", "EUR"), time.sleep(1)  # The issuer's copy is under keys that only one replica has.
+        rotate(twins[1])
+        with open(seeds(twins[0]), "a") as file:
+            file.write(open(seeds(twins[1])).read().splitlines()[-1] + "\n")
+        c.kill(*[node for node in twins if node in c.processes]), c.start(*twins)
+        if not until(lambda: all(c.health(node)["ready"] or c.processes[node].poll() for node in twins), 30) or c.processes[twins[1]].poll():
+            must(is_up and "MISSING_KEY" in c.log(twins[1]), "a replica does not come back:", unready(c))
+            c.kill(twins[1]), shutil.copy(seeds(twins[0]), seeds(twins[1])), c.up(twins[1])
+        votes = []
+        for node in twins:
+            c.kill(node), votes.append(outcome(b.pay(leg("bank-a", "bank-b", 1), retry=True))), c.up(node)
+        must(votes[0] == votes[1], "under one mandate the issuer's replicas gave", votes)
+        must(Party(c, "central-bank").history()[0] == Party(c, "central-bank", 1).history()[0], "the twins' histories differ")
+        say(is_up, votes), c.kill(*list(c.processes))
+    return "twins voted alike on a mandate under keys that were given up, whether or not the one that had them was up"
