@@ -34,6 +34,17 @@ The scenario *way-on-past-changes-of-governance* took the word of `resume-log` f
 
 Most promises that nothing had checked now have a scenario. Those for L6 and I29 found [bug 290](290-the-real-store-does-not-halt-old-disks.md) and [bug 390](390-taken-instructions-starve-behind-new-ones.md).
 
+A later repeat on a starved machine found bugs 292 (rule I10) and 392 (Q3), and four more faults of the check's own.
+
+| the fault | now |
+| --- | --- |
+| I8 took it for a new trade when a retry was told `PENDING` of a trade that was in flight under the claimed id. It could have failed the short form by chance | That answer passes only between the request's offset and its abort. The record that had failed was judged again, and held, with all forgeries caught |
+| The short form gave up if a stall made a node unready before or after the faults, and A4 could read a replica that had yet to read the revocation | Such calls are repeated. The listing names the highest offset seen |
+| *those-who-limp-give-way* wanted a leader to log that it led no more, but it can end first. In one failure its successor had led 6 ms after the signal | A successor within 50 ms counts too, which only a handover can give |
+| *two-builds-meet* gave an older build a setting that it does not know, and runs side by side could take each other's ports | The setting is taken out. Each run has a loopback address of its own |
+
+The fixes of bugs 117, 166, 331 and 415 now have scenarios, and each of those is broken at `2809736`.
+
 **Which tests show it.** Each new rule has a forgery of the record, which it must catch in every run.
 
 **What it cost.** A harsh run takes a quarter of an hour. The short form has three more episodes.
