@@ -10,3 +10,5 @@ Its replica never claimed again. If the keys had then been given up, it would ha
 **Test.** `a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_another_outcome` in `simulator/tests/governance.rs` failed without the fix.
 
 **Cost.** Two more offsets in that row.
+
+**A second reader** saw the test fail with the second search taken out, and followed a hold, a restart and twins at different positions through the code without finding a fault.

@@ -1,6 +1,7 @@
 # Reading SECURITY.md against the code
 
-A reader who had written none of the fixes compared the page with its text at `544b398`, and its sections on the API, the object server, the directory and backups with the code. The rest was compared with the other documents only.
+A reader who had written none of the fixes compared the page with its text at `544b398`, and its sections on the API, the object server, the directory and backups with the code. The primitives, the health port and most figures were looked up in the code too.
+What it says of the commit, of traffic and of a thief's votes has not been checked again, and neither have the advisories, though no package has changed since.
 
 ## Where it says less than it did
 
