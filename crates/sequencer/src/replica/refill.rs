@@ -2,7 +2,7 @@
 //! file, are read back from the archive.
 //!
 //! Each excerpt says which envelope came before it, so a hole shows whatever caused it. A replica looks
-//! for holes once after each start and each snapshot, one member after another.
+//! for holes once after each start and each snapshot, one member after another, and waits while it has no room.
 
 use std::time::Duration;
 
@@ -40,7 +40,10 @@ impl Refill {
         }
         let first = MemberId(self.cursor.member).max(MemberId::FIRST_PARTICIPANT);
         let members = history.boundary().last_envelopes.range(first..);
-        for (&member, &last) in members.filter(|_| history.spare.weight() < room) {
+        if history.spare.weight() >= room {
+            return None;
+        }
+        for (&member, &last) in members {
             if member.0 != self.cursor.member {
                 self.cursor = Cursor { member: member.0, ..Cursor::default() };
             }
