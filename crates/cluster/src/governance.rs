@@ -26,7 +26,7 @@ use seal::{Change, Governor, Standing, Unreadable};
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
 use shell::{Authority, DataDir, Fingerprint};
-use stream::{Amendment, Approval, Council, Event, Quota, StreamError, Submission};
+use stream::{Amendment, Approval, Council, Event, MemberId, Quota, StreamError, Submission};
 
 pub use self::admission::Application;
 pub use self::governors::Candidate;
@@ -46,6 +46,8 @@ use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role, ServerPlan}
 const PATIENCE: Duration = Duration::from_secs(30);
 /// For ready nodes to read a change, so that whatever is tried next finds it in force.
 const READING_PATIENCE: Duration = Duration::from_secs(5);
+/// For the archive to take a change. Governance must work while the object store is away.
+const ARCHIVING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One governor, connected to the log.
 pub struct Governance {
@@ -56,6 +58,8 @@ pub struct Governance {
     governor: Governor,
     link: stream::Sender,
     events: stream::Receiver,
+    /// The offset of the last change that it has read.
+    changed_at: Offset,
     _alone: DataDir,
 }
 
@@ -133,7 +137,16 @@ impl Governance {
         )?;
         let records = records_of(&cluster, folder);
         let governor = Governor::new(credentials.keys.clone());
-        let mut this = Self { cluster, credentials, records, governor, link, events, _alone };
+        let mut this = Self {
+            cluster,
+            credentials,
+            records,
+            governor,
+            link,
+            events,
+            changed_at: Offset::ZERO,
+            _alone,
+        };
         let deadline = Instant::now() + PATIENCE;
         while !this.governor.is_caught_up() {
             this.read(deadline).await?;
@@ -304,7 +317,14 @@ impl Governance {
                     let made = sent.unwrap_or(self.governor.registry().roster.charter.last);
                     changes::note_made(&self.credentials.folder, made, offset)?;
                     self.let_participants_catch_up(offset).await?;
-                    return Ok(Made { offset, ..Made::default() });
+                    let is_exposed = sent.is_some() && self.is_slow_to_be_archived().await;
+                    let warning = is_exposed.then(|| {
+                        "the archive was not seen to take this change. Until it has, the change outlasts \
+                         a loss of most sequencers' disks only by its copy in this governor's folder. \
+                         Look at `harbourline status`."
+                            .to_owned()
+                    });
+                    return Ok(Made { offset, warning, ..Made::default() });
                 }
                 Standing::Send(submission) => {
                     sent = Some(changes::note_sent(&self.credentials.folder, &submission)?);
@@ -315,6 +335,17 @@ impl Governance {
                 Standing::Waiting => self.read(deadline).await?,
             }
         }
+    }
+
+    /// Of the last change that it has read. A governor that the change has removed cannot tell.
+    async fn is_slow_to_be_archived(&mut self) -> bool {
+        let (deadline, changed_at) = (Instant::now() + ARCHIVING_PATIENCE, self.changed_at);
+        while self.link.archived_through() < changed_at {
+            if Instant::now() >= deadline || self.read(deadline).await.is_err() {
+                return Instant::now() >= deadline;
+            }
+        }
+        false
     }
 
     /// Whether the registry comes to end with the last of these. It sends any that the leader has
@@ -346,6 +377,8 @@ impl Governance {
                         not_governance(format!("{error}. Use a governor's own."))
                     }
                 })?;
+                let change = batch.deliveries.iter().rfind(|it| it.sender == MemberId::GOVERNANCE);
+                self.changed_at = change.map_or(self.changed_at, |it| it.timestamp);
                 self.link.has_read(&batch);
             }
             Ok(Some(Event::Broken(StreamError::NotPinned))) => {

@@ -250,7 +250,13 @@ impl Governance {
                  need its operator to recover from a lost disk. Look at `harbourline status`."
             )
         });
-        Ok(Made { warning, ..made })
+        Ok(Made {
+            warning: warning
+                .into_iter()
+                .chain(made.warning)
+                .reduce(|one, other| format!("{one} Also, {other}")),
+            ..made
+        })
     }
 
     /// Whether a replica of the participant comes to have a backup under its announced keys.

@@ -20,7 +20,8 @@ use stream::{Class, Event, Start, Submission};
 
 use crate::disks::{copy, files, flip_a_bit, wipe};
 use crate::lost_majority::{
-    forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third, run,
+    forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third,
+    resume_without_two_disks, run, take_the_archive_away,
 };
 use crate::support::trading::{leg, party, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
@@ -166,9 +167,8 @@ async fn a_lowered_limit_and_a_cancellation_hold() {
     assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }
 
-/// Makes three changes in a history that will be given up, and returns the registry that they leave.
+/// Makes three changes, and returns the registry that they leave.
 async fn make_changes(test: &TestCluster) -> Arc<Registry> {
-    begin_the_loss(test).await;
     let (folder, file) = (test.dir().join("alice"), test.dir().join("alice.governor"));
     let made = success(harbourline().args(["new-governor", "alice", "--dir"]).arg(folder));
     std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
@@ -185,6 +185,8 @@ async fn make_changes(test: &TestCluster) -> Arc<Registry> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_changes_to_the_registry_come_back() {
     let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
     let before = make_changes(&test).await;
     resume_from_the_third(&test).await;
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
@@ -198,18 +200,16 @@ async fn lost_changes_to_the_registry_come_back() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 415")]
 async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
     let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
     let before = make_changes(&test).await;
     forget_changes(&test);
-    resume_from_the_third(&test).await;
+    resume_without_two_disks(&test, "the archive").await;
     are_back(&test, &["bank-a"]).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
-    assert!(
-        after.roster.members == before.roster.members,
-        "known issue 415: retired keys count again"
-    );
+    assert_eq!(after.roster.members, before.roster.members);
+    assert_eq!(after.directory, before.directory);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -404,7 +404,10 @@ async fn a_revocation_holds_at_a_twin_that_never_read_it() {
 async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have_been_archived() {
     let test = market(support::consortium(3)).await;
     begin_the_loss(&test).await;
-    let made = run(&test, &["govern", "suspend", "--party", "pension-fund"]).1["offset"].as_u64();
+    take_the_archive_away(&test);
+    let (_, made) = run(&test, &["govern", "suspend", "--party", "pension-fund"]);
+    assert!(made["warning"].as_str().unwrap().starts_with("the archive was not seen"));
+    let made = made["offset"].as_u64();
     health_when(&test, "bank-a", "it has read it", |it| it.offset >= made.unwrap()).await;
     let before = test.client("bank-a").await.refresh_registry().await.unwrap();
     resume_from_the_third(&test).await;
@@ -418,6 +421,8 @@ async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followed_it() {
     let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
     let before = make_changes(&test).await;
     let first = files(&test.dir().join("governance/changes")).into_iter().min().unwrap();
     let digest = first.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;

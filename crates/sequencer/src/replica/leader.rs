@@ -477,7 +477,9 @@ impl Leader {
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
         let span = time.since(*self.open_segment_began_at.get_or_insert(time));
-        let closes_segment = self.open_segment_weight >= self.retention.segment_bytes
+        // A change to the registry is archived at once, so that no loss of disks can undo it.
+        let closes_segment = draft.is_ended()
+            || self.open_segment_weight >= self.retention.segment_bytes
             || span >= Duration::from_millis(self.retention.segment_ms);
         if closes_segment {
             (self.open_segment_weight, self.open_segment_began_at) = (0, None);
