@@ -17,13 +17,6 @@ The test of an admission that was given up now deletes the governor's copies fir
 **Cost.** A batch with a revocation or a cancellation waits for one sync of the disk, and the journal keeps each for 30 days at least. A mandate that was narrowed in the lost history ends up revoked.
 Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request.
 
-**What stays open.** The fix rests on evidence, which can be missing.
-
-- A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
-  Members cannot supply it, since each is sent only its own part of a change.
-- The replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
-  `lost_changes_come_first_if_every_replica_starts_afresh_just_after_the_order` shows that.
-
 **A second reading** reproduced four cases that the fix missed, and two bugs that it caused, [397](397-a-laggard-stops-a-repetition.md) and [398](398-a-replayed-rotation-strands-a-member.md).
 
 | case | fix | test |
@@ -63,3 +56,19 @@ Only that call waits: a listing or a status can show a revocation or a cancellat
 **What no fix can reach.** A revocation is still lost if the sequencers lose it, the disk of every replica that answered it is lost or put back, and the object store was away all that time or is put back too. The same goes for an old copy of a disk beside a store that is lost.
 All that survives is then just what would survive if the party had revoked nothing, and its node had merely stopped. A node cannot act differently in the two cases, and in the second it must keep the mandate.
 Refusing to confirm a revocation while the store is away would not save it: it would only leave the party without an answer when it most needs one.
+
+## A change of governance of which the resuming governor has no copy
+
+**How it showed.** Such a change was not played again, and neither was one whose proposal had lapsed, nor any that followed. And the replicas had the changes only in memory, so if all started afresh just after the order, members were served first.
+
+**Fix.** A change to the registry closes its segment, so the archive has it within moments, and `resume-log` goes on from there. It is then never lost, and needs no copy and no fresh signature. `govern` waits up to 3 s for the archive, and otherwise warns.
+The copies remain for changes that are made while the store is away. Each replica now syncs those that it is handed, in the file `replay`, and the chosen one does so before the entry that resumes the log.
+
+**Tests.** `a_change_to_the_registry_is_archived_at_once_and_outlasts_every_disk` and `lost_changes_come_first_if_every_replica_starts_afresh_just_after_the_order`, in the sequencer's crate, failed before the fix.
+`so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` was expected to fail, and now passes on real processes. The tests that need a change to be lost now take the archive away first.
+
+**Cost.** Each change makes one small segment. A command returns up to a fifth of a second later, and 3 s later while the store is away.
+
+**What no fix can reach.** Suppose that the store is away from before a change until most disks are lost, and that the governor who resumes the log is not given the copy. The replicas, the store and that governor then hold just what they would if the change had never been made.
+Members cannot supply it, since each is sent only its own part. A copy whose proposal has lapsed counts for nothing by the governors' own word, so they must sign it again.
+Refusing changes while the store is away would leave stolen keys in force for as long, so the command warns instead.

@@ -75,9 +75,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 120: [a second disaster brought back a history that was given up](120-second-disaster-brings-a-history-back.md)
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
+- 125: [two replicas stay halted after an outage of the object store](125-a-halt-outlasts-the-stores-outage.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)
+- 143: [spare envelopes were never read back if their room was full at one moment](143-a-full-spare-was-never-refilled.md)
+- 144: [old heartbeats put a follower that had been paused in touch](144-old-heartbeats-put-a-follower-in-touch.md)
+- 145: [a deposed leader that woke went on with a follower that had been put back](145-a-deposed-leader-woke-beside-a-snapshot.md)
+- 146: [a slow election after the loss of the leader needed a witness](146-a-slow-election-needed-a-witness.md)
+- 147: [a candidate counted what witnesses had said before the election](147-old-words-of-witnesses-counted.md)
+- 148: [the log's time jumped to the end of a lease](148-time-jumped-to-the-end-of-a-lease.md)
 - 160: [a follower that was behind deleted a checkpoint that it could not read](160-a-follower-that-is-behind-deletes-a-checkpoint.md)
 - 161: [a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - 162: [a member that woke later than the sequencers traded at the old time](162-a-member-that-woke-late-traded-at-the-old-time.md)

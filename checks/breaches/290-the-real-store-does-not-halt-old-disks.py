@@ -2,7 +2,8 @@
 """docs/recovery.md: if old disks have gone on unnoticed, "the sequencers then halt as soon as a witness that knows better is back".
 Here every disk and the object store come back from one snapshot, so a confirmed payment is forgotten and its cash is paid again.
 Then the real store, which has noted the forgotten commit, is put back under the running nodes. The sequencers do not halt, and raise
-no alarm. With CONTROL=1 the store is away in between, and not old, and they halt. With ARCHIVED=1 the real store has the commit itself."""
+no alarm. With CONTROL=1 the store is away in between, and not old, and they halt. With ARCHIVED=1 the real store has the commit itself.
+This case is fixed."""
 from harness import *
 
 SEQUENCERS = ["sequencer-%d" % n for n in range(3)]

@@ -7,6 +7,7 @@
 
 mod check;
 pub mod commit;
+pub mod leases;
 pub mod preview;
 pub mod restart;
 pub mod resumption;

@@ -1,5 +1,6 @@
 //! The rules by which the sequencers recover hold, and each is there for a reason.
 
+use models::leases::{self, Leases};
 use models::resumption::{self, Resumption};
 use models::runs::{self, Runs};
 use models::witnesses::{self, Witnesses};
@@ -47,5 +48,14 @@ fn a_resumed_log_keeps_all_up_to_the_offset_that_it_names_and_nothing_after() {
         (NameTheFirstProof, NOTHING_LATER_STANDS),
     ] {
         is_broken(weakening, refute(Resumption(Some(weakening)), promise));
+    }
+}
+
+#[test]
+fn a_deposed_leader_stamps_nothing_that_is_later_than_an_entry_of_its_successor() {
+    use leases::Weakening::*;
+    holds(check(Leases(None)));
+    for weakening in [FromArrival, SilentVoter, KeepAfterRelease, ReleaseAtOnce] {
+        is_broken(weakening, refute(Leases(Some(weakening)), leases::TERMS_DO_NOT_OVERLAP));
     }
 }

@@ -113,4 +113,10 @@ impl Seat {
     pub(crate) fn others(self) -> impl Iterator<Item = u8> {
         (0..self.replica_count).filter(move |replica| *replica != self.replica)
     }
+
+    /// Whether so many replicas include two of every majority, and so one that remembers each commit.
+    pub(crate) fn are_enough_despite_a_snapshot(self, count: usize) -> bool {
+        let all = usize::from(self.replica_count);
+        count >= all.min(all / 2 + 2)
+    }
 }

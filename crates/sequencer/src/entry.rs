@@ -59,6 +59,14 @@ pub struct Resumed {
     pub kept_through: Timestamp,
 }
 
+/// The changes to the registry that an order to resume the log has come with.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LostChanges {
+    /// The offset at which the log was resumed.
+    pub at: Timestamp,
+    pub changes: Vec<Submission>,
+}
+
 impl Stamp {
     /// What comes before the first entry. The key is a hash of the founding submissions, which no
     /// member or governor can know: they include a salt that is addressed to the replicas alone.

@@ -7,6 +7,7 @@
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
 //! | `intact` | committed indices that the log has reached, each with how far the other disks had. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
+//! | `replay` | the lost changes to the registry that came with the latest order to resume the log, if any did |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
 //! | `spare` | the envelopes of discarded segments that some member's own disk lacks |
 //! | `reserve` | noise, which holds the room that a discard needs on a full disk |

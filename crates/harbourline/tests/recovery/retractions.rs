@@ -20,8 +20,8 @@ use stream::{Class, Event, Start, Submission};
 
 use crate::disks::{copy, files, flip_a_bit, wipe};
 use crate::lost_majority::{
-    forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third,
-    resume_without_two_disks, run, take_the_archive_away,
+    forget_changes, health_when, lose_two_disks, market, pay, resume_from_the_archive,
+    resume_from_the_third, run, take_the_archive_away,
 };
 use crate::support::trading::{leg, party, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
@@ -205,7 +205,15 @@ async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
     begin_the_loss(&test).await;
     let before = make_changes(&test).await;
     forget_changes(&test);
-    resume_without_two_disks(&test, "the archive").await;
+    lose_two_disks(&test).await;
+    // The governors that the last change has appointed are those who must sign.
+    let lost_after = run(&test, &["govern", "resume-log"]).1["lost_after"].to_string();
+    let (proposal, alice) = (test.dir().join("resume.proposal"), test.dir().join("alice"));
+    copy(&test.dir().join("governors/alice"), &alice);
+    let (proposal, alice) = (proposal.to_str().unwrap(), alice.to_str().unwrap());
+    run(&test, &["govern", "resume-log", "--lost-after", &lost_after, "--propose", proposal]);
+    assert_eq!(run(&test, &["govern", "sign", proposal, "--dir", alice]).0, 0);
+    assert_eq!(run(&test, &["govern", "submit", proposal]).0, 0);
     are_back(&test, &["bank-a"]).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
     assert_eq!(after.roster.members, before.roster.members);

@@ -19,8 +19,8 @@ use super::layout::Directory;
 use super::pruning::PRUNED;
 use super::records::if_found;
 use super::{Archive, Error, SEGMENTS, path};
-use crate::entry::{Base, RegistryChange};
-use crate::lineage::{self, Placement};
+use crate::entry::{Base, RegistryChange, Stamp};
+use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
 const ENDS: &str = "ends";
@@ -131,16 +131,33 @@ impl Archive<'_> {
                 }
             }
         }
+        Ok(End { base, position, heads: self.heads().await?, damaged })
+    }
+
+    async fn heads(&self) -> Result<Vec<Position>, Error> {
         let mut heads = Vec::new();
         for replica in self.list(HEADS).await? {
             heads.extend(self.get_value::<Position>(&path(HEADS, replica)).await?);
         }
-        Ok(End { base, position, heads, damaged })
+        Ok(heads)
     }
 
-    /// Each replica has an object of its own, so none overwrites a proof that it has not looked at.
-    pub(super) async fn note_head(&self, replica: u8, head: Position) -> Result<(), Error> {
-        self.put_value(&path(HEADS, Timestamp(replica.into())), &head).await
+    /// Returns false, and writes nothing, if a note names a commit that this log lacks. The store may
+    /// have been an older copy when the leader checked its log, so it reads them all each time.
+    pub(super) async fn note_head(
+        &self,
+        replica: u8,
+        head: &Stamp,
+        epochs: &[Epoch],
+    ) -> Result<bool, Error> {
+        let is_missing = |note: &Position| {
+            note.offset > head.resumed.at
+                && matches!(lineage::place(epochs, head, *note), Placement::Missing { .. })
+        };
+        if self.heads().await?.iter().any(is_missing) {
+            return Ok(false);
+        }
+        self.put_value(&path(HEADS, Timestamp(replica.into())), &head.position).await.map(|()| true)
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time

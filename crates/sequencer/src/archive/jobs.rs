@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
-use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+use stream::{Batch, MemberId, StreamError, Timestamp};
 
 use super::kept::Direction;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
 use crate::ConnectionId;
-use crate::entry::Base;
-use crate::lineage::Lineage;
+use crate::entry::{Base, Stamp};
+use crate::lineage::{Epoch, Lineage};
 use crate::segment::Segment;
 
 /// Work for [`Session::perform`].
@@ -37,8 +37,8 @@ pub enum Task {
     Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base>, may_upload: bool },
     /// How far the archive reaches.
     FindEnd,
-    /// Records that the log is committed up to here.
-    NoteHead { replica: u8, head: Position },
+    /// Records that the log of these `epochs` is committed up to `head`, unless a note says that it lacks something.
+    NoteHead { replica: u8, head: Box<Stamp>, epochs: Vec<Epoch> },
     /// What `member` has after `from`, to the end of that segment or a later one.
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// The same for the mediator, though it may hold only what `member` has sent to it.
@@ -57,7 +57,9 @@ pub enum Outcome {
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
     /// Whether or not it worked. A store that fails is reported by the reviews.
-    HeadNoted,
+    HeadNoted {
+        is_disputed: bool,
+    },
 }
 
 pub struct Stored {
@@ -88,7 +90,7 @@ impl Job {
         match self.task {
             Task::Store { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
-            Task::NoteHead { .. } => Outcome::HeadNoted,
+            Task::NoteHead { .. } => Outcome::HeadNoted { is_disputed: false },
             Task::Read { connection, .. } | Task::ReadSent { connection, .. } => {
                 Outcome::Read(connection, Err(problem))
             }
@@ -148,8 +150,9 @@ impl Session {
                 guard.adopt(store, found, reached).await?;
                 Ok(Outcome::End(Ok(end.into())))
             }
-            Task::NoteHead { replica, head } => {
-                archive.note_head(*replica, *head).await.map(|()| Outcome::HeadNoted)
+            Task::NoteHead { replica, head, epochs } => {
+                let is_disputed = !archive.note_head(*replica, head, epochs).await?;
+                Ok(Outcome::HeadNoted { is_disputed })
             }
             Task::Read { connection, member, from } => {
                 let stretch = archive.read_for(*member, Direction::Received, *from).await?;

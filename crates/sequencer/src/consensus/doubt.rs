@@ -63,6 +63,11 @@ impl Doubt {
         self.is_confirmed
     }
 
+    /// Whether the next leader that it follows will audit the log.
+    pub fn is_raised(&self) -> bool {
+        self.replicas[self.own].is_in_doubt
+    }
+
     /// Whether the log may be shown to readers, and by a leader added to.
     pub fn is_assured(&self) -> bool {
         self.is_assured

@@ -31,6 +31,10 @@ impl Entries {
         self.entries.back().map_or(self.base, |entry| entry.id)
     }
 
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.base.index + 1)?.try_into().ok()?)
+    }
+
     /// The last entry up to `index` that has a stamp, or else the base.
     pub fn stamped_at(&self, index: u64) -> (LogId, Stamp) {
         let count = index.saturating_sub(self.base.index).min(self.entries.len() as u64);

@@ -81,7 +81,7 @@ impl Consensus {
 
         let raft = &mut self.node.raft;
         let (after, commit) = (LogId { term, index }, raft.raft_log.committed);
-        let empty = Call::Append { after, commit, entries: Vec::new() };
+        let empty = Call::Append { after, digest: None, commit, entries: Vec::new() };
         let empty = empty.to_raft(raft.term, &raft.store().voters);
         raft.msgs.extend(empty.map(|message| Message { to: peer, ..message }));
     }

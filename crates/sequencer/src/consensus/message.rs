@@ -1,17 +1,17 @@
 //! What replicas say to each other. Raft's messages are spelt out here and built field by field on
 //! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
+use super::contact::{Digest, Stretch};
 use super::doubt::Assurance;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
+use super::lease::{Grant, LeaseRequest};
 use super::marks::Marks;
 use super::restart::Claim;
 use super::retirement::{Consultation, Retirement};
@@ -30,10 +30,13 @@ pub struct PeerMessage {
     pub(super) issued: u64,
     pub(super) retirement: Retirement,
     pub(super) assurance: Assurance,
+    /// See [`super::contact`].
+    pub(super) lapse: Option<u64>,
+    pub(super) stretch: Stretch,
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
-    /// Whether the sender has seen no commit for longer than an election takes. The replica fills it in.
+    /// Whether the sender may lack a commit that the receiver has forgotten. The replica fills it in.
     pub(crate) is_out_of_touch: bool,
     pub(super) body: Body,
 }
@@ -97,6 +100,8 @@ impl PeerMessage {
             issued: 0,
             retirement: Retirement::default(),
             assurance: Assurance::None,
+            lapse: None,
+            stretch: Stretch::default(),
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
             is_out_of_touch: false,
@@ -142,12 +147,16 @@ pub(super) enum Body {
     Unheard,
     /// For the replica, which knows the governors.
     Consultation(Box<Consultation>),
+    /// From the leader: the lapse with this nonce is over.
+    Readmitted(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Call {
     Append {
         after: LogId,
+        /// Of the log up to there.
+        digest: Option<Digest>,
         commit: u64,
         entries: Vec<Entry>,
     },
@@ -162,9 +171,16 @@ pub(super) enum Call {
     Heartbeat {
         commit: u64,
         context: Bytes,
+        request: LeaseRequest,
+        /// The last commit, whether or not the follower has it.
+        committed: LogId,
     },
     HeartbeatHeard {
         context: Bytes,
+        /// The last that the follower has granted in this term.
+        request: Option<LeaseRequest>,
+        /// Where its log ends.
+        last: (LogId, Digest),
     },
     /// A candidate that the leader invited is heard even while that leader is still believed.
     Canvass {
@@ -175,8 +191,10 @@ pub(super) enum Call {
     Vote {
         pre_vote: bool,
         granted: bool,
-        /// For how much longer the voter's last leader may stamp: see [`super::lease`].
-        lease_left: Duration,
+        /// What the voter's earlier leaders may stamp: see [`super::lease`].
+        lease: Grant,
+        /// Where its log ends.
+        last: (LogId, Digest),
     },
     AskHead {
         context: Bytes,
@@ -186,7 +204,10 @@ pub(super) enum Call {
         context: Bytes,
     },
     /// From the leader, to a follower that has its whole log: campaign now.
-    TakeOver,
+    TakeOver {
+        /// The leader will use no lease that ends here or before.
+        released: Timestamp,
+    },
 }
 
 impl Call {
@@ -208,14 +229,25 @@ impl Call {
         let mut entries = message.take_entries().into_iter().map(from_raft);
         let mut head_context = || entries.next().map(|entry| entry.data).unwrap_or_default();
         match kind {
-            MsgAppend => Self::Append { after: id, commit, entries: entries.collect() },
+            MsgAppend => {
+                Self::Append { after: id, digest: None, commit, entries: entries.collect() }
+            }
             MsgAppendResponse if message.reject => {
                 Self::Rejected { index, hint: LogId { index: message.reject_hint, ..id } }
             }
             MsgAppendResponse => Self::Appended { index },
             MsgSnapshot => Self::Snapshot(Box::new(base())),
-            MsgHeartbeat => Self::Heartbeat { commit, context: message.context },
-            MsgHeartbeatResponse => Self::HeartbeatHeard { context: message.context },
+            MsgHeartbeat => Self::Heartbeat {
+                commit,
+                context: message.context,
+                request: LeaseRequest::default(),
+                committed: LogId::default(),
+            },
+            MsgHeartbeatResponse => Self::HeartbeatHeard {
+                context: message.context,
+                request: None,
+                last: Default::default(),
+            },
             MsgRequestVote | MsgRequestPreVote => {
                 let is_invited = message.context == CAMPAIGN_TRANSFER;
                 Self::Canvass { pre_vote: kind == MsgRequestPreVote, is_invited, last: id }
@@ -223,7 +255,8 @@ impl Call {
             MsgRequestVoteResponse | MsgRequestPreVoteResponse => Self::Vote {
                 pre_vote: kind == MsgRequestPreVoteResponse,
                 granted: !message.reject,
-                lease_left: Duration::ZERO,
+                lease: Grant::default(),
+                last: Default::default(),
             },
             MsgReadIndex => Self::AskHead { context: head_context() },
             MsgReadIndexResp => Self::Head { index, context: head_context() },
@@ -243,7 +276,7 @@ impl Call {
             }
             // To Raft, a message without a term is a command from the node itself.
             _ if term == 0 => return None,
-            Self::Append { after, commit, entries } => {
+            Self::Append { after, commit, entries, .. } => {
                 let mut ids = std::iter::once(after).chain(entries.iter().map(|entry| &entry.id));
                 let in_order = |a: &&LogId, b: &&LogId| {
                     a.index.checked_add(1) == Some(b.index) && a.term <= b.term
@@ -271,11 +304,11 @@ impl Call {
                 metadata.set_conf_state(voters.clone());
                 MsgSnapshot
             }
-            Self::Heartbeat { commit, context } => {
+            Self::Heartbeat { commit, context, .. } => {
                 (message.commit, message.context) = (*commit, context.clone());
                 MsgHeartbeat
             }
-            Self::HeartbeatHeard { context } => {
+            Self::HeartbeatHeard { context, .. } => {
                 message.context = context.clone();
                 MsgHeartbeatResponse
             }
@@ -291,7 +324,7 @@ impl Call {
                 if *pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }
             Self::Head { .. } => return None,
-            Self::TakeOver => MsgTimeoutNow,
+            Self::TakeOver { .. } => MsgTimeoutNow,
         };
         Some(message)
     }

@@ -24,11 +24,11 @@ use super::message::{Body, Call, PeerMessage};
 use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
-use crate::entry::{Base, Draft, Entry, LogId, Resumed, Stamp};
+use crate::entry::{Base, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::{Now, Output, Write};
 
 impl Consensus {
-    fn report(&self) -> Report {
+    fn report(&self, now: Duration) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
         // The entry that resumes the log may take the place of one that is synced, and is not yet itself.
         let unsynced = self.chosen().filter(|entry| self.synced < *entry);
@@ -47,6 +47,7 @@ impl Consensus {
             marks: self.marks,
             is_restarting,
             loss: self.loss,
+            lease: self.lease.latest(now),
             is_settled: self.is_settled(),
             is_retired: false,
             is_chosen: self.chosen().is_some_and(|entry| self.synced >= entry),
@@ -147,17 +148,18 @@ impl Consensus {
         if self.restart.asked(from, nonce) {
             self.forget_progress(from);
             self.shortcut.forget(from);
+            self.lease.forget(from);
             self.doubt.asked_by(from);
         }
         // It must not begin to commit between its answer and the election of a log that it knows nothing of.
-        if resumed_at > self.resumed_at().max(self.report().end.offset)
+        if resumed_at > self.resumed_at().max(self.report(now.monotonic).end.offset)
             && self.restart.waiting_for().is_none()
         {
             self.restart.suspend();
             self.step_down();
         }
         let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
-        let report = Report { missed, ..self.report() }.into();
+        let report = Report { missed, ..self.report(now.monotonic) }.into();
         self.send(now, from, Body::Answer { nonce, report });
     }
 
@@ -177,7 +179,8 @@ impl Consensus {
 
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
         self.marks.merge(report.marks);
-        match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
+        self.inherit_lease(now.monotonic, report.lease);
+        match self.restart.answer(now.monotonic, from, nonce, report, self.report(now.monotonic)) {
             Some(Answered::GoOn { adopt }) => {
                 if let Some(term) = adopt {
                     self.check_not_abandoned();
@@ -208,6 +211,7 @@ impl Consensus {
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.adopt(term);
+        self.contact.begin_afresh(now);
         self.mark_at_rejoining = self.marks.of(self.seat.replica);
         match self.restart.survey().filter(|survey| survey.has_chosen()) {
             _ if self.abandoned_after.is_some() => {}
@@ -245,6 +249,14 @@ impl Consensus {
             let message = "another process has started as this replica, and the others now hear \
                            only that one; if the replica was moved, take this machine out of use";
             return Err(NodeError::permanent("SEQUENCER_REPLACED", message));
+        }
+        if let Some(LogId { index, .. }) = self.forked_at {
+            let message = format!(
+                "entry {index} of this replica's log is not the leader's, so the two were founded \
+                 apart, or this machine has run on from a snapshot; check the data directory, and \
+                 empty it to have it filled from the others"
+            );
+            return Err(NodeError::permanent("LOG_FORKED", message));
         }
         if self.is_stray {
             let message = "this replica's disk holds an order to resume the log that never took \
@@ -343,6 +355,11 @@ impl Consensus {
 
     fn stands(&self, loss: Loss) -> bool {
         loss.through >= self.resumed_at()
+    }
+
+    /// The disk has them before any entry that Raft has yet to hand over.
+    pub fn keep(&mut self, now: Duration, lost_changes: LostChanges) {
+        self.submit(now, Write { lost_changes: Some(lost_changes), ..Write::default() });
     }
 
     /// Halts every replica until an operator resumes the log.

@@ -35,7 +35,8 @@
 //! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
 //!
 //! A machine that runs on from a snapshot of its memory has not started. It goes through the rule once
-//! a peer shows it [its mark](super::marks). Until then only outside witnesses can hold it back.
+//! a peer shows it [its mark](super::marks). Until then no majority is made with a replica that has been
+//! out of touch, unless a witness agrees: see [`super::contact`], and the replica's `candidacy`.
 //!
 //! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
 

@@ -55,6 +55,7 @@ impl Consensus {
     /// A connection from this peer has closed, as it does at once when a process dies.
     pub fn lost_connection(&mut self, peer: u8) {
         self.detector.forget(peer);
+        self.contact.lose(peer);
         if self.followed() == Some(peer) {
             self.give_up_on(peer, 0);
         }

@@ -12,6 +12,7 @@
 use serde::{Deserialize, Serialize};
 use stream::{Position, Timestamp};
 
+use super::lease::Grant;
 use super::marks::Marks;
 use crate::entry::{LogId, Resumed};
 
@@ -62,6 +63,8 @@ pub struct Report {
     pub is_confirmed: bool,
     pub marks: Marks,
     pub loss: Option<Loss>,
+    /// The latest [lease](super::lease) that it knows of.
+    pub lease: Grant,
     /// It ignores Raft.
     pub is_restarting: bool,
     /// It has nothing left to sync.

@@ -43,6 +43,7 @@ impl Subject {
             is_intact: true,
             marks: Marks::default(),
             loss: None,
+            lost_changes: Default::default(),
             retirement: Retirement::default(),
         };
         let consensus = Consensus::new(recovered, 0);
@@ -80,6 +81,8 @@ impl Subject {
         let message = PeerMessage {
             run: from.into(),
             assurance: Assurance::None,
+            lapse: None,
+            stretch: Default::default(),
             is_out_of_touch: false,
             shown,
             issued: 0,
@@ -104,7 +107,8 @@ impl Subject {
     /// From replica 1, as the leader of `term`.
     fn is_sent(&mut self, term: u64, id: LogId) {
         let entries = vec![Entry { id, data: Default::default() }];
-        let call = Call::Append { after: LAST, commit: LAST.index, entries };
+        let call =
+            Call::Append { after: LAST, digest: Default::default(), commit: LAST.index, entries };
         self.hear(1, self.passes[1], Body::Raft { term, call });
     }
 

@@ -28,7 +28,7 @@ use super::heads::Heads;
 use crate::Output;
 use crate::archive::{End, Task};
 use crate::consensus::Loss;
-use crate::lineage::Placement;
+use crate::lineage::{self, Placement};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -37,28 +37,35 @@ const NOTE_LAG: Duration = Duration::from_secs(3);
 /// A member may have several nodes, of which any may have read furthest. Each dials within this time.
 const WAIT_FOR_NODES: Duration = Duration::from_millis(250);
 /// The longest that a member which is dead or hostile can hold up a log that the store vouches for.
-const WAIT_FOR_MEMBERS: Duration = Duration::from_secs(1);
+pub const WAIT_FOR_MEMBERS: Duration = Duration::from_secs(1);
 /// The longest that an object store which hangs can hold up one that the members vouch for.
 const WAIT_FOR_STORE: Duration = Duration::from_secs(2);
 
 /// A leader's wait for the witnesses.
 struct Hearing {
     began: Duration,
-    /// The members that have connected, each with the certificates of its nodes that have shown a position.
-    shown: BTreeMap<MemberId, BTreeSet<Fingerprint>>,
+    shown: Shown,
     /// When the last of the participants' nodes showed its position.
     all_shown_at: Option<Duration>,
     /// Its bounded waits are over, and nobody has vouched for the log.
     lacks_witness: bool,
 }
 
-impl Hearing {
+/// The members that have connected, each with the certificates of its nodes that have shown a position.
+#[derive(Default)]
+pub struct Shown(BTreeMap<MemberId, BTreeSet<Fingerprint>>);
+
+impl Shown {
+    pub fn note(&mut self, (member, certificate): (MemberId, Fingerprint), has_position: bool) {
+        self.0.entry(member).or_default().extend(has_position.then_some(certificate));
+    }
+
     /// The participants of which some node has not shown its position.
-    fn silent<'a>(&'a self, policy: &'a Policy) -> impl Iterator<Item = MemberId> + 'a {
+    pub fn silent<'a>(&'a self, policy: &'a Policy) -> impl Iterator<Item = MemberId> + 'a {
         let participants = policy.terms.keys().filter(|it| **it >= MemberId::FIRST_PARTICIPANT);
         participants.copied().filter(|member| {
             let mut pins = policy.certificates.get(member).into_iter().flatten();
-            let shown = self.shown.get(member).filter(|shown| !shown.is_empty());
+            let shown = self.0.get(member).filter(|shown| !shown.is_empty());
             shown.is_none_or(|shown| pins.any(|pin| !shown.contains(pin)))
         })
     }
@@ -128,8 +135,12 @@ impl Audit {
         (self.look_at, self.found) = (Some(now + LOOK_AGAIN), Some(end));
     }
 
-    pub fn noted(&mut self, now: Duration) {
+    pub fn noted(&mut self, now: Duration, is_disputed: bool) {
         self.note_at = Some(now + NOTE_EVERY);
+        if is_disputed {
+            self.has_passed = false;
+            self.look_afresh(now);
+        }
     }
 }
 
@@ -139,7 +150,7 @@ impl Replica {
         if self.consensus.doubt.review(leading) {
             audit.hearing = Some(Hearing {
                 began: now,
-                shown: BTreeMap::new(),
+                shown: Shown::default(),
                 all_shown_at: None,
                 lacks_witness: false,
             });
@@ -191,6 +202,7 @@ impl Replica {
         let is_found = matches!(audit.found, Some(Ok(_)));
         let must_look = !is_found
             || audit.lacks_witness()
+            || self.candidacy.is_waiting()
             || self.consensus.halt().is_some()
             || self.archiving.problem().is_some();
         let may_note = is_found && audit.check_at.is_none() && self.leader.is_some();
@@ -199,31 +211,36 @@ impl Replica {
             Task::FindEnd
         } else if may_note && audit.note_at.take_if(|at| now >= *at).is_some() {
             let replica = self.consensus.seat().replica;
-            Task::NoteHead { replica, head: self.history.head.position }
+            let (head, epochs) = (self.history.head.into(), self.history.epochs().to_vec());
+            Task::NoteHead { replica, head, epochs }
         } else {
             return;
         };
         self.connections.outputs.push(Output::Archive(self.history.archive_job(task)));
     }
 
-    fn store_vouches(&self) -> bool {
+    /// For its whole log, of which a candidate may have applied little.
+    pub(super) fn store_vouches(&self) -> bool {
         let Some(Ok(found)) = &self.audit.found else { return false };
-        let on_log = found.positions().filter(|position| self.history.contains(*position));
-        let noted = on_log.map(|it| it.offset).fold(self.history.head.resumed.at, Timestamp::max);
-        self.history.time_run_since(noted) <= NOTE_LAG
+        let (last, head) = self.consensus.stamped_at(u64::MAX);
+        let epochs = self.epochs_through(last);
+        let is_on_log = |it: &Position| lineage::place(&epochs, &head, *it) == Placement::OnLog;
+        let on_log = found.positions().filter(is_on_log);
+        let noted = on_log.map(|it| it.offset).fold(head.resumed.at, Timestamp::max);
+        lineage::time_run_since(&epochs, &head, noted) <= NOTE_LAG
     }
 
     /// What a leader waits for that nobody has vouched for, in words.
     pub(super) fn missing_witnesses(&self) -> Option<String> {
         let hearing = self.audit.hearing.as_ref().filter(|it| it.lacks_witness)?;
-        let silent = super::list(&Vec::from_iter(hearing.silent(&self.history.policy)))?;
-        let store = match &self.audit.found {
-            Some(Ok(_)) => "the object store has no recent note of it",
-            _ => "the object store does not answer",
+        let silent = super::list(&Vec::from_iter(hearing.shown.silent(&self.history.policy)))?;
+        let (store, otherwise) = match &self.audit.found {
+            Some(Ok(_)) => ("has no recent note of it", "governance to resume the log"),
+            _ => ("does not answer", "the store to come back"),
         };
         Some(format!(
-            "the leader to check its log, as its disks may be old: {store}, so it needs to hear \
-             from every node of {silent}, or governance to resume the log"
+            "the leader to check its log, as its disks may be old: the object store {store}, so it \
+             needs to hear from every node of {silent}, or {otherwise}"
         ))
     }
 
@@ -235,8 +252,8 @@ impl Replica {
             let position = self.connections.basis(connection);
             // A node with an empty disk knows nothing of the log, unless that has never had a leader.
             let knows = position != Position::default() || self.history.head.epoch_count <= 1;
-            if let Some((member, certificate)) = self.connections.node(connection) {
-                hearing.shown.entry(member).or_default().extend(knows.then_some(certificate));
+            if let Some(node) = self.connections.node(connection) {
+                hearing.shown.note(node, knows);
             }
             if audit.claim.is_none()
                 && let Placement::Missing { .. } = self.history.place(position)
@@ -245,13 +262,15 @@ impl Replica {
             }
         }
         let have_all_shown =
-            self.history.policy.terms.keys().all(|it| hearing.shown.contains_key(it));
+            self.history.policy.terms.keys().all(|it| hearing.shown.0.contains_key(it));
         let wait = match (&audit.found, have_all_shown) {
             (None, _) => WAIT_FOR_STORE,
             (Some(_), false) => WAIT_FOR_MEMBERS,
             (Some(_), true) => WAIT_FOR_NODES,
         };
-        if hearing.all_shown_at.is_none() && hearing.silent(&self.history.policy).next().is_none() {
+        if hearing.all_shown_at.is_none()
+            && hearing.shown.silent(&self.history.policy).next().is_none()
+        {
             hearing.all_shown_at = Some(now);
             // A loss of power sets the members back too, so a store that has just returned may know more.
             audit.look_at = audit.look_at.map(|at| if store_vouches { at } else { now });

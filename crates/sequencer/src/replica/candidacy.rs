@@ -2,27 +2,25 @@
 //! its memory has forgotten what it acknowledged, and has not been through the restart rule. Together
 //! with a replica that was cut off, it would elect a leader that lacks a commit.
 //!
-//! **Invariant.** A replica does not campaign while its log ends before an offset that a member or
-//! the object store has shown to be committed, until every replica has said how far its log reaches.
-//! Raft would not elect it anyway if nobody had forgotten anything, so this forbids no sound election.
+//! The voter that never had the commit has been out of touch since, with the leader and with that
+//! machine. So an ordinary failover is not held up, and an election with such a voter is.
 //!
-//! The voter that never had the commit has been out of touch since. So only an election with such
-//! a voter waits to look at the store, and an ordinary failover does not.
+//! **Invariant.** That election takes one voter more than a majority, or the answers of all replicas, or a
+//! witness that vouches as it would in an [audit](super::audit). And a replica does not campaign while its log
+//! ends before an offset that a witness has shown to be committed, until every replica has answered.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use stream::Timestamp;
 
 use super::Replica;
+use super::audit::{Shown, WAIT_FOR_MEMBERS};
 use crate::{Now, PeerMessage};
 
-/// Longer than a failover, and shorter than the time between two of the leader's notes.
-const OUT_OF_TOUCH_AFTER: Duration = Duration::from_millis(600);
-/// The longest that an object store which hangs can hold up an election.
-const WAIT_FOR_STORE: Duration = Duration::from_secs(1);
-/// So that the further rounds of one election need not look again.
-const LOOK_LASTS: Duration = Duration::from_millis(500);
+/// So that the further rounds of one election need not ask again.
+const WORD_LASTS: Duration = Duration::from_millis(500);
 /// Questions would interrupt the election of a replica that lacks nothing.
 const ASK_ALL_AFTER: Duration = Duration::from_secs(1);
 
@@ -32,75 +30,112 @@ pub struct Candidacy {
     witnessed: Timestamp,
     /// Every replica has answered since that was known, so the restart rule's floor stands in for it.
     surveyed_through: Timestamp,
-    /// Pre-votes that wait for the look, by voter.
-    held: BTreeMap<u8, PeerMessage>,
-    looking_since: Option<Duration>,
-    look_lasts_until: Duration,
-    /// Since when it has turned pre-votes down, and how many surveys it had made by then.
-    short_since: Option<(Duration, u64)>,
+    /// How many surveys it has taken into account, and when the last one began and ceases to count.
+    surveyed: (u64, Range<Duration>),
+    /// Those that have shown a position since it began to wait.
+    pub shown: Shown,
+    /// Pre-votes that wait, by voter, each with the time at which it came.
+    held: BTreeMap<u8, (PeerMessage, Duration)>,
+    /// When it first held one since the last commit or survey.
+    waiting_since: Option<Duration>,
 }
 
 impl Candidacy {
     pub fn witness(&mut self, offset: Timestamp) {
         self.witnessed = self.witnessed.max(offset);
     }
+
+    pub fn note_commit(&mut self) {
+        (self.shown, self.waiting_since) = Default::default();
+        self.held.clear();
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiting_since.is_some()
+    }
 }
 
 impl Replica {
-    pub(super) fn is_out_of_touch(&self, now: Duration) -> bool {
-        !self.has_committed(now, OUT_OF_TOUCH_AFTER)
-    }
-
-    /// One that has just started has a floor, and its log will be audited.
     fn is_short(&self) -> bool {
         let end = self.consensus.last_stamp().position.offset;
-        self.consensus.doubt.is_confirmed()
-            && self.candidacy.witnessed > end.max(self.candidacy.surveyed_through)
+        self.candidacy.witnessed > end.max(self.candidacy.surveyed_through)
     }
 
     pub(super) fn on_pre_vote(&mut self, now: Now, from: u8, message: PeerMessage) {
-        let must_look = self.consensus.doubt.is_confirmed()
-            && (message.is_out_of_touch || self.is_out_of_touch(now.monotonic))
-            && now.monotonic >= self.candidacy.look_lasts_until;
-        if must_look {
-            self.candidacy.held.insert(from, message);
-            if self.candidacy.looking_since.is_none() {
-                self.candidacy.looking_since = Some(now.monotonic);
-                self.audit.look_afresh(now.monotonic);
-            }
-        } else if self.is_short() {
-            let (surveys, _) = self.consensus.last_survey();
-            let (since, _) = *self.candidacy.short_since.get_or_insert((now.monotonic, surveys));
-            if now.monotonic >= since + ASK_ALL_AFTER {
-                self.consensus.survey_all();
-            }
-        } else {
-            self.consensus.receive(now, from, message, true);
+        if !self.consensus.may_hear(from, &message) {
+            return self.consensus.receive(now, from, message, true);
         }
+        self.consensus.note_contact(now.monotonic, from, &message);
+        let is_in_touch =
+            !message.is_out_of_touch && !self.consensus.is_out_of_touch(now.monotonic, from);
+        // What was said before either of the two may have been put back is of no use.
+        let has_heard = |since| self.consensus.have_heard_each_other(now.monotonic, from, since);
+        let Range { start, end } = self.candidacy.surveyed.1;
+        let has_floor = now.monotonic < end && has_heard(start);
+        // One that is in doubt has a floor, and its log will be audited.
+        if self.consensus.doubt.is_raised() || ((is_in_touch || has_floor) && !self.is_short()) {
+            return self.consensus.receive(now, from, message, true);
+        }
+        if !self.candidacy.waiting_since.is_some_and(has_heard) {
+            self.candidacy.waiting_since = Some(now.monotonic);
+            self.candidacy.shown = Shown::default();
+            self.candidacy.held.clear();
+            self.audit.look_afresh(now.monotonic);
+        }
+        self.candidacy.held.insert(from, (message, now.monotonic));
     }
 
     pub(super) fn advance_candidacy(&mut self, now: Now) {
-        let found = self.audit.archive_end();
-        let is_over = |since: &mut _| found.is_some() || now.monotonic >= *since + WAIT_FOR_STORE;
-        if self.candidacy.looking_since.take_if(is_over).is_some() {
-            let positions = found.into_iter().flatten().flat_map(|end| end.positions());
-            positions.for_each(|position| self.candidacy.witness(position.offset));
-            self.candidacy.look_lasts_until = now.monotonic + LOOK_LASTS;
-            for (from, message) in std::mem::take(&mut self.candidacy.held) {
-                self.on_pre_vote(now, from, message);
-            }
-        }
-        let Some((_, surveys_before)) = self.candidacy.short_since else { return };
         let (surveys, end) = self.consensus.last_survey();
-        if surveys > surveys_before {
-            self.candidacy.surveyed_through = self.candidacy.witnessed;
-            if end < self.candidacy.witnessed {
-                // No replica has it, which the next leader's audit will prove.
-                self.consensus.doubt.raise();
+        let candidacy = &mut self.candidacy;
+        if surveys > candidacy.surveyed.0 {
+            candidacy.surveyed = (surveys, now.monotonic..now.monotonic + WORD_LASTS);
+            if candidacy.waiting_since.take().is_some() {
+                // They were given before the lines that the survey has drawn.
+                candidacy.held.clear();
+                candidacy.surveyed_through = candidacy.witnessed;
+                candidacy.surveyed.1.end += ASK_ALL_AFTER;
+                if end < candidacy.witnessed {
+                    // No replica has it, which the next leader's audit will prove.
+                    self.consensus.doubt.raise();
+                }
             }
         }
-        if !self.is_short() {
-            self.candidacy.short_since = None;
+        let Some(since) = candidacy.waiting_since else { return };
+        candidacy.held.retain(|from, (_, at)| {
+            now.monotonic < *at + WORD_LASTS
+                && self.consensus.have_heard_each_other(now.monotonic, *from, since)
+        });
+        let found = self.audit.archive_end().into_iter().flatten();
+        found.flat_map(|end| end.positions()).for_each(|it| candidacy.witness(it.offset));
+        if candidacy.held.is_empty() {
+            return;
         }
+        let (policy, voters) = (&self.history.policy, 1 + self.candidacy.held.len());
+        // One that has just started may have yet to apply an admission.
+        let knows_members = !policy.terms.is_empty()
+            && self.history.head.registry_count == self.consensus.last_stamp().registry_count;
+        let is_vouched_for = self.consensus.seat().are_enough_despite_a_snapshot(voters)
+            || (knows_members && self.candidacy.shown.silent(policy).next().is_none())
+            || (now.monotonic >= since + WAIT_FOR_MEMBERS && self.store_vouches());
+        if is_vouched_for && !self.is_short() {
+            for (from, (message, _)) in std::mem::take(&mut self.candidacy.held) {
+                self.consensus.receive(now, from, message, true);
+            }
+        } else if now.monotonic >= since + ASK_ALL_AFTER {
+            self.consensus.survey_all();
+        }
+    }
+
+    /// What it waits for before it campaigns, in words.
+    pub(super) fn missing_for_election(&self, now: Duration) -> Option<String> {
+        let candidacy = &self.candidacy;
+        let is_stuck =
+            candidacy.waiting_since.is_some_and(|since| now >= since + 2 * ASK_ALL_AFTER);
+        (is_stuck && self.consensus.is_leaderless()).then(|| {
+            "another replica or a witness, as a voter has been out of touch: the object store with \
+             a recent note, or every participant's nodes"
+                .to_owned()
+        })
     }
 }

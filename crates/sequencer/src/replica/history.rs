@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use shell::NodeError;
 use stream::{
@@ -207,10 +206,6 @@ impl History {
 
     pub fn has_premise(&self, premise: Premise) -> bool {
         lineage::has_premise(&self.epochs, &self.head, premise)
-    }
-
-    pub fn time_run_since(&self, offset: Timestamp) -> Duration {
-        lineage::time_run_since(&self.epochs, &self.head, offset)
     }
 
     pub fn epochs(&self) -> &[Epoch] {

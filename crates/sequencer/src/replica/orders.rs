@@ -108,7 +108,7 @@ impl Replica {
     pub(super) fn on_consultation(&mut self, now: Now, from: u8, consultation: Consultation) {
         let (last, _) = self.consensus.stamped_at(u64::MAX);
         let (nonce, objection) = match consultation {
-            Consultation::Replay { at, changes } => return self.on_replay(at, changes),
+            Consultation::Replay { at, changes } => return self.on_replay(now, at, changes),
             Consultation::Answer { nonce, objection } => (nonce, objection),
             Consultation::Question { nonce, order, approval } => {
                 let objection = self.judge(now, order, &approval).err().flatten();

@@ -1,7 +1,8 @@
 //! The changes to the registry that a resumed log had lost, until it has them again.
 //!
 //! Whichever replica leads must order them before it welcomes any outbox. They are in no log yet, so each
-//! replica that has them keeps telling the others, for as long as its committed log would take one of them.
+//! replica that has them keeps them on its disk, and keeps telling the others,
+//! for as long as its committed log would take one of them.
 
 use std::time::Duration;
 
@@ -12,11 +13,11 @@ use super::Replica;
 use super::history::History;
 use crate::Now;
 use crate::consensus::Consultation;
+use crate::entry::LostChanges;
 
 /// Less than an election takes. A long list is sent less often, so that it takes 1 MB a second at most.
 const SHARE_EVERY: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
 pub struct Replay {
     /// The offset at which the log was resumed.
     at: Timestamp,
@@ -25,6 +26,10 @@ pub struct Replay {
 }
 
 impl Replay {
+    pub fn new(LostChanges { at, changes }: LostChanges) -> Self {
+        Self { at, changes, share_at: Duration::ZERO }
+    }
+
     /// What a leader of this history must begin with.
     pub fn due(&self, history: &History) -> &[Submission] {
         if self.at == history.head.resumed.at { &self.changes } else { &[] }
@@ -50,14 +55,16 @@ impl Replica {
         let is_approved = order.is_some_and(|it| self.authorise(now, it, approval).is_ok());
         let reply = self.resume(now, lost_after, approval);
         if is_approved && let Reply::Resumption(Resumption::Begun { at }) = reply {
-            self.on_replay(at, changes);
+            self.on_replay(now, at, changes);
         }
         reply
     }
 
-    pub(super) fn on_replay(&mut self, at: Timestamp, changes: Vec<Submission>) {
+    pub(super) fn on_replay(&mut self, now: Now, at: Timestamp, changes: Vec<Submission>) {
         if at > self.replay.at {
-            self.replay = Replay { at, changes, share_at: Duration::ZERO };
+            let lost = LostChanges { at, changes };
+            self.consensus.keep(now.monotonic, lost.clone());
+            self.replay = Replay::new(lost);
             if let Some(leader) = &mut self.leader {
                 leader.begin_with(self.replay.due(&self.history));
             }

@@ -229,7 +229,7 @@ impl Replica {
         (id, stamp)
     }
 
-    fn epochs_through(&self, last: LogId) -> Vec<Epoch> {
+    pub(super) fn epochs_through(&self, last: LogId) -> Vec<Epoch> {
         let (mut epochs, mut previous) = (self.history.epochs().to_vec(), self.history.head);
         let unapplied = self.consensus.entries_after(self.history.applied_index);
         for stamp in unapplied.take_while(|it| it.id <= last).filter_map(|it| it.stamp()) {

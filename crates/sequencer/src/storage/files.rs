@@ -12,7 +12,7 @@ use super::Disk;
 use super::log::unusable;
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
-use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
+use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId, LostChanges};
 use crate::quotas::Quotas;
 use crate::{Seat, checked};
 
@@ -22,6 +22,7 @@ pub const BASE: &str = "base";
 pub const STARTS: [&str; 2] = ["start-0", "start-1"];
 pub const INTACT: &str = "intact";
 pub const LOSS: &str = "loss";
+pub const REPLAY: &str = "replay";
 pub const RETIRED: &str = "retired";
 pub const SPARE: &str = "spare";
 pub const RESERVE: &str = "reserve";
@@ -142,6 +143,7 @@ pub struct Contents {
     pub starts: [(Checkpoint, LastEnvelopes, Quotas); 2],
     pub intact_through: Option<(u64, Marks)>,
     pub loss: Option<Loss>,
+    pub lost_changes: LostChanges,
     pub retirement: Retirement,
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
@@ -159,6 +161,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let starts = [first?, second?];
     let retirement = read_value(disk, RETIRED, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
+    let lost_changes = read_value(disk, REPLAY, checked::take_value)?;
     let intact_through = read_values(disk, INTACT)?.pop();
     let names = disk.disk.list().map_err(unusable)?;
     for name in names.iter().filter(|name| is_free(name)) {
@@ -175,7 +178,17 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     }
     // A free file holds nothing that is needed, and goes at every start.
     let unreadable = disk.unreadable.drain(..).filter(|name| !is_free(name)).collect();
-    Ok(Contents { term, base, starts, intact_through, loss, retirement, segments, unreadable })
+    Ok(Contents {
+        term,
+        base,
+        starts,
+        intact_through,
+        loss,
+        lost_changes,
+        retirement,
+        segments,
+        unreadable,
+    })
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.

@@ -18,14 +18,14 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, RETIRED, SPARE, STARTS, SegmentFile, TERM,
+    self, BASE, DRAFT, Header, INTACT, LOSS, REPLAY, RETIRED, SPARE, STARTS, SegmentFile, TERM,
     segment_name,
 };
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::Reserve;
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
-use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
 use crate::spare::Excerpt;
 use crate::{Seat, checked};
 
@@ -55,6 +55,7 @@ pub struct Write {
     /// The disk has turned out to be an old one, and is not intact until it is marked again.
     pub(crate) is_suspect: bool,
     pub(crate) loss: Option<Loss>,
+    pub(crate) lost_changes: Option<LostChanges>,
     pub(crate) retirement: Option<Retirement>,
 }
 
@@ -79,6 +80,7 @@ impl Write {
         self.rewrites_spare |= later.rewrites_spare;
         self.retirement = later.retirement.or(self.retirement);
         self.loss = later.loss.or(self.loss);
+        self.lost_changes = later.lost_changes.or(self.lost_changes.take());
         if later.snapshot.is_some() {
             (self.snapshot, self.discard) = (later.snapshot, None);
             self.entries.clear();
@@ -102,6 +104,7 @@ pub struct Recovered {
     pub(crate) is_intact: bool,
     pub(crate) marks: Marks,
     pub(crate) loss: Option<Loss>,
+    pub(crate) lost_changes: LostChanges,
     pub(crate) retirement: Retirement,
 }
 
@@ -187,6 +190,7 @@ impl<D: Disk> Log<D> {
             starts,
             intact_through,
             loss,
+            lost_changes,
             retirement,
             mut segments,
             unreadable,
@@ -255,7 +259,20 @@ impl<D: Disk> Log<D> {
         log.allow_for_base(&base);
         log.allow_for(&entries);
         let term = term.max(last.term);
-        Ok((log, Recovered { seat, term, base, entries, is_intact, marks, loss, retirement }))
+        Ok((
+            log,
+            Recovered {
+                seat,
+                term,
+                base,
+                entries,
+                is_intact,
+                marks,
+                loss,
+                lost_changes,
+                retirement,
+            },
+        ))
     }
 
     /// Makes the disk hold exactly `kept`, synced: after a crash of the process alone, what was
@@ -315,6 +332,10 @@ impl<D: Disk> Log<D> {
         }
         if let Some(term) = write.term {
             self.replace(TERM, |buffer| checked::put_value(buffer, &term))?;
+        }
+        // Before the entry that resumes the log, so that no disk has that without these.
+        if let Some(lost) = &write.lost_changes {
+            self.replace(REPLAY, |buffer| checked::put_value(buffer, lost))?;
         }
         if let Some(base) = &write.snapshot {
             self.install(base)?;

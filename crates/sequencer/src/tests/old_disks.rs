@@ -253,14 +253,14 @@ fn admission(policy: Policy) -> Submission {
     admission
 }
 
-fn admit(world: &mut World, member: usize, policy: Policy) {
+pub fn admit(world: &mut World, member: usize, policy: Policy) {
     let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
     world.send(governance, admission(policy));
     world.until("it is ordered", |world| world.members[member].has_read("admission"));
     world.members[governance].is_frozen = true;
 }
 
-fn running_with_two_members() -> (World, usize) {
+pub fn running_with_two_members() -> (World, usize) {
     let (mut world, member) = running(3, Retention::default());
     admit(&mut world, member, Policy::default());
     (world, member)
@@ -482,4 +482,18 @@ fn the_offset_that_is_proposed_takes_account_of_a_disk_that_has_just_been_put_ba
         world.run_ms(1000);
         assert_eq!(proposed(&mut world), first);
     }
+}
+
+/// Bug 290. The store was rolled back with the disks, and the real one then takes its place.
+#[test]
+fn a_note_that_turns_up_under_a_running_leader_halts_the_log() {
+    let (mut world, member) = running(3, Retention::default());
+    let (earlier, _) = running(3, Retention::default());
+    started_on_copies(&mut world, member);
+    let real = std::mem::replace(&mut world.store, earlier.store);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, "forked");
+    world.run_ms(2000);
+    world.store = real;
+    stays_halted(&mut world);
 }

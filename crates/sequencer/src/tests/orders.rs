@@ -163,12 +163,30 @@ fn nobody_hands_in_changes_to_be_ordered_first_without_the_governors_approval() 
     assert_eq!(ordered_first(&mut world, &lost, member), 3);
 }
 
-/// Bug 415. The replicas have the changes only in memory.
+/// Bug 415.
 #[test]
-#[should_panic(expected = "known issue 415")]
 fn lost_changes_come_first_if_every_replica_starts_afresh_just_after_the_order() {
     let (mut world, lost, member, _) = just_resumed(<[_]>::to_vec);
     world.run_ms(5);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
-    assert_eq!(ordered_first(&mut world, &lost, member), 3, "known issue 415");
+    assert_eq!(ordered_first(&mut world, &lost, member), 3);
+}
+
+/// Bug 415. Nobody hands in a copy.
+#[test]
+fn a_change_to_the_registry_is_archived_at_once_and_outlasts_every_disk() {
+    let [removed, present] = [1, 2].map(|seed| Signer::new(&[seed; 32]));
+    let (mut world, _) = running(3, Retention::default());
+    let first = appoint(&mut world, LEDGER, &removed, &removed);
+    world.run_ms(32_000);
+    appoint(&mut world, first, &removed, &present);
+    world.members.iter_mut().for_each(|member| member.is_frozen = true);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = Default::default()));
+    stays_halted(&mut world);
+    world.order(0, Request::Resume { lost_after: None });
+    world.run_ms(10);
+    let Some(Resumption::Proposed { lost_after, .. }) = world.told_operator else { panic!() };
+    world.approval = signed(&present, Order::ResumeLog { lost_after }.digest(LEDGER));
+    world.resume_log();
+    world.all_ready();
 }

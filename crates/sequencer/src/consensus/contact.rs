@@ -1,0 +1,260 @@
+//! Guards against a machine that runs on from a snapshot of its memory, and goes on in a term that it
+//! knew then, with no election to hold back. As a leader it makes new entries under the ids of those that
+//! it has forgotten. As a follower it makes a majority with a leader that has since been deposed.
+//!
+//! **Invariant.** A leader or a candidate that has not heard a majority for [`LAPSES_AFTER`] steps down before
+//! it acts on anything, even if it was paused itself. A follower that has not heard its leader for [`LAPSES_AFTER`] takes no entry from it, and
+//! does not count towards its majority, until so many followers have shown that leader their logs that one
+//! of them must have each commit. A machine is silent for longer than that while it is put back.
+//!
+//! Whatever the timing, no follower takes two different entries for the same.
+
+use std::time::Duration;
+
+use raft::{StateRole, Storage};
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use super::message::{Body, Call, PeerMessage};
+use crate::entry::{Entry, LogId};
+use crate::{Now, lineage};
+
+/// Longer than a failover.
+const LAPSES_AFTER: Duration = Duration::from_millis(600);
+
+/// The beginning of the hash over a log up to some entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 4]);
+
+/// In every message. A machine that was put back may have noticed no gap, and learns of it from this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Since when the sender has heard the receiver without a break, by the sender's monotonic clock.
+    since: Option<Duration>,
+    /// What the receiver said of that in the last of its pre-votes that the sender has counted.
+    echo: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Contact {
+    /// By replica, when it last heard that one.
+    peer_heard_at: [Option<Duration>; 5],
+    /// By replica, since when it has heard that one on one connection, with no gap in which to put it back.
+    unbroken_since: [Option<Duration>; 5],
+    /// By replica, what that one last said of the same, and when it began to say so.
+    heard_by: [(Option<Duration>, Duration); 5],
+    /// By replica, what it said in the last pre-vote that was counted.
+    pre_voted_in: [Option<Duration>; 5],
+    /// When it last heard a leader or led, or else the restart rule or an election checked the log.
+    heard_at: Duration,
+    /// The last time at which it is known to have had every commit.
+    pub complete_at: Option<Duration>,
+    /// A commit that it has yet to receive, and when it heard of that.
+    target: Option<(LogId, Duration)>,
+    /// Set until the leader has readmitted it under this nonce. Every message names it.
+    pub lapse: Option<u64>,
+    /// For a leader, by follower: its lapse, and when that was first heard of.
+    lapses: [Option<(u64, Duration)>; 5],
+    /// For a leader, by follower: when the last heartbeat was sent that it answered with no entry that the leader lacks.
+    agreed_at: [Option<Duration>; 5],
+}
+
+impl Contact {
+    pub fn begin_afresh(&mut self, now: Duration) {
+        (self.heard_at, self.lapse) = (now, None);
+    }
+
+    fn hear(&mut self, now: Duration, peer: u8, stretch: Stretch) {
+        let heard_by = &mut self.heard_by[usize::from(peer)];
+        if heard_by.0 != stretch.since {
+            *heard_by = (stretch.since, now);
+        }
+        if !self.hears(now, peer) {
+            self.lose(peer);
+        }
+        self.unbroken_since[usize::from(peer)].get_or_insert(now);
+        self.peer_heard_at[usize::from(peer)] = Some(now);
+    }
+
+    pub fn stretch_with(&self, peer: u8) -> Stretch {
+        let peer = usize::from(peer);
+        Stretch { since: self.unbroken_since[peer], echo: self.pre_voted_in[peer] }
+    }
+
+    pub fn lose(&mut self, peer: u8) {
+        self.unbroken_since[usize::from(peer)] = None;
+    }
+
+    fn hears(&self, now: Duration, peer: u8) -> bool {
+        self.peer_heard_at[usize::from(peer)].is_some_and(|at| now < at + LAPSES_AFTER)
+    }
+}
+
+impl Consensus {
+    pub(super) fn digest_at(&self, index: u64) -> Digest {
+        Digest(*self.node.store().stamp_at(index).chain.first_chunk().expect("it has 16 bytes"))
+    }
+
+    /// Whether it has an entry with this id, at the end of another log than `digest` stands for.
+    fn has_other_than(&self, id: LogId, digest: Digest) -> bool {
+        self.has(id) && self.digest_at(id.index) != digest
+    }
+
+    fn has(&self, id: LogId) -> bool {
+        self.node.store().term(id.index) == Ok(id.term)
+            && self.node.raft.raft_log.match_term(id.index, id.term)
+    }
+
+    /// For an append. The leader may have been deposed since Raft made it.
+    pub(super) fn digest_of(&self, id: LogId) -> Option<Digest> {
+        self.has(id).then(|| self.digest_at(id.index))
+    }
+
+    /// The id of an entry that is not the same in its own log as in the leader's.
+    pub(super) fn namesake(
+        &self,
+        after: LogId,
+        digest: Option<Digest>,
+        entries: &[Entry],
+    ) -> Option<LogId> {
+        let differs = |theirs: &&Entry| {
+            let own = self.node.store().get(theirs.id.index);
+            own.is_some_and(|own| self.has(theirs.id) && own.data != theirs.data)
+        };
+        let before = digest.is_some_and(|digest| self.has_other_than(after, digest));
+        before.then_some(after).or_else(|| Some(entries.iter().find(differs)?.id))
+    }
+
+    /// Whether it may lack a commit that `peer` has forgotten. It does not if it had every commit a moment ago,
+    /// nor if it has heard that peer ever since it last had.
+    pub fn is_out_of_touch(&self, now: Duration, peer: u8) -> bool {
+        self.contact
+            .complete_at
+            .is_none_or(|at| now >= at + LAPSES_AFTER && !self.has_heard_throughout(now, peer, at))
+    }
+
+    /// Whether `peer` cannot have been put back after `since`.
+    fn has_heard_throughout(&self, now: Duration, peer: u8, since: Duration) -> bool {
+        self.contact.hears(now, peer)
+            && self.contact.unbroken_since[usize::from(peer)].is_some_and(|it| it <= since)
+    }
+
+    /// Whether neither this replica nor `peer` can have been put back after `since`.
+    pub fn have_heard_each_other(&self, now: Duration, peer: u8, since: Duration) -> bool {
+        self.has_heard_throughout(now, peer, since)
+            && self.contact.heard_by[usize::from(peer)].1 <= since
+    }
+
+    /// For every message of a run that is heard, before anything is done with it.
+    pub fn note_contact(&mut self, now: Duration, from: u8, message: &PeerMessage) {
+        self.step_down_if_isolated(now);
+        self.contact.hear(now, from, message.stretch);
+    }
+
+    /// Raft counts its timeouts in ticks, which do not pass while this replica is paused.
+    pub(super) fn step_down_if_isolated(&mut self, now: Duration) {
+        let heard = self.seat.others().filter(|peer| self.contact.hears(now, *peer)).count();
+        if matches!(self.node.raft.state, StateRole::Leader | StateRole::Candidate)
+            && 2 * (heard + 1) <= usize::from(self.seat.replica_count)
+        {
+            self.step_down();
+        }
+    }
+
+    /// Returns whether `message` may be acted on.
+    pub(super) fn keep_contact(&mut self, now: Now, from: u8, message: &PeerMessage) -> bool {
+        let (body, lapse) = (&message.body, message.lapse);
+        if message.grants_pre_vote() {
+            self.contact.pre_voted_in[usize::from(from)] = message.stretch.since;
+        }
+        let term = match body {
+            Body::Raft { term, .. } => *term,
+            Body::Synced(synced) => synced.term,
+            _ => return true,
+        };
+        match body {
+            _ if term < self.term() => true,
+            Body::Raft { call: Call::Heartbeat { committed, .. }, .. } => {
+                self.hear_leader(now.monotonic, from);
+                // It may have waited for as long as the lapse lasted.
+                if self.contact.lapse.is_some() {
+                    return true;
+                }
+                let (last, contact) = (self.node.store().last(), &mut self.contact);
+                for target in [contact.target.take(), Some((*committed, now.monotonic))] {
+                    match target {
+                        Some((id, at)) if id <= last => contact.complete_at = Some(at),
+                        _ => contact.target = contact.target.or(target),
+                    }
+                }
+                true
+            }
+            Body::Synced(_)
+            | Body::Raft {
+                call:
+                    Call::Append { .. } | Call::Snapshot(_) | Call::Head { .. } | Call::TakeOver { .. },
+                ..
+            } => {
+                self.hear_leader(now.monotonic, from);
+                self.contact.lapse.is_none()
+            }
+            Body::Raft { call: Call::HeartbeatHeard { request, last, .. }, .. }
+                if self.leading() == Some(term) =>
+            {
+                let (last, digest) = *last;
+                let agrees = last.term < term
+                    || (last.index <= self.last_index() && !self.has_other_than(last, digest));
+                let sent_at = request.filter(|_| agrees).map(|it| it.sent_at);
+                let agreed_at = &mut self.contact.agreed_at[usize::from(from)];
+                *agreed_at = sent_at.max(*agreed_at);
+                self.note_lapse(now, from, lapse);
+                agrees && lapse.is_none()
+            }
+            // A candidate asks the witnesses after the pre-vote, and may have been put back to just after that.
+            Body::Raft { call: Call::Canvass { pre_vote: false, .. }, .. } => {
+                self.doubt.is_raised()
+                    || !self.is_out_of_touch(now.monotonic, from)
+                    || message.stretch.echo == self.contact.unbroken_since[usize::from(from)]
+            }
+            // Raft compares ids alone, so it would elect a leader for the entries that it has made twice.
+            Body::Raft { call: Call::Vote { last: (last, digest), .. }, .. }
+                if self.doubt.is_assured() && self.has_other_than(*last, *digest) =>
+            {
+                let position = self.node.store().stamp_at(last.index).position;
+                if lineage::author(position) == self.seat.replica {
+                    self.forked_at = Some(*last);
+                }
+                true
+            }
+            // Raft would take the leader's word that it has what a follower has acknowledged.
+            Body::Raft { call: Call::Appended { index }, .. } if self.leading() == Some(term) => {
+                *index <= self.last_index()
+            }
+            _ => true,
+        }
+    }
+
+    fn hear_leader(&mut self, now: Duration, leader: u8) {
+        let at = std::mem::replace(&mut self.contact.heard_at, now);
+        if now >= at + LAPSES_AFTER && !self.has_heard_throughout(now, leader, at) {
+            self.contact.lapse = Some(self.restart.fresh());
+        }
+    }
+
+    fn note_lapse(&mut self, now: Now, from: u8, lapse: Option<u64>) {
+        let known = &mut self.contact.lapses[usize::from(from)];
+        if lapse != known.map(|(nonce, _)| nonce) {
+            *known = lapse.map(|nonce| (nonce, now.monotonic));
+            if lapse.is_some() {
+                self.node.ping();
+            }
+        }
+        for peer in self.seat.others() {
+            let Some((nonce, since)) = self.contact.lapses[usize::from(peer)] else { continue };
+            let agreeing = self.contact.agreed_at.iter().filter(|at| **at >= Some(since));
+            if self.seat.are_enough_despite_a_snapshot(1 + agreeing.count()) {
+                self.send(now, peer, Body::Readmitted(nonce));
+            }
+        }
+    }
+}

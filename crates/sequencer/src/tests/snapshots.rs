@@ -1,0 +1,115 @@
+//! Ordinary faults, amid which one machine is put back to a snapshot of its memory. No witness can be
+//! reached afterwards, so whatever goes on must have every commit.
+
+use rand::RngExt;
+use stream::{Class, MemberId, Policy};
+
+use super::disk::FakeDisk;
+use super::old_disks::admit;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+/// `SNAPSHOTS=3000` makes it a sweep, which begins at `FIRST_SNAPSHOT`.
+#[test]
+fn no_commit_is_lost_whenever_a_machine_runs_on_from_a_snapshot() {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = setting("FIRST_SNAPSHOT", 0);
+    let failed = (first..first + setting("SNAPSHOTS", 30)).chain([330, 412]).filter(|seed| {
+        println!("seed {seed}");
+        std::panic::catch_unwind(|| put_back(*seed)).is_err()
+    });
+    assert_eq!(Vec::from_iter(failed), [0; 0]);
+}
+
+fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_restart: bool) {
+    let count = world.machines.len();
+    for _ in 0..world.rng.random_range(1..most_steps) {
+        let span_ms = world.rng.random_range(1..200);
+        world.run_ms(span_ms);
+        let text = format!("{:?} {}", world.now, "x".repeat(world.rng.random_range(0..300)));
+        let _ = world.members[member].outbox.send(submission(Class::Starts, text, &[2, 3]));
+        let any = world.rng.random_range(0..count);
+        let leader = (0..count).find(|it| world.health(*it).leader).unwrap_or(any);
+        let victim = if world.rng.random() { any } else { leader };
+        let kind = world.rng.random_range(0..60);
+        match kind {
+            0 | 1 => world.machines[victim].is_cut_off = true,
+            2 => world.machines[victim].is_frozen = true,
+            3 => {
+                (world.machines[victim].is_frozen, world.machines[victim].is_cut_off) = (true, true)
+            }
+            4 if may_restart => world.restart(victim, |_, _| {}),
+            5 => world.machines[victim].sync_ms = world.rng.random_range(0..100),
+            6 => world.close_connections_of(victim),
+            7 => _ = world.cuts.insert((victim, any)),
+            8 => world.cuts.extend([(victim, any), (any, victim)]),
+            9..=11 => world.cuts.clear(),
+            12..=19 => {
+                (world.machines[any].is_cut_off, world.machines[any].is_frozen) = (false, false);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn put_back(seed: u64) {
+    let count = [3, 3, 3, 5][seed as usize % 4];
+    let [(mut world, member), (mut earlier, _)] = [(); 2].map(|()| {
+        let mut world =
+            World::new(count, [SMALL, Retention::default()][seed as usize / 4 % 2], seed);
+        world.max_delay_ms = [1, 10][world.rng.random_range(0..2)];
+        let member = world.join_from_the_beginning(2, 0);
+        admit(&mut world, member, Policy::default());
+        world.run_ms(3000);
+        trade_amid_faults(&mut world, member, 30, true);
+        (world, member)
+    });
+    let (taken_at, victim) = (world.now, world.rng.random_range(0..count));
+    trade_amid_faults(&mut world, member, 30, true);
+
+    // It takes a moment to put a machine back.
+    world.lose_power(victim);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    let committed = world.members[member].read.clone();
+    let away = Vec::from_iter((0..count).filter(|it| *it != victim && world.rng.random_bool(0.5)));
+    away.iter().for_each(|replica| world.machines[*replica].is_cut_off = true);
+    world.run_ms(800);
+    world.revert(victim, &mut earlier);
+    if world.rng.random_bool(0.7) {
+        world.machines[victim].stood_still_for = world.now - taken_at;
+    }
+    for (replica, machine) in world.machines.iter_mut().enumerate() {
+        (machine.is_cut_off, machine.is_frozen) = (away.contains(&replica), false);
+        machine.may_end = true;
+    }
+    world.cuts.clear();
+    let latecomer = world.join_from_the_beginning(4, victim);
+    world.members[latecomer].id = MemberId(3);
+    trade_amid_faults(&mut world, latecomer, 40, true);
+
+    (world.store_is_away, world.cuts) = Default::default();
+    for machine in &mut world.machines {
+        (machine.is_cut_off, machine.is_frozen, machine.sync_ms) = (false, false, 0);
+    }
+    world.run_ms(3000);
+    world.until("all are ready", |world| {
+        for replica in 0..count {
+            if let Some(code) = world.machines[replica].ended_with.take() {
+                if code == "SEQUENCER_REPLACED" {
+                    world.start(replica);
+                } else {
+                    assert_eq!((replica, code.as_str()), (victim, "LOG_FORKED"));
+                    world.restart(replica, |disk, _| *disk = FakeDisk::default());
+                }
+            }
+        }
+        (0..count).all(|replica| world.health(replica).ready)
+    });
+    world.whole_log();
+    let kept = &world.members.last().unwrap().read;
+    for delivery in committed.iter().chain(&world.members[latecomer].read) {
+        let is_kept = kept.iter().any(|it| it.timestamp == delivery.timestamp);
+        assert!(is_kept || delivery.sender == MemberId::SEQUENCER, "lost: {}", delivery.timestamp);
+    }
+}
