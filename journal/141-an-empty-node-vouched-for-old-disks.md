@@ -10,3 +10,5 @@
 stand in for members that were rolled back, and now rolls them back.
 
 **What it cost.** If most sequencers restart while the store is away and a node has an empty disk, the ledger waits for the store. That node needs it anyway.
+
+**A second reading** found nothing more. An outbox shows no position unless it has one, so an empty node vouches in no election either. The changed test still needs the late halt, and the same branch to be kept.

@@ -12,3 +12,5 @@ The offset can still rise if a member connects between the two commands and show
 **Which test shows it.** `the_offset_that_is_proposed_takes_account_of_a_disk_that_has_just_been_put_back`, in the sequencer's crate, failed before the fix.
 
 **What it cost.** Just after a sequencer's start, the command waits up to 100 ms longer.
+
+**A second reading** found that the archive's side of a proposal could be stale in the same way, which is [bug 124](124-an-order-rested-on-an-old-look.md).

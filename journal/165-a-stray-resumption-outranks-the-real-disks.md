@@ -20,3 +20,6 @@ Without clocks no more can be told. A single disk with commits after the order's
 `a_resumed_log_that_ran_for_a_moment_does_not_outrank_the_disks_that_went_on_after_it`, in the sequencer's crate. All three failed before the fix. The models have only one resumption, and do not cover this.
 
 **What it cost.** An answer between replicas is 16 bytes longer.
+
+**A second reading** added a storm of disasters in a row, in which any disk may come back as any copy of it, also in the middle of an order (`sequencer/src/tests/aftershocks.rs`). It found no fault in how disks are compared with each other.
+Three were left around it: [129](129-a-void-order-was-said-to-have-succeeded.md), [130](130-a-void-order-destroyed-archived-segments.md) and [131](131-a-void-order-lost-commits-before-the-next-offset.md).

@@ -16,3 +16,6 @@ The first takes the place of the test that was expected to fail, which needed th
 
 **What it cost.** Availability. If most sequencers restart while the object store and some participant's node are away, governance can no longer end the halt by itself. One of the two must come back, or an operator must accept a new store
 with `label-store`, and so give up what the old one recorded. While the store refuses uploads, `resume-log` fails and says that it waits for the archive, although the log goes on.
+
+**A second reading** found two ways round the rule, [124](124-an-order-rested-on-an-old-look.md) and [128](128-a-resumed-log-vouched-for-itself.md). Both changed tests are as strict as before. The first now forbids the order, where it allowed a late halt,
+and the old form of the second did demand the bug.

@@ -11,3 +11,5 @@ messages in a row broke it.
 **Which test shows it.** `a_late_message_does_not_start_the_log_in_the_past_but_a_clock_that_was_set_back_does` in `sequencer/src/replica/clock.rs`, and the simulator's witness of the time in every run.
 
 **What it cost.** A peer's clock that is set back is noticed half a second later.
+
+**A second reading**, of the code alone, tried a paused replica's backlog of messages, a peer's first message, and a clock that is corrected just before an election. It found no way to start the log in the past by more than a message's usual delay.

@@ -12,4 +12,6 @@ has vouched for its log, or an operator has resumed it, the entries go as before
 
 **What it cost.** After most replicas have restarted, one that ends in entries which were never committed catches up only once a witness has vouched. Nothing is ordered before that anyway.
 
-**What is left.** A disk that joins in the moment between such an election and the leader's first commit is still overwritten, and so is one that is sent a snapshot.
+**A second reading** found that this rule halted the log for good after ordinary faults, which is [bug 127](127-a-follower-kept-an-audit-from-ending.md). It also missed a disk that joined before the leader's first commit,
+as one does whenever all are started together, and one that was sent a snapshot. A follower now takes neither entries nor a snapshot from a leader in doubt whose log ends earlier than its own, whatever that leader has committed.
+`a_disk_that_is_put_back_at_a_start_of_all_keeps_its_last_commit` failed before that.

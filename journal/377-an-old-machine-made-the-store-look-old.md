@@ -9,3 +9,5 @@
 **Which test shows it.** `a_mark_that_the_writers_old_machine_has_tidied_away_does_not_make_an_older_copy` in `shell/src/objects/label.rs` failed without the fix.
 
 **What it cost.** If a second process with the same number writes to an older copy, this one check no longer tells the first. The other writers' marks still do.
+
+**A second reading**, of the code alone, found only the case under the cost. The second process can also be an earlier run that wrote its mark just as the copy was swapped in, until the present run's mark has passed that one.

@@ -75,7 +75,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 120: [a second disaster brought back a history that was given up](120-second-disaster-brings-a-history-back.md)
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
+- 123: [old disks that had committed a deposed leader's entries passed over the archive](123-old-disks-passed-over-the-archive.md)
+- 124: [an order rested on what the archive had held when the replica started](124-an-order-rested-on-an-old-look.md)
 - 125: [two replicas stay halted after an outage of the object store](125-a-halt-outlasts-the-stores-outage.md)
+- 127: [a follower kept a leader from ever ending its audit](127-a-follower-kept-an-audit-from-ending.md)
+- 128: [copies from just after an order vouched for themselves](128-a-resumed-log-vouched-for-itself.md)
+- 129: [`resume-log` said that a void order had succeeded](129-a-void-order-was-said-to-have-succeeded.md)
+- 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
+- 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
 
-use crate::lineage::Epoch;
+use crate::lineage::{self, Epoch};
 use crate::quotas::Quotas;
 use crate::spare::Excerpt;
 
@@ -304,4 +304,10 @@ pub struct Base {
     /// Oldest first. It has a file of its own on a disk, and frames of its own on a connection.
     #[serde(skip)]
     pub spare: Vec<Excerpt>,
+}
+
+impl Base {
+    pub fn has_resumption(&self, resumed: Resumed) -> bool {
+        lineage::resumptions(&self.epochs).contains(&resumed)
+    }
 }

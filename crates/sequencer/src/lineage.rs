@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stream::{Abandoned, Position, Premise, Timestamp};
 
-use crate::entry::{Resumed, Stamp};
+use crate::entry::{Base, Resumed, Stamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
@@ -54,6 +54,14 @@ impl Lineage {
 
     pub fn end(&self) -> Timestamp {
         self.head.position.offset
+    }
+
+    /// Whether `other` is the end of a log that has gone on after this one's last resumption, and without it.
+    pub fn is_overtaken_by(&self, other: &Base) -> bool {
+        let resumed = self.head.resumed;
+        !self.epochs.is_empty()
+            && other.checkpoint.offset() > resumed.at
+            && !other.has_resumption(resumed)
     }
 
     /// Whether the log has passed `timestamp`, and by another way than through this epoch.

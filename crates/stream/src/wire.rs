@@ -148,6 +148,8 @@ pub enum Resumption {
     Proposed { lost_after: Timestamp, from_archive: bool },
     /// The log goes on at this offset, once the other replicas have been supplied.
     Begun { at: Timestamp },
+    /// In place of `NotHalted`, if its log was not last resumed after the offset that the order names.
+    NotResumed,
 }
 
 /// How far a member can restore itself without the log.

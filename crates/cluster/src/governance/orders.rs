@@ -230,11 +230,19 @@ async fn resume_log(
             (Some(Reply::NotApproved { threshold: Some(threshold), .. }), _) => {
                 return Err(not_approved(threshold, None));
             }
-            (Some(Reply::Resumption(Resumption::NotHalted)), None) => {
+            (Some(Reply::Resumption(Resumption::NotHalted | Resumption::NotResumed)), _) => {
                 (replica, not_halted) = ((replica + 1) % count, not_halted + 1);
                 if not_halted == count {
-                    let message = "no sequencer reports LOG_LOST, so there is nothing to resume. \
-                                   Look at `harbourline status`.";
+                    let message = match begun_at {
+                        None => {
+                            "no sequencer reports LOG_LOST, so there is nothing to resume. \
+                                 Look at `harbourline status`."
+                        }
+                        Some(_) => {
+                            "the order is void, as the sequencers have gone on from disks that \
+                                    do not have it. Look at `harbourline status`."
+                        }
+                    };
                     return Err(ClusterError::new("NOT_HALTED", message));
                 }
                 continue;

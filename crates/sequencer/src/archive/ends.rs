@@ -171,6 +171,12 @@ impl Archive<'_> {
         if !lineage::abandoned(&end.epochs).iter().any(|range| span.contains(&range.after)) {
             return Ok(());
         }
+        // It is then this replica's order that was void, and the archive holds the true log.
+        if let Some(time) = self.list(ENDS).await?.pop()
+            && self.get_end(time).await?.is_some_and(|(it, _)| self.lineage.is_overtaken_by(&it))
+        {
+            return Err(Error::Foreign(path(ENDS, time)));
+        }
         for after in self.list(SEGMENTS).await?.into_iter().filter(|after| span.contains(after)) {
             let Some(opened) = self.open_if_sound(after).await? else { continue };
             if let Placement::Abandoned(_) | Placement::Missing { .. } =

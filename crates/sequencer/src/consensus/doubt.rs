@@ -11,6 +11,7 @@
 //! election among replicas that have kept running, or the restart of a minority, needs no audit.
 
 use serde::{Deserialize, Serialize};
+use stream::Timestamp;
 
 use crate::Seat;
 
@@ -22,8 +23,8 @@ pub enum Assurance {
     None,
     /// It does not lead, and is in doubt.
     InDoubt,
-    /// It leads, and an audit is due or under way.
-    Auditing,
+    /// It leads, and an audit is due or under way. No log that ends after this offset may be overwritten.
+    Auditing(Timestamp),
     /// It leads, and has settled every doubt that it has heard of.
     Assured,
 }
@@ -42,6 +43,8 @@ pub struct Doubt {
     /// The term in which it led at the last review. An audit counts for that term alone.
     leading: Option<u64>,
     is_auditing: bool,
+    /// The audit cannot end for want of a commit, but a witness has vouched for the log meanwhile.
+    may_overwrite: bool,
     is_confirmed: bool,
     /// What the latest leader has said.
     is_assured: bool,
@@ -54,6 +57,7 @@ impl Doubt {
             replicas: vec![Known::default(); seat.replica_count.into()],
             leading: None,
             is_auditing: false,
+            may_overwrite: false,
             is_confirmed: false,
             is_assured: false,
         }
@@ -86,7 +90,7 @@ impl Doubt {
     /// A doubt counts even in a message that does not show the current pass.
     pub(super) fn hear(&mut self, peer: u8, said: Assurance) {
         self.replicas[usize::from(peer)].is_in_doubt = said == Assurance::InDoubt;
-        self.is_assured &= said != Assurance::Auditing || self.leading.is_some();
+        self.is_assured &= !matches!(said, Assurance::Auditing(_)) || self.leading.is_some();
     }
 
     /// For a follower that has heard a leader without doubt, or for such a leader once it has committed.
@@ -96,9 +100,16 @@ impl Doubt {
         (self.is_auditing, self.is_assured) = (false, true);
     }
 
-    pub(super) fn assurance(&self, leading: Option<u64>) -> Assurance {
+    pub fn let_overwrite(&mut self) {
+        self.may_overwrite = true;
+    }
+
+    pub(super) fn assurance(&self, leading: Option<u64>, end: impl Fn() -> Timestamp) -> Assurance {
         match leading {
-            Some(_) if leading != self.leading || self.owes_an_audit() => Assurance::Auditing,
+            Some(_) if leading != self.leading || self.has_news() => Assurance::Auditing(end()),
+            Some(_) if self.is_auditing => {
+                Assurance::Auditing(if self.may_overwrite { Timestamp::MAX } else { end() })
+            }
             Some(_) => Assurance::Assured,
             None if self.replicas[self.own].is_in_doubt => Assurance::InDoubt,
             None => Assurance::None,
@@ -107,10 +118,6 @@ impl Doubt {
 
     fn has_news(&self) -> bool {
         self.replicas.iter().any(|it| it.is_in_doubt && !it.is_covered)
-    }
-
-    fn owes_an_audit(&self) -> bool {
-        self.is_auditing || self.has_news()
     }
 
     /// Returns whether an audit must begin now, in place of any that is under way.
@@ -125,7 +132,7 @@ impl Doubt {
         let begins = self.has_news();
         if begins {
             self.replicas.iter_mut().for_each(|it| it.is_covered = true);
-            self.is_auditing = true;
+            (self.is_auditing, self.may_overwrite) = (true, false);
         }
         self.is_assured &= !self.is_auditing;
         begins

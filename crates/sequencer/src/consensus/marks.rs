@@ -1,7 +1,7 @@
 //! Rollback detection by gossiped high-water marks: the replicas remember how far each other's disks
 //! have reached, so that one which survives can tell an old disk from one that is merely behind.
 //!
-//! **Invariant.** A mark names a stamped entry that was committed and that the disk had synced. Raft never
+//! **Invariant.** A mark names a stamped entry that was committed in a log beyond doubt, and that the disk had synced. Raft never
 //! takes such an entry away, so a log that ends before its mark has been rolled back. Answers carry
 //! all the marks, so a replica learns its own before it rejoins. Only it can compare the two, since to
 //! any other a mark may be newer than the answer.

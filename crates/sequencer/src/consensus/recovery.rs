@@ -18,9 +18,10 @@ use raft::eraftpb::Snapshot;
 use shell::NodeError;
 use stream::Timestamp;
 
+use super::doubt::Assurance;
 use super::entries::{Entries, to_raft};
 use super::marks::Marks;
-use super::message::{Body, Call, PeerMessage};
+use super::message::{Body, PeerMessage};
 use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
@@ -99,16 +100,11 @@ impl Consensus {
         true
     }
 
-    /// Whether `call` would overwrite stamped entries, for a leader that has a majority without this
-    /// replica. If that leader's log is still in doubt they must stay, since this may be a disk that has
-    /// been put back, and a witness may yet show that they were committed. A resumed log has given them up.
-    pub(super) fn would_lose_stamps_to(&self, call: &Call) -> bool {
-        let Call::Append { commit, entries, .. } = call else { return false };
-        let (stamped, stamp) = self.stamped_at(u64::MAX);
-        let log = &self.node.raft.raft_log;
-        let differs = entries.iter().map(|it| it.id).find(|it| !log.match_term(it.index, it.term));
-        stamp.resumed.at >= self.resumed_at()
-            && differs.is_some_and(|it| it.index <= stamped.index.min(*commit))
+    /// Whether its log ends later than that of a leader which is still in doubt. Its entries must then stay,
+    /// since this may be a disk that has been put back, and a witness may yet show that they were committed.
+    /// If too few others are left to make a majority, [the log halts](Survey::loss_among_old_disks).
+    pub(super) fn would_lose_stamps_to(&self, leader: Assurance) -> bool {
+        matches!(leader, Assurance::Auditing(end) if end < self.last_stamp().position.offset)
     }
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
@@ -191,7 +187,9 @@ impl Consensus {
                 }
                 // Old disks that have held an election would win, and overwrite one that is put back.
                 let survey = self.restart.survey();
-                if let Some(loss) = survey.and_then(|it| it.loss_of(self.committed_before_start)) {
+                if let Some(loss) =
+                    survey.and_then(|it| it.loss_among_old_disks(self.committed_before_start))
+                {
                     return self.declare_loss(now.monotonic, loss);
                 }
                 self.check_floor(now.monotonic);
@@ -367,10 +365,14 @@ impl Consensus {
         self.note_loss(now, Loss { through: loss.through.max(self.resumed_at()), ..loss });
     }
 
-    /// Whether Raft or any mark says so of this entry of its own log.
-    pub fn is_known_committed(&self, entry: LogId) -> bool {
+    /// Whether Raft says so of this entry of its own log, though perhaps only among old disks.
+    pub fn has_committed(&self, entry: LogId) -> bool {
         entry.index <= self.node.raft.raft_log.committed
-            || self.marks.all().any(|mark| mark.term == entry.term && mark >= entry)
+    }
+
+    /// Whether any mark shows that this entry of its own log was committed while the log was in no doubt.
+    pub fn is_marked(&self, entry: LogId) -> bool {
+        self.marks.all().any(|mark| mark.term == entry.term && mark >= entry)
     }
 
     /// The last entry up to `index` that has a stamp.

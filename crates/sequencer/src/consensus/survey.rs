@@ -180,10 +180,15 @@ impl Survey {
         2 * holders.count() > self.0.len()
     }
 
-    /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round.
-    pub fn loss_of(&self, committed: LogId) -> Option<Loss> {
-        let floor = self.0.iter().max_by_key(|it| it.synced).filter(|it| it.stamped < committed)?;
-        Some(Loss { through: self.end(), after: Some(floor.end.offset), proof: None })
+    /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round,
+    /// or is in doubt and could find no majority without overwriting a log that ends later.
+    pub fn loss_among_old_disks(&self, committed: LogId) -> Option<Loss> {
+        let floor = self.0.iter().max_by_key(|it| it.synced)?;
+        let willing =
+            self.0.iter().filter(|it| !it.is_retired && it.end.offset <= floor.end.offset);
+        let is_outvoted = self.is_doubtful() && 2 * willing.count() <= self.0.len();
+        let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
+        (floor.stamped < committed || is_outvoted).then_some(loss)
     }
 
     pub fn suspects(&self) -> Vec<u8> {

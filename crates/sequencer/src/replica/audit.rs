@@ -10,7 +10,8 @@
 //! - The object store, if its notes reach to within [`NOTE_LAG`] of the log's end. It was then
 //!   taking notes when the disks were last written, and would know of much that followed.
 //! - All the participants' nodes together. Fewer cannot, since those may have been rolled back too.
-//! - Governance, by resuming the log.
+//! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
+//!   may be copies from just after an order that was given long ago.
 //!
 //! The `models` crate shows what this leaves unnoticed. A position is judged only against a head that
 //! a majority has confirmed since the position arrived, so a replica that is merely behind proves
@@ -28,6 +29,7 @@ use super::heads::Heads;
 use crate::Output;
 use crate::archive::{End, Task};
 use crate::consensus::Loss;
+use crate::entry::Resumed;
 use crate::lineage::{self, Placement};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
@@ -79,6 +81,8 @@ pub struct Audit {
     look_at: Option<Duration>,
     /// The job that is out began before the hearing.
     is_look_stale: bool,
+    /// Whether it has forgotten what it had found before the present halt.
+    has_seen_halt: bool,
     /// `None` until the first answer.
     found: Option<Result<Box<End>, String>>,
     /// Whether the latest look began while the store was there, so that waiting for another is no use.
@@ -99,6 +103,7 @@ impl Audit {
             hearing: None,
             look_at: Some(Duration::ZERO),
             is_look_stale: false,
+            has_seen_halt: false,
             found: None,
             was_store_present: false,
             has_passed: false,
@@ -118,6 +123,14 @@ impl Audit {
 
     pub fn archive_end(&self) -> Option<&Result<Box<End>, String>> {
         self.found.as_ref()
+    }
+
+    /// A replica that runs does not look at the archive, so what it knows as it halts may be of any age.
+    pub fn note_halt(&mut self, now: Duration, is_halted: bool) {
+        if !std::mem::replace(&mut self.has_seen_halt, is_halted) && is_halted {
+            self.has_passed = false;
+            self.look_afresh(now);
+        }
     }
 
     /// Forgets what it has found, and whatever a job that is out will find.
@@ -162,6 +175,7 @@ impl Replica {
 
     pub(super) fn advance_audit(&mut self, now: Duration) {
         self.begin_audit(now);
+        self.audit.note_halt(now, self.consensus.halt().is_some());
         self.ask_the_store(now);
         let (audit, reached) = (&mut self.audit, self.heads.reached());
         let mut due = Vec::from_iter(audit.claim.take_if(|it| it.1 <= reached).map(|it| it.0));
@@ -182,7 +196,23 @@ impl Replica {
         }
         if self.history.applied_index == self.consensus.last_index() {
             self.hear_the_members(now);
+        } else if self.is_vouched_for_without_a_commit(now) {
+            self.consensus.doubt.let_overwrite();
         }
+    }
+
+    /// An audit needs a commit, and that may need a follower which keeps a later end of the log until the
+    /// audit is over. It can let that go if the store vouches for this log, and nobody has read further.
+    fn is_vouched_for_without_a_commit(&self, now: Duration) -> bool {
+        let (Some(hearing), Some(Ok(found))) = (&self.audit.hearing, &self.audit.found) else {
+            return false;
+        };
+        let last = self.consensus.last_stamp();
+        let read = self.lobby.connections().map(|it| self.connections.basis(it));
+        let mut witnessed = found.positions().chain(read.filter(|it| last.authenticates(*it)));
+        now >= hearing.began + WAIT_FOR_STORE
+            && witnessed.all(|it| it.offset <= last.position.offset)
+            && self.store_vouches()
     }
 
     /// A log that has forked must not be archived among the segments of the history that it lacks,
@@ -191,16 +221,28 @@ impl Replica {
         let has_forked = |position| matches!(self.history.place(position), Placement::Missing { after } if after < self.history.offset());
         match &self.audit.found {
             _ if self.audit.has_passed => true,
+            Some(Ok(_)) if self.has_unchecked_resumption() => false,
             Some(Ok(found)) => !found.positions().any(has_forked),
             Some(Err(_)) => self.audit.was_store_present && self.audit.look_at.is_some(),
             None => false,
         }
     }
 
+    /// Its order may be void, and the archive that of the disks which went on without it. That would pass
+    /// for a log that is merely ahead.
+    fn has_unchecked_resumption(&self) -> bool {
+        let (resumed, found) = (self.history.head.resumed, self.audit.found.iter().flatten());
+        !self.audit.has_passed
+            && resumed != Resumed::default()
+            && !found.flat_map(|end| &end.base).any(|base| base.has_resumption(resumed))
+    }
+
     fn ask_the_store(&mut self, now: Duration) {
+        let awaits_resumption = self.has_unchecked_resumption();
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
         let must_look = !is_found
+            || awaits_resumption
             || audit.lacks_witness()
             || self.candidacy.is_waiting()
             || self.consensus.halt().is_some()
@@ -279,9 +321,8 @@ impl Replica {
             return;
         }
         let members_vouch = hearing.all_shown_at.is_some_and(|at| now >= at + WAIT_FOR_NODES);
-        let is_just_resumed = self.history.offset() == self.history.head.resumed.at;
         hearing.lacks_witness = now >= hearing.began + WAIT_FOR_STORE;
-        if store_vouches || members_vouch || is_just_resumed {
+        if store_vouches || members_vouch {
             audit.hearing = None;
         }
     }

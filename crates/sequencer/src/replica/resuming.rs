@@ -6,11 +6,14 @@
 //! log is cut after the last entry that a majority is known to have had. What follows may be a
 //! deposed leader's, and later in time than commits of its successor. The one exception is a real
 //! fork, where old disks had gone on: both branches cannot be kept, and the fork is what is named.
+//! So is the offset of an earlier order that never succeeded.
 //!
 //! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
 //! read, and none succeeds until it is there.
 //!
 //! The `models` crate checks this choice exhaustively.
+
+use std::cmp::Ordering;
 
 use stream::wire::{Reply, Resumption};
 use stream::{Approval, ONCE_WINDOW, Order, Position, Timestamp};
@@ -54,6 +57,7 @@ impl Replica {
         if let Some(at) = self.consensus.chosen_at() {
             return Reply::Resumption(Resumption::Begun { at });
         }
+        self.audit.note_halt(now.monotonic, self.consensus.halt().is_some());
         let Some(survey) = self.consensus.halt() else {
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
@@ -61,6 +65,11 @@ impl Replica {
                     waiting("the archive to record it")
                 }
                 None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
+                None if confirmed
+                    .is_some_and(|it| it != self.consensus.last_stamp().resumed.lost_after) =>
+                {
+                    Reply::Resumption(Resumption::NotResumed)
+                }
                 None => Reply::Resumption(Resumption::NotHalted),
             };
         };
@@ -179,14 +188,16 @@ impl Replica {
         let witnessed = found.positions().chain([self.read_by_members]);
         let witnessed = Vec::from_iter(witnessed);
         let is_committed = |id: LogId, Stamp { position, .. }: &Stamp| {
-            self.consensus.is_known_committed(id)
+            self.consensus.is_marked(id)
                 || witnessed
                     .iter()
                     .any(|it| it.epoch == position.epoch && it.offset >= position.offset)
         };
         let (_, committed) = self.last_entry_where(is_committed);
         let (kept, own_end) = self.last_entry_where(|id, stamp| {
-            is_committed(id, stamp) || survey.has_majority_for(id, lineage::author(stamp.position))
+            is_committed(id, stamp)
+                || self.consensus.has_committed(id)
+                || survey.has_majority_for(id, lineage::author(stamp.position))
         });
 
         let own_epochs = self.epochs_through(kept);
@@ -194,24 +205,38 @@ impl Replica {
             let Base { checkpoint, epochs, .. } = base;
             let has =
                 |epochs, head, position| lineage::place(epochs, head, position) == Placement::OnLog;
-            // Whatever an operator has given up once stays given up, on either side.
-            checkpoint.stamp.resumed.at > own_end.resumed.at
-                || (checkpoint.stamp.resumed == own_end.resumed
-                    && has(epochs, &checkpoint.stamp, committed.position)
-                    && !has(&own_epochs, &own_end, checkpoint.stamp.position))
+            let ran_last = checkpoint.offset() > own_end.position.offset;
+            match checkpoint.stamp.resumed.at.cmp(&own_end.resumed.at) {
+                // What an order that succeeded has given up stays given up.
+                Ordering::Greater => true,
+                // Otherwise, of two branches, the one that ran last is kept.
+                Ordering::Less => ran_last,
+                Ordering::Equal => {
+                    (ran_last || has(epochs, &checkpoint.stamp, committed.position))
+                        && !has(&own_epochs, &own_end, checkpoint.stamp.position)
+                }
+            }
         });
         let (epochs, head) =
             archived.map_or((&own_epochs, &own_end), |it| (&it.epochs, &it.checkpoint.stamp));
 
         // A proof may have been of other disks than this one, so it is held against the chosen log.
-        let proofs = witnessed.into_iter().filter(|it| it.offset > head.resumed.at);
+        let own = Some(committed.position).filter(|it| it.offset > committed.resumed.at);
+        let proofs = witnessed.into_iter().chain(own);
+        let proofs = proofs.filter(|it| it.offset > head.resumed.at);
         let proofs = proofs.chain(survey.loss().and_then(|loss| loss.proof));
         let forks = proofs.filter_map(|proof| match lineage::place(epochs, head, proof) {
             Placement::Missing { after } => Some(after),
             _ => None,
         });
+        // An order that the archive lacks has not succeeded. Nobody has been told of it, and other disks may
+        // have gone on with what it gave up. A store that is new says nothing of that.
+        let recorded =
+            found.base.as_ref().map_or(Timestamp::MAX, |it| it.checkpoint.stamp.resumed.at);
+        let untold = lineage::resumptions(epochs).into_iter().filter(|it| it.at > recorded);
         let end = head.position.offset;
-        Choice { kept, archived, end, lost_after: forks.fold(end, Timestamp::min) }
+        let lost_after = forks.chain(untold.map(|it| it.lost_after)).fold(end, Timestamp::min);
+        Choice { kept, archived, end, lost_after }
     }
 
     /// It looks no further back than an entry that must have been committed: one of an earlier epoch,

@@ -13,7 +13,7 @@ use super::submission;
 use super::world::World;
 use crate::Retention;
 
-fn copy_disks(world: &World) -> Vec<FakeDisk> {
+pub fn copy_disks(world: &World) -> Vec<FakeDisk> {
     world.machines.iter().map(|machine| machine.disk.copy()).collect()
 }
 
@@ -24,7 +24,11 @@ fn join_a_latecomer(world: &mut World) -> usize {
     latecomer
 }
 
-fn roll_back(world: &mut World, copies: &[FakeDisk], victims: impl Iterator<Item = usize> + Clone) {
+pub fn roll_back(
+    world: &mut World,
+    copies: &[FakeDisk],
+    victims: impl Iterator<Item = usize> + Clone,
+) {
     victims.clone().for_each(|replica| world.lose_power(replica));
     victims.for_each(|replica| world.restart(replica, |disk, _| *disk = copies[replica].copy()));
 }
@@ -411,7 +415,13 @@ fn a_history_that_was_given_up_does_not_come_back_while_the_object_store_is_away
         world.order(at, Request::Resume { lost_after });
         world.run_ms(2000);
         let told = world.told_operator.take();
-        assert!(matches!(told, Some(Resumption::Waiting(_) | Resumption::NotHalted)), "{told:?}");
+        assert!(
+            matches!(
+                told,
+                Some(Resumption::Waiting(_) | Resumption::NotHalted | Resumption::NotResumed)
+            ),
+            "{told:?}"
+        );
     }
     world.store_is_away = false;
     stays_halted(&mut world);

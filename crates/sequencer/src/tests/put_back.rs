@@ -1,0 +1,75 @@
+//! A follower whose log ends later than that of a leader in doubt may be a real disk that has been put back, or
+//! may only have a deposed leader's last entries. It keeps them until a witness says which.
+
+use std::time::Duration;
+
+use super::lost_disks::stays_halted;
+use super::old_disks::{copy_disks, roll_back, running_with_two_members};
+
+/// Bug 171. The old disks have held an election, and all are started together with the real one.
+#[test]
+fn a_disk_that_is_put_back_at_a_start_of_all_keeps_its_last_commit() {
+    let (mut world, member) = running_with_two_members();
+    let follower = (world.leader() + 1) % 3;
+    world.run_ms(1500);
+    let copies = copy_disks(&world);
+    world.say(member, "paid");
+    world.run_ms(10);
+    let (real, paid) = (copy_disks(&world), world.members[member].position.offset);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(3000);
+    let mut disks = copy_disks(&world);
+    disks[follower] = real[follower].copy();
+    roll_back(&mut world, &disks, 0..3);
+    world.run_ms(3000);
+    world.members[member].cannot_subscribe = true;
+    (world.members[member].is_frozen, world.store_is_away) = (false, false);
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid, "a commit is given up that a disk had");
+}
+
+/// Bug 127. The real disks are too many for the old one to commit anything, and have no mark to halt it with.
+#[test]
+fn real_disks_that_outnumber_an_old_leader_halt_the_log_and_keep_their_last_commit() {
+    let (mut world, member) = running_with_two_members();
+    world.run_ms(1500);
+    let copies = copy_disks(&world);
+    let paid = world.paid_at(member);
+    world.run_ms(10);
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(3000);
+    roll_back(&mut world, &real, 1..3);
+    world.store_is_away = false;
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid);
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}
+
+/// Bug 127. All lose power, and the leader dies for good while it waits for a witness. The deposed leader's
+/// entries are later than the end of the true log if its successor had yet to stamp any.
+#[test]
+fn a_follower_with_uncommitted_entries_does_not_keep_a_leader_from_ending_its_audit() {
+    for successor_ran_ms in [0, 1500] {
+        let (mut world, member) = running_with_two_members();
+        let deposed = world.leader();
+        world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+        world.machines[deposed].is_cut_off = true;
+        world.leader();
+        world.run_ms(successor_ran_ms);
+        (world.machines[deposed].is_cut_off, world.store_is_away) = (false, true);
+        // No entries reach it until the leader has committed without it.
+        world.machines[deposed].bulk_bytes_per_ms = Some(1000);
+        world.machines[deposed].bulk_ends_at = world.now + Duration::from_secs(2);
+        let disks = copy_disks(&world);
+        roll_back(&mut world, &disks, 0..3);
+        world.run_ms(5000);
+        let leads = |it: &usize| world.health(*it).waiting_for.unwrap().contains("may be old");
+        let leader = (0..3).find(leads).unwrap();
+        world.lose_power(leader);
+        world.store_is_away = false;
+        world.say(member, "end");
+    }
+}

@@ -1,0 +1,196 @@
+//! What an order to resume the log goes on from, and what it may be taken for afterwards.
+
+use futures::StreamExt;
+use futures::executor::block_on;
+use object_store::ObjectStore;
+use stream::wire::{Request, Resumption};
+use stream::{Class, Policy, Timestamp};
+
+use super::disk::FakeDisk;
+use super::lost_disks::{running, stays_halted};
+use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+fn fill_segments(world: &mut World, member: usize) {
+    for number in 0..10 {
+        world.say(member, &format!("{number} {}", "x".repeat(SMALL.segment_bytes / 2)));
+    }
+    world.run_ms(1500);
+}
+
+/// Bug 123. The copies were made during a failover, and their election commits the deposed leader's last entries.
+#[test]
+fn the_archive_is_preferred_to_old_disks_that_have_committed_a_deposed_leaders_entries() {
+    let (mut world, member) = running(3, SMALL);
+    let deposed = world.leader();
+    world.machines[deposed].is_cut_off = true;
+    world.run_ms(100);
+    let copies = copy_disks(&world);
+    let paid = world.paid_at(member);
+    world.machines[deposed].is_cut_off = false;
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..3);
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid, "commits are given up that the archive has");
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}
+
+/// Bug 123. Old disks went on unnoticed, and the archive has their branch. A real disk is then the only one left.
+#[test]
+fn a_real_disk_does_not_undo_a_later_branch_that_the_archive_has() {
+    let (mut world, member) = running(3, SMALL);
+    let (earlier, _) = running(3, SMALL);
+    let copies = copy_disks(&world);
+    let lost = world.paid_at(member);
+    world.run_ms(1500);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    world.store = earlier.store;
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, "forked");
+    fill_segments(&mut world, latecomer);
+    world.members[latecomer].is_frozen = true;
+    roll_back(&mut world, &[real[0].copy(), FakeDisk::default(), FakeDisk::default()], 0..3);
+    stays_halted(&mut world);
+    assert!(world.resume_log() < lost);
+    assert_eq!(world.whole_log()[..3], ["founding", "ready", "forked"]);
+}
+
+/// Bug 124. The survivor last looked at the archive when it started.
+#[test]
+fn no_order_rests_on_what_the_archive_held_before_the_halt() {
+    let (mut world, member) = running(3, SMALL);
+    let survivor = (world.leader() + 1) % 3;
+    world.machines[survivor].is_cut_off = true;
+    let paid = world.paid_at(member);
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (world.machines[survivor].is_cut_off, world.machines[survivor].store_late_ms) = (false, 20_000);
+    for replica in (0..3).filter(|replica| *replica != survivor) {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+    }
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid, "commits are given up that the archive has");
+}
+
+/// Bug 128. It was copied just after the order, and the resumed log then ran for long.
+#[test]
+fn copies_from_just_after_an_order_do_not_vouch_for_themselves() {
+    let (mut world, member) = running_with_two_members();
+    world.members[member].is_frozen = true;
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.run_ms(500);
+    let copies = copy_disks(&world);
+    let payer = world.join_from_the_beginning(2, 0);
+    world.say(payer, "paid");
+    world.run_ms(3000);
+    (world.members[payer].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.send(latecomer, submission(Class::Starts, "forked", &[3]));
+    world.run_ms(10_000);
+    assert!(!world.members[latecomer].has_read("forked"));
+}
+
+/// Bug 129. The real disks are put back while the command waits.
+#[test]
+fn an_order_that_has_become_void_is_not_said_to_have_succeeded() {
+    let (mut world, member) = running(3, Retention::default());
+    world.run_ms(32_000);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    let lost_after = Some(world.resume_log());
+    roll_back(&mut world, &real, 0..3);
+    world.all_ready();
+    for at in 0..3 {
+        world.order(at, Request::Resume { lost_after });
+        world.run_ms(10);
+        assert_eq!(world.told_operator.take(), Some(Resumption::NotResumed));
+    }
+}
+
+/// The log was resumed from the archive, which never heard of that. The real disks then came back, and are in use.
+/// Unless it `is_archived`, the store has only notes of that. Returns the disks of the resumed log, and the timestamp of "paid", which it lacks.
+fn after_a_void_order(is_archived: bool) -> (World, usize, Vec<FakeDisk>, Timestamp) {
+    let (mut world, member) = running(3, SMALL);
+    admit(&mut world, member, Policy::default());
+    // The leader's last note is from before the end of the archive.
+    world.say(member, &"x".repeat(SMALL.segment_bytes));
+    world.run_ms(20);
+    let paid = world.paid_at(member);
+    world.run_ms(20);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    assert!(world.resume_log() < paid);
+    world.store_is_away = true;
+    world.run_ms(1000);
+    let stray = copy_disks(&world);
+    roll_back(&mut world, &real, 0..3);
+    (world.store_is_away, world.members[member].is_frozen) = (false, false);
+    world.slow_uploader = (!is_archived).then_some(0);
+    world.say(member, "later");
+    match is_archived {
+        true => fill_segments(&mut world, member),
+        false => world.run_ms(1500),
+    }
+    world.slow_uploader = None;
+    (world, member, stray, paid)
+}
+
+/// Bug 130. A replica that first sees the store after it has applied its log uploads all of that.
+#[test]
+fn disks_with_a_void_order_take_nothing_out_of_the_archive() {
+    let (mut world, member, stray, _) = after_a_void_order(true);
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &stray, 0..3);
+    world.run_ms(3000);
+    world.store_is_away = false;
+    stays_halted(&mut world);
+    roll_back(&mut world, &real, 0..3);
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+    let abandoned = world.store.list(Some(&"abandoned".into()));
+    assert_eq!(block_on(abandoned.count()), 0);
+}
+
+/// Bug 130. Only a note shows that the real disks have gone on.
+#[test]
+fn disks_with_a_void_order_do_not_record_it_in_the_archive() {
+    let (mut world, member, stray, _) = after_a_void_order(false);
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &stray, 0..3);
+    world.run_ms(3000);
+    world.store_is_away = false;
+    stays_halted(&mut world);
+    roll_back(&mut world, &real, 0..3);
+    world.members[member].is_frozen = false;
+    fill_segments(&mut world, member);
+    assert!((0..3).all(|replica| !world.health(replica).alarms.contains_key("ARCHIVE_FAILING")));
+}
+
+/// Bug 131. The real disks are lost again, and those with the void order take their place.
+#[test]
+fn a_void_order_gives_up_nothing_before_the_offset_of_the_next() {
+    for is_archived in [false, true] {
+        let (mut world, member, stray, paid) = after_a_void_order(is_archived);
+        world.members[member].is_frozen = true;
+        world.machines.iter_mut().for_each(|machine| machine.may_end = true);
+        roll_back(&mut world, &stray, 0..3);
+        stays_halted(&mut world);
+        let lost_after = world.resume_log();
+        world.run_ms(3000);
+        for ended in Vec::from_iter((0..3).filter(|replica| !world.is_up(*replica))) {
+            world.restart(ended, |disk, _| *disk = FakeDisk::default());
+        }
+        assert_eq!(lost_after >= paid, is_archived);
+        assert_eq!(world.whole_log().contains(&"paid".to_owned()), is_archived);
+    }
+}
