@@ -29,7 +29,13 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 | For a tenth of each second, the leader strikes off any member that is 10 ms behind | two failed, one of them for a call that was only held. The third had one held call, which was excused, as the machine was starving a node then |
 
 **What is left.** A node that is starved for longer than a call may be held gets that call refused, and the test still fails then: 2 of 36 runs did, with three copies of the tests at once and a load average of up to 280.
-The pauses of `jitter.c` are sleeps, which the kernel does not count as waiting, so they are not excused either.
+
+**Stalls that were not seen.** One flood in 18 still failed under `jitter.c`, and one while the machine's disk was stalling, each for one call that was held and then committed. The watcher knew only of a thread whose *average* wait was 100 ms.
+It now also counts a thread that waited 100 ms in all between two looks and ran for no more than a ninth of that, a small synced write of the test's own that is 100 ms late, and, under `jitter.c` alone, a thread that this has put to sleep for as long.
+The limit of five, and all that has no excuse, are unchanged. After that, 48 floods of 48 passed under `jitter.c` at a load average of about 110, with 8 calls excused. The second planted fault above still failed two floods of three.
+
+**Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.
+A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.
 
 ## The alarm, and peers that are as slow
 

@@ -143,7 +143,9 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
         names.filter_map(|name| name.to_str()?.parse().ok()).any(|at: u64| at >= offset.0)
     };
     let held = async || alarm(&market, Role::Sequencer, "PRUNING_HELD").await;
-    assert!(eventually("the leader names it", held).await.ends_with(&format!("by {hostile}")));
+    // An honest member whose backup is late is rightly named too, until it has reported.
+    let names_it = async || held().await.filter(|it| it.ends_with(&format!("by {hostile}")));
+    eventually("the leader names it alone", names_it).await;
     assert!(!is_pruned(sent_at));
 
     assert_eq!(failure(&mut govern(&market, "release-archive mediator")).0, "INVALID_REQUEST");

@@ -49,6 +49,12 @@ async fn until_pruned(business: &Business) -> (Offset, Books) {
     (at, books)
 }
 
+/// A sequencer serves the last three segments or so from its own disk, even once the archive is pruned.
+async fn until_pruned_at_the_sequencers_too(business: &Business) -> (Offset, Books) {
+    business.pruned_past(business.more_commits(40).await).await;
+    until_pruned(business).await
+}
+
 fn backups_of_node(business: &Business) -> Vec<PathBuf> {
     let files = files(&business.objects_folder().join("backups/member-4")).into_iter();
     files.filter(|file| file.extension().is_some_and(|it| it == "backup" || it == "part")).collect()
@@ -178,13 +184,13 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
     let [node_at_first, twin_at_first] = [NODE, TWIN].map(|it| business.times_logged(it, RESTORED));
     assert!(node_at_first + twin_at_first <= 1);
     business.test.nodes.kill(TWIN).unwrap();
-    let (at, books) = until_pruned(&business).await;
+    let (at, books) = until_pruned_at_the_sequencers_too(&business).await;
     business.test.bring_up(TWIN).await;
     assert_eq!(business.times_logged(TWIN, RESTORED), twin_at_first + 1);
 
     business.test.nodes.kill(NODE).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
-    let (at, books) = until_pruned(&business).await;
+    let (at, books) = until_pruned_at_the_sequencers_too(&business).await;
     business.test.bring_up(NODE).await;
     assert_eq!(business.times_logged(NODE, RESTORED), node_at_first + 1);
     business.test.nodes.kill(TWIN).unwrap();
