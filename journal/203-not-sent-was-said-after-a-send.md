@@ -36,4 +36,4 @@ In the run that lost a stream, `p002` was not ready for 18 s, which is longer th
 `NeverSent`. It also reported 98 partial commits and one stale read, and those that it printed are all of that party, after its stream had ended. The command has not been run on a quiet machine.
 
 A release build of `2714a3c` was then run at a load of 50 to 75, and committed about two thirds of the trades. Seeds 90212 and 199863160 passed. Seed 527313105 failed in the same way as above: `bank-029`'s stream ended with
-`HISTORY_PRUNED` after its node had been away, and every violation that was printed is of that party. The command cannot pass reliably until the checker copes with a stream that was lawfully lost.
+`HISTORY_PRUNED` after its node had been away, and every violation that was printed is of that party. That was [bug 220](220-history-pruned-before-it-could-be-read.md), whose entry has the later runs.
