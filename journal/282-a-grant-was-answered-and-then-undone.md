@@ -10,3 +10,6 @@ confirmed a new grant of that mandate. Its twin came back and repeated the revoc
 **Which test shows it.** `a_twin_that_has_run_through_the_loss_takes_no_grant_that_a_repetition_would_undo` in `harbourline/tests/recovery/retractions.rs` failed without the fix.
 
 **What it cost.** Such a replica says `NOT_READY` until the accounts are in, as every other does. With a twin that stays away, that is 20 s.
+
+**A second reader** followed a grant that is already on its way when the replica learns of the loss. By reading, it can be sequenced before the repetition only if the log is resumed within the ten seconds for which a send lasts.
+It is then revoked, so nobody gains a right by it.

@@ -10,3 +10,5 @@ of an archived segment is damaged. The node demanded a backup that has the commi
 **Which test shows it.** `a_node_needs_none_of_its_votes_from_after_the_stolen_commit` in `simulator/tests/hostile/thieves.rs` failed without the fix. It was not tried on real processes.
 
 **What it cost.** One more read, when the first has failed.
+
+**A second reader** went through a second read that fails too, one that is interrupted, and several stolen commits in one batch. By reading, what is kept always covers just the offsets that were read, and nothing more was found.

@@ -51,7 +51,7 @@ There is one more notice and one more table, in format version 3.
 
 **A second reader** reproduced three cases that this missed: [481](481-a-restart-hid-that-both-records-were-lost.md) and [482](482-an-old-disk-outranked-a-damaged-copy.md), in which the mandate counted again, and [282](282-a-grant-was-answered-and-then-undone.md).
 The changed test asks for more than before, but it waits for the copy itself, so nothing showed that the call waits. `a_revocation_and_a_cancellation_wait_for_an_object_store_that_is_away_but_not_for_ever` now does.
-Only that call waits: a listing or a status can show a revocation or a cancellation a moment before either record has it.
+At first only that call waited, which was [484](484-a-listing-showed-a-revocation-too-soon.md).
 
 **What no fix can reach.** A revocation is still lost if the sequencers lose it, the disk of every replica that answered it is lost or put back, and the object store was away all that time or is put back too. The same goes for an old copy of a disk beside a store that is lost.
 All that survives is then just what would survive if the party had revoked nothing, and its node had merely stopped. A node cannot act differently in the two cases, and in the second it must keep the mandate.

@@ -10,3 +10,5 @@ Such a node must withdraw all consent. But it was restarted while it still read 
 **Which test shows it.** `a_restart_does_not_make_a_node_forget_that_it_has_lost_both_records` in `harbourline/tests/recovery/retractions.rs` failed without the fix.
 
 **What it cost.** If a node has lost both records, and the log is later resumed from before that loss, it withdraws everything even if it had read that history again.
+
+**A second reader** went through a crash at each step of beginning the two records, and a head from sequencers that are halted, which give none. The journal itself could pass for whole when it was not, which is [483](483-a-damaged-journal-passed-for-whole.md).

@@ -7,6 +7,9 @@ in the object store was flipped. After `resume-log` the node withdrew nothing, a
 
 **How it was fixed.** If the copies begin later than the journal, the journal must have the revocation or cancellation at which they begin. If it lacks that, it is old, and counts as whole only from there (`Found::with` in `participant/src/node/mirror.rs`).
 
-**Which test shows it.** `a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_store_is_damaged` in `harbourline/tests/recovery/retractions.rs` failed without the fix. The case of a pruned copy was not run.
+**Which test shows it.** `a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_store_is_damaged` in `harbourline/tests/recovery/retractions.rs` failed without the fix. So did `a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_store_was_pruned`, in which the archive is put back too.
 
 **What it cost.** Nothing.
+
+**A second reader** added that second test, and read the rule against a journal that has aged, a replica that has restored its twin's backup, and pruning that runs just as the node learns of a loss. None of those lets a mandate count again.
+The set-up that moved into helpers has the same steps, and the tests assert what they did.

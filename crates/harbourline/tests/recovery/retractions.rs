@@ -4,12 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{Client, Order, TradeQuery, Wait};
+use client::{Client, Order, Show, TradeQuery, Wait};
 use cluster::{Consortium, LocalParticipant, NodeFile, RoleConfig};
 use commit::codec::encode;
 use commit::{Keyring, Message};
 use envelope::Seed;
 use futures::StreamExt;
+use futures::future::join_all;
 use ledger::{
     Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offset, Revocation, Rights,
     Term, Trade, TradeState,
@@ -18,6 +19,7 @@ use seal::{Draft, Registry};
 use shell::Health;
 use stream::{Class, Event, Start, Submission};
 
+use crate::business::time_in_name;
 use crate::disks::{copy, files, flip_a_bit, wipe};
 use crate::lost_majority::{
     forget_changes, health_when, lose_two_disks, market, pay, resume_from_the_archive,
@@ -303,6 +305,55 @@ async fn a_revocation_and_a_cancellation_wait_for_an_object_store_that_is_away_b
     }
 }
 
+/// Bug 484. Whoever has seen it may rely on it, just as the caller does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_other_call_shows_a_revocation_or_a_cancellation_before_it_has_been_kept() {
+    let (test, me) = (with_a_mandate().await, party("bank-a"));
+    let (client, Trade { key, legs }) = (test.client("bank-a").await, taking("instructed"));
+    let side = Instruction { party: me.clone(), key: key.clone(), legs, sides: None };
+    let now = client.offset().await.unwrap();
+    let term = Term::SettleBy(now.plus(10 * PATIENCE));
+    client.instruct(&side, term, Wait::No).await.unwrap();
+    let store = test.cluster().objects_dir();
+    std::fs::rename(&store, store.with_extension("away")).unwrap();
+
+    let is_cancelled = |state| state == InstructionState::Cancelled;
+    let is_shown_by = async |call| match call {
+        "ListMandates" => {
+            let listed = client.mandates(&me, Some(&party("bank-c"))).await;
+            listed.is_ok_and(|it| it.value.is_empty())
+        }
+        "GetInstruction" => {
+            client.instruction(&me, &key).await.is_ok_and(|it| is_cancelled(it.state))
+        }
+        "ListInstructions" => {
+            client.instructions(&me, Show::Open).await.is_ok_and(|it| it.value.is_empty())
+        }
+        "FollowUpdates" => {
+            let batches = client.follow_instructions(&me, now);
+            batches
+                .any(async |it| it.unwrap().instructions.iter().any(|it| is_cancelled(it.state)))
+                .await
+        }
+        _ => {
+            client.instruct(&side, term, Wait::No).await.is_err_and(|it| it.code == Code::Cancelled)
+        }
+    };
+    let began = Instant::now();
+    let watch = async |call| {
+        eventually(call, async || is_shown_by(call).await.then_some(())).await;
+        (began.elapsed() < Duration::from_secs(2)).then_some(call)
+    };
+    let calls = ["ListMandates", "GetInstruction", "ListInstructions", "FollowUpdates", "Instruct"];
+    let (early, (), cancelled) = tokio::join!(
+        join_all(calls.map(watch)),
+        revoke(&test),
+        client.cancel_instruction(&me, &key)
+    );
+    cancelled.unwrap();
+    assert_eq!(Vec::from_iter(early.into_iter().flatten()), [""; 0]);
+}
+
 /// Bug 481. The node is killed once it has begun new copies, while it still reads the history that was kept.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restart_does_not_make_a_node_forget_that_it_has_lost_both_records() {
@@ -342,6 +393,44 @@ async fn a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_st
     mirrored(&test).iter().for_each(|it| flip_a_bit(it, 0.5));
     resume_from_the_third(&test).await;
     test.bring_up("bank-a").await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+/// Bug 482 too. The copy has gone since the archive had the revocation, and then the archive is put back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_the_disk_is_old_and_its_copy_in_the_object_store_was_pruned() {
+    let mut consortium = support::consortium(3);
+    consortium.retention.segment_ms = 500.try_into().unwrap();
+    // So no backup lets the log be pruned, and the members can read it again.
+    consortium.backup_interval_ms = 3_600_000.try_into().unwrap();
+    let (test, old) = (market(consortium).await, support::scratch());
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let (last, archive) =
+        (pay(&test, "last", 1).await, test.cluster().objects_dir().join("archive"));
+    eventually("the mandate is archived", async || {
+        time_in_name(files(&archive.join("ends")).last()?).filter(|end| *end >= last.0)
+    })
+    .await;
+    let folders = [(test.cluster().data_dir("bank-a"), "data"), (archive, "archive")];
+    test.nodes.kill_all();
+    folders.iter().for_each(|(folder, name)| copy(folder, &old.path().join(name)));
+    test.nodes.start_all().await.unwrap();
+
+    revoke(&test).await;
+    let start = |it: &PathBuf| it.file_name()?.to_str()?.strip_prefix("0-")?.parse::<u64>().ok();
+    eventually("the copies begin later", async || {
+        let starts = Option::<Vec<_>>::from_iter(mirrored(&test).iter().map(start))?;
+        starts.into_iter().find(|start| *start > last.0)
+    })
+    .await;
+    test.nodes.kill_all();
+    for (folder, name) in &folders {
+        wipe(folder);
+        copy(&old.path().join(name), folder);
+    }
+    resume_from_the_archive(&test).await;
+    test.nodes.start_all().await.unwrap();
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
     assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }

@@ -1,6 +1,6 @@
 //! Mirrors the journal of retractions to the object store, so that they outlast the disk as well as the log.
 //!
-//! A call that revokes or cancels is answered only once that has been done, unless the object store takes
+//! No answer shows a revocation or a cancellation until that has been done, unless the object store takes
 //! longer than [`PATIENCE`]. A party must be able to protect itself while the store is away.
 
 use std::collections::BTreeSet;

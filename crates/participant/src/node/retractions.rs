@@ -6,6 +6,7 @@
 //! The journal also says from which offset on that is so, which is where the log stood when it began.
 //! What a lost disk or an old copy lacks is in the object store (`mirror.rs`).
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -18,7 +19,7 @@ use store::StoreError;
 
 use crate::Retraction;
 
-/// One on each line, in hexadecimal. A line that a crash has cut short does not decode.
+/// One on each line, in hexadecimal. Every line ends in a checksum.
 const NEWER: &str = "retractions";
 const OLDER: &str = "retractions.old";
 /// Begins a line with an offset, up to which retractions may be missing. [`NEWER`] begins with one.
@@ -29,18 +30,21 @@ const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub struct Journal {
     folder: PathBuf,
+    /// No earlier run has read further. After a start a node reads some of the log again, so the lines are not in order.
+    head: Cell<Offset>,
 }
 
 impl Journal {
     pub fn new(data_dir: &Path) -> Self {
-        Self { folder: data_dir.to_owned() }
+        Self { folder: data_dir.to_owned(), head: Cell::default() }
     }
 
     /// Call it with each head of the log, before any batch that follows. An earlier disk of this replica
     /// may have had any retraction up to there.
     pub fn begin(&self, head: Offset) -> Result<(), StoreError> {
+        self.head.set(head);
         if !self.folder.join(NEWER).try_exists().map_err(unavailable)? {
-            self.write(&format!("{WHOLE_AFTER}{}", head.0)).map_err(unavailable)?;
+            self.write(&beginning(head)).map_err(unavailable)?;
         }
         Ok(())
     }
@@ -49,7 +53,7 @@ impl Journal {
         if retractions.is_empty() {
             return Ok(());
         }
-        let lines = retractions.iter().map(|it| format!("\n{}", hex::encode(encode(it))));
+        let lines = retractions.iter().map(|it| line_of(it, self.head.get()));
         self.age()?;
         self.write(&String::from_iter(lines)).map_err(unavailable)
     }
@@ -62,10 +66,10 @@ impl Journal {
         if needs_older || !newer.metadata().is_ok_and(|it| it.len() > FILE_BYTES) {
             return Ok(());
         }
-        let dropped = self.read(OLDER)?.lines().filter_map(entry).map(|it| it.at).max();
+        let dropped = self.read(OLDER)?.lines().filter_map(entry).map(|it| it.0.at).max();
         let whole_after = self.read_all()?.0.max(dropped.unwrap_or_default());
         fs::rename(&newer, older).map_err(unavailable)?;
-        self.write(&format!("{WHOLE_AFTER}{}", whole_after.0)).map_err(unavailable)
+        self.write(&beginning(whole_after)).map_err(unavailable)
     }
 
     fn write(&self, lines: &str) -> io::Result<()> {
@@ -80,15 +84,17 @@ impl Journal {
     /// After which offset it has every retraction that was reported from this disk, and all that it has.
     pub fn read_all(&self) -> Result<(Offset, BTreeSet<Retraction>), StoreError> {
         let (older, newer) = (self.read(OLDER)?, self.read(NEWER)?);
-        // A line that cannot be read may have been any retraction up to the next one that can.
+        // A line that cannot be read may have been any retraction up to the bound of the next that can.
         let (mut whole_after, mut has_gap, mut all) = (Offset::ZERO, false, BTreeSet::new());
         let lost_beginning = (!newer.starts_with(WHOLE_AFTER)).then_some("");
         for line in older.lines().chain(lost_beginning).chain(newer.lines()) {
-            if let Some(Ok(offset)) = line.strip_prefix(WHOLE_AFTER).map(str::parse) {
+            if let Some(offset) =
+                checked(line).and_then(|it| it.strip_prefix(WHOLE_AFTER)?.parse().ok())
+            {
                 whole_after = whole_after.max(Offset(offset));
-            } else if let Some(retraction) = entry(line) {
+            } else if let Some((retraction, bound)) = entry(line) {
                 if std::mem::take(&mut has_gap) {
-                    whole_after = whole_after.max(retraction.at);
+                    whole_after = whole_after.max(bound);
                 }
                 all.insert(retraction);
             } else {
@@ -106,8 +112,26 @@ impl Journal {
     }
 }
 
-fn entry(line: &str) -> Option<Retraction> {
-    decode(&hex::decode(line).ok()?).ok()
+fn beginning(whole_after: Offset) -> String {
+    with_checksum(&format!("{WHOLE_AFTER}{}", whole_after.0))
+}
+
+fn line_of(retraction: &Retraction, head: Offset) -> String {
+    format!("\n{}", with_checksum(&hex::encode(encode(&(retraction, retraction.at.max(head))))))
+}
+
+fn with_checksum(text: &str) -> String {
+    format!("{text} {:.16}", blake3::hash(text.as_bytes()).to_hex())
+}
+
+/// The line without its checksum, if that is right.
+fn checked(line: &str) -> Option<&str> {
+    line.rsplit_once(' ').map(|it| it.0).filter(|text| with_checksum(text) == line)
+}
+
+/// With its bound: no earlier line has a later offset.
+fn entry(line: &str) -> Option<(Retraction, Offset)> {
+    decode(&hex::decode(checked(line)?).ok()?).ok()
 }
 
 fn unavailable(error: io::Error) -> StoreError {
@@ -145,5 +169,36 @@ mod tests {
         assert_eq!(after_a_start_at(65), 60);
         fs::remove_file(folder.path().join(NEWER)).unwrap();
         assert_eq!(after_a_start_at(70), 70);
+    }
+
+    /// Bug 483.
+    #[test]
+    fn no_wrong_bit_passes_for_a_whole_journal() {
+        let folder = tempfile::tempdir().unwrap();
+        let (journal, file) = (Journal::new(folder.path()), folder.path().join(NEWER));
+        journal.begin(Offset(10)).unwrap();
+        journal.append(&cancellation(20)).unwrap();
+        journal.append(&cancellation(30)).unwrap();
+        let sound = fs::read(&file).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&file, damaged).unwrap();
+            let (whole_after, all) = journal.read_all().unwrap();
+            let is_known = |at| whole_after.0 >= at || all.contains(&cancellation(at)[0]);
+            assert!([10, 20, 30].into_iter().all(is_known), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_retraction_that_is_read_again_does_not_vouch_for_a_later_one_that_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let journal = Journal::new(folder.path());
+        journal.begin(Offset(10)).unwrap();
+        journal.append(&cancellation(20)).unwrap();
+        journal.write("\n0f").unwrap();
+        journal.begin(Offset(40)).unwrap();
+        journal.append(&cancellation(20)).unwrap();
+        assert_eq!(journal.read_all().unwrap().0, Offset(40));
     }
 }

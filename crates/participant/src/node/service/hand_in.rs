@@ -71,7 +71,11 @@ async fn run(
     let command = HandIn::new(errand, waits);
     let command = if has_default_expiry { command.with_default_expiry() } else { command };
     let mut command = PendingCommand::new(command, shared.uptime());
-    let answer = shared.drive(&caller.account, &mut command).await?;
+    let answer = shared.drive(&caller.account, &mut command).await;
+    if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {
+        Box::pin(shared.keep_retractions()).await?;
+    }
+    let answer = answer?;
     if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
         let shared = shared.clone();
         // The call keeps its permit until the node has done with it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{InstructionStatus, Problem, TradeKey};
+use ledger::{InstructionState, InstructionStatus, Problem, TradeKey};
 
 use super::paging::{PageSizes, page_start, page_token};
 use super::{Caller, reach};
@@ -28,6 +28,7 @@ pub async fn list_instructions(
     reach(shared, &caller, body.min_offset).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
+    shared.keep_retractions().await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),
@@ -43,7 +44,11 @@ pub async fn get_instruction(
     let party = caller.reading(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
-    shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))
+    let status = shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))?;
+    if status.state == InstructionState::Cancelled {
+        shared.keep_retractions().await?;
+    }
+    Ok(status)
 }
 
 pub async fn cancel_instruction(

@@ -38,5 +38,6 @@ pub async fn list_mandates(
     reach(shared, &caller, body.min_offset).await?;
     let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
     let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
+    shared.keep_retractions().await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
 }

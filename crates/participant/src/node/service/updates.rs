@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use api::{convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
-use ledger::{Offset, Party, Problem};
+use ledger::{InstructionState, Offset, Party, Problem};
 use prost::Message;
 use stream::Abandoned;
 use tonic::Status;
@@ -72,6 +72,9 @@ impl Follower {
             }
             Ok((desk.news(&self.party, self.after, self.wanted)?, desk.offset()))
         })?;
+        if news.instructions.iter().any(|it| it.state == InstructionState::Cancelled) {
+            Box::pin(self.shared.keep_retractions()).await?;
+        }
         (self.after, self.is_behind) = (news.through, news.through != offset);
         self.cursor.get_or_insert_with(|| self.shared.cursors.open(self.after)).advance(self.after);
         let batch = v1::UpdateBatch {
