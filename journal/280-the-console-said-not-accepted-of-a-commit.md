@@ -11,5 +11,4 @@
 
 **What it cost.** Nothing.
 
-**A second reader** compared the form with the libraries' rule, by reading, and found no other code after which it says "Not accepted" wrongly. If the token has really run out, the console goes to its sign-in page within a second, and the form and its id are gone.
-The trade must then be looked up under Trades.
+**A second reader** compared the form with the libraries' rule, by reading, and found no other code after which it says "Not accepted" wrongly. If the token had really run out, the form and its id were gone, which was [283](283-the-console-forgot-an-unconfirmed-id.md).

@@ -72,8 +72,20 @@ export const savedToken = {
     return sessionStorage.getItem("token");
   },
   set: (token) => sessionStorage.setItem("token", token),
-  forget: () => sessionStorage.clear(),
+  forget: () => ["token", "party"].forEach((key) => sessionStorage.removeItem(key)),
 };
+
+/** A party's sends that may have gone out: where to look each id up. They outlast the token and the page. */
+export function unconfirmedSends(party) {
+  const key = `unconfirmed ${party}`;
+  const all = () => new Map(JSON.parse(sessionStorage.getItem(key)));
+  const save = (sends) => sessionStorage.setItem(key, JSON.stringify([...sends]));
+  return {
+    all,
+    add: (id, address) => save(all().set(id, address)),
+    forget: (id) => save([...all()].filter((it) => it[0] !== id)),
+  };
+}
 
 // An address that differs only in its fragment loads no page, but a new token means a new session.
 addEventListener("hashchange", () => location.hash.startsWith("#token=") && location.reload());

@@ -1,6 +1,6 @@
 // A new trade, or this party's side of one that awaits it: a form, a review, and then the send.
 
-import { Problem } from "../api.js";
+import { Problem, unconfirmedSends } from "../api.js";
 import * as format from "../format.js";
 import { Card, Empty, Failed, Heading, Leg, Loaded, html, link, usePolled } from "../parts.js";
 import { useEffect, useMemo, useRef, useState } from "../vendor/hooks.js";
@@ -89,22 +89,21 @@ async function termOf(api, { way, seconds }) {
     : { settle_by: after(seconds) };
 }
 
-/** Every call here is safe to repeat with the same draft and term. Returns where to follow it. */
+const addressOf = (party, { way, coordinator, id }) =>
+  way === "mandates" ? link("trades", party, id) : link("instructions", coordinator, id);
+
+/** Every call here is safe to repeat with the same draft and term. */
 async function send(api, party, draft, term) {
   const { id: trade_id, coordinator, legs } = draft;
   const call = async (path, request) => {
     const { status, problem } = await api.call(path, { trade_id, ...term, ...request });
     if (status === "STATUS_REFUSED") throw new Problem(problem);
   };
-  if (draft.way === "mandates") {
-    await call("submit", { submitter: party, legs, wait: true });
-    return link("trades", party, trade_id);
-  }
+  if (draft.way === "mandates") return call("submit", { submitter: party, legs, wait: true });
   // The instruction goes last, because it alone binds the party: a refusal then leaves it unbound.
   if (coordinator === party) await call("coordinate", { coordinator, sides: sides(draft) });
   const named = draft.namesSides ? { sides: sides(draft), sides_secret: draft.secret } : {};
   if (legs.length) await call("instruct", { party, coordinator, legs, ...named });
-  return link("instructions", coordinator, trade_id);
 }
 
 export const Options = ({ names }) => html`
@@ -318,13 +317,33 @@ const ABOUT_EVERY_SEND = ["ID_CONFLICT", "CANCELLED", "EXPIRED", "OVERLOADED_UNT
 
 function titleOf(problem, id, isInDoubt) {
   if (problem.retryable) return "Not confirmed. Sending it again cannot settle it twice.";
-  return isInDoubt && !ABOUT_EVERY_SEND.includes(problem.code)
+  return isInDoubt
     ? `Not confirmed. An earlier send may have gone out, so look up ${id} before you take a new id.`
     : "Not accepted";
 }
 
-/** `doubted` has the ids under which a send may have gone out. */
-function Review({ api, party, draft, doubted, onBack }) {
+/** Above the form, since a user who has lost sight of a send may otherwise make it again under a new id. */
+function Unconfirmed({ sends }) {
+  const [shown, setShown] = useState(sends.all);
+  const forget = (id) => (sends.forget(id), setShown(sends.all()));
+  const row = ([id, address]) => html`
+    <li class="actions">
+      <a href=${address}>${id}</a>
+      <button aria-label="Forget ${id}" onClick=${() => forget(id)}>Forget</button>
+    </li>
+  `;
+  if (!shown.size) return null;
+  return html`
+    <${Card} title="Not confirmed">
+      <div class="tree">
+        <p>These may have gone out. Look each up, or send it again under the same id.</p>
+        <ul class="plain">${[...shown].map(row)}</ul>
+      </div>
+    <//>
+  `;
+}
+
+function Review({ api, party, draft, sends, onBack }) {
   const [{ isSending, problem }, setState] = useState({});
   // Fixed at the first send, so that a retry is the same trade.
   const term = useRef(draft.term);
@@ -332,11 +351,18 @@ function Review({ api, party, draft, doubted, onBack }) {
   useEffect(() => top.current.focus(), []);
   const confirm = async () => {
     setState({ isSending: true });
+    const [address, wasInDoubt] = [addressOf(party, draft), sends.all().has(draft.id)];
     try {
       term.current ??= await termOf(api, draft);
-      location.hash = await send(api, party, draft, term.current);
+      // Before it goes out, as this page may be gone by the time of the answer.
+      sends.add(draft.id, address);
+      await send(api, party, draft, term.current);
+      // A user who has been signed out meanwhile does not see this answer.
+      if (top.current?.isConnected) sends.forget(draft.id);
+      location.hash = address;
     } catch (problem) {
-      if (term.current && LEAVE_IT_OPEN.includes(problem.code)) doubted.add(draft.id);
+      const isInDoubt = wasInDoubt || LEAVE_IT_OPEN.includes(problem.code);
+      if (!isInDoubt || ABOUT_EVERY_SEND.includes(problem.code)) sends.forget(draft.id);
       setState({ problem });
     }
   };
@@ -376,7 +402,7 @@ function Review({ api, party, draft, doubted, onBack }) {
         html`
           <${Failed}
             problem=${problem}
-            title=${titleOf(problem, draft.id, doubted.has(draft.id))}
+            title=${titleOf(problem, draft.id, sends.all().has(draft.id))}
           />
         `
       }
@@ -392,11 +418,12 @@ function Review({ api, party, draft, doubted, onBack }) {
 
 function Editor({ api, party, registry, first }) {
   const [draft, setDraft] = useState(first);
-  const doubted = useRef(new Set()).current;
+  const sends = unconfirmedSends(party);
   // An allegement does not say which sides were named, so the user has to fill those in first.
   const [isInReview, setInReview] = useState(first.isMatch && !first.namesSides);
   if (!isInReview) {
     return html`
+      <${Unconfirmed} sends=${sends} />
       <${Form}
         ...${{ party, registry, draft }}
         onChange=${setDraft}
@@ -407,7 +434,7 @@ function Editor({ api, party, registry, first }) {
   const legs = draft.legs.map((leg) => ({ ...leg, amount: leg.amount.replaceAll(",", "") }));
   return html`
     <${Review}
-      ...${{ api, party, doubted }}
+      ...${{ api, party, sends }}
       draft=${{ ...draft, legs }}
       onBack=${() => setInReview(false)}
     />

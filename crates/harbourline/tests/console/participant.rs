@@ -273,6 +273,52 @@ async fn a_send_that_is_turned_away_does_not_hide_an_earlier_one_that_went_out()
     browser.sees("Timeline", &["Committed"]).await;
 }
 
+/// Bug 283.
+#[tokio::test]
+async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    let browser = signed_in(&test, "bank-a").await;
+    let pay = async |id| {
+        browser.press("Remove leg 2").await;
+        fill_leg(&browser, 1, ["10", "EUR", "bank-c", ""]).await;
+        browser.press("Under mandates").await;
+        browser.fill("[name=id]", id).await;
+        browser.press("Review").await;
+        browser.press("Confirm and send").await;
+    };
+    browser.press("New trade").await;
+    pay("answered").await;
+    browser.sees("Timeline", &["Committed"]).await;
+    // The next answer is lost, and from then on the token is no good.
+    let faults = "const real = fetch;
+        let isSpent = false;
+        window.fetch = async (url, options) => {
+            if (isSpent) options.headers.authorization = 'Bearer spent';
+            const answer = await real(url, options);
+            if (!url.endsWith('/submit')) return answer;
+            isSpent = true;
+            throw new Error();
+        }";
+    browser.run(faults).await;
+    browser.press("New trade").await;
+    pay("unanswered").await;
+    browser.sees(".welcome [role=alert]", &["UNAUTHENTICATED"]).await;
+
+    browser.client.refresh().await.unwrap();
+    sign_in(&browser, &test.profile("bank-a").token).await;
+    let shown = browser.sees("Not confirmed", &["unanswered"]).await;
+    assert!(!shown.contains(" answered"), "{shown}");
+    browser.press("unanswered").await;
+    browser.sees("Timeline", &["Committed"]).await;
+    browser.press("New trade").await;
+    browser.press("Forget unanswered").await;
+    let is_gone = "return !document.querySelector('[aria-label=\"Not confirmed\"]')";
+    eventually("it is forgotten", async || (browser.run(is_gone).await == true).then_some(()))
+        .await;
+}
+
 #[tokio::test]
 async fn a_mandate_is_revoked_at_a_node_that_has_not_read_up_to_the_present() {
     let test = TestCluster::start().await;
