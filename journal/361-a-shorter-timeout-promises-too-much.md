@@ -2,7 +2,7 @@
 
 **How it showed.** It was found by reading the second fix of [305](305-archive-crowds-out-backups.md), and shown with an object store in memory. A backup at offset 6 had a request undecided, and so needed the log after 2.
 The timeout was shortened, and the replica restored that backup and was refused room for another. It then let the log be pruned through 4. By the code, a node reads those votes back only to judge what stolen keys have approved.
-What it does if they are gone has not been run.
+If they are gone, it asks for a later backup, as the test of [383](383-a-robbed-node-asked-for-too-late-a-backup.md) shows.
 
 **What caused it.** Only the store that made a backup recorded how far back that needs the log. Without that record, the replica subtracted the present decision timeout. But a request keeps the timeout that it was made under,
 which is at most a minute. A replica that had just started reckoned its anchor in the same way.

@@ -9,5 +9,4 @@ hash of its catalog, so no forgery gains by that. At first that included one tha
 
 **Test.** `a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_forgery_is` in `backup/tests/promises/main.rs`. It was not tried on real processes.
 
-**Cost.** After each rotation, one listing and an empty object for each backup that is kept, before the next promise. The names are only in memory. So a replica that started afresh within the lost history, after it had made a backup there
-and before the rotation, still needs the whole log or `vouch_for`.
+**Cost.** After each rotation, one listing and an empty object for each backup that is kept, before the next promise. At first the names were only in memory, which was [284](284-a-restart-forgot-which-backups-were-its-own.md).

@@ -41,14 +41,20 @@ pub fn label(tip: Option<Name>) -> Vec<u8> {
     tip.map(|it| postcard::to_stdvec(&it).expect("a name is plain data")).unwrap_or_default()
 }
 
-/// The label of a store whose replica is known to have made the backup `tip` itself.
-pub fn label_as_made(tip: Name) -> Vec<u8> {
-    postcard::to_stdvec(&(tip, true)).expect("a name is plain data")
+/// The label of a store whose replica is known to have made the backup `tip` itself, and those `earlier`.
+pub fn label_as_made(tip: Name, earlier: &[Name]) -> Vec<u8> {
+    postcard::to_stdvec(&(tip, earlier)).expect("a name is plain data")
 }
 
 /// `None` unless the replica is known to have made the backup that the label names. Any other may be a forgery.
 pub fn last_made(label: &[u8]) -> Option<Name> {
-    postcard::from_bytes::<(Name, bool)>(label).ok().map(|(tip, _)| tip)
+    all_made(label).pop()
+}
+
+/// The same, after the earlier backups that the replica is known to have made.
+pub fn all_made(label: &[u8]) -> Vec<Name> {
+    let made = postcard::from_bytes::<(Name, Vec<Name>)>(label);
+    made.map(|(tip, earlier)| [earlier, vec![tip]].concat()).unwrap_or_default()
 }
 
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {

@@ -436,11 +436,13 @@ pub fn record_of_last_backup(label: &[u8]) -> Option<String> {
     progress::last_made(label).map(Name::to_path)
 }
 
-/// For whoever makes a member's `next` keys: a voucher for the backup that the store with this `label` made last.
+/// For whoever makes a member's `next` keys: a line with a voucher for the backup that the store with this `label` made last,
+/// and one for each earlier backup of its own, which it needs if the later ones are given up with their history.
 /// There is none for a backup that the store was only restored from and has no record of, which may be a forgery.
 pub fn voucher_for_last_backup(label: &[u8], next: &SecretKeys) -> Option<String> {
-    let tip = progress::last_made(label)?;
-    Some(voucher(&next.own_key(VOUCHER_KEY), &tip).to_path())
+    let (made, key) = (progress::all_made(label), next.own_key(VOUCHER_KEY));
+    let lines = Vec::from_iter(made.iter().map(|it| voucher(&key, it).to_path()));
+    (!lines.is_empty()).then(|| lines.join("\n"))
 }
 
 fn voucher(key: &SymmetricKey, tip: &Name) -> Voucher {

@@ -96,6 +96,7 @@ pub struct Writer {
     /// Those that it has stored for the last backup.
     vouchers: Vec<Voucher>,
     /// The catalogs that it knows to be the replica's own, each with the latest keys under which it counts.
+    /// The store's label has their names too.
     own_catalogs: Vec<(Name, u32)>,
 }
 
@@ -247,10 +248,10 @@ impl Writer {
         let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
         let mut tip = own(tip);
         // One that the store was only restored from may have been a forgery.
-        if let Some(made) = own(progress::last_made(&store.label()))
-            && self.own_catalogs.last().is_none_or(|it| it.0 != made)
-        {
-            self.own_catalogs.push((made, made.key_epoch));
+        if self.own_catalogs.is_empty() {
+            let made =
+                progress::all_made(&store.label()).into_iter().filter_map(|it| own(Some(it)));
+            self.own_catalogs.extend(made.map(|it| (it, it.key_epoch)));
         }
         let mut attempt = self.under_way.take();
         if attempt.is_none() {
@@ -367,6 +368,7 @@ impl Writer {
             self.sound.retain(|part| wanted.contains(part));
             self.listed.retain(|part| wanted.contains(part));
             self.unreadable.retain(|part| listing.parts.contains_key(part));
+            self.own_catalogs.retain(|own| listing.catalogs.iter().any(|it| it.0 == own.0));
             let exemptions = &mut self.exemptions;
             retention::tidy(vault, &listing, tip, runs, wanted, exemptions, self.limits).await?;
             self.untidied = (0, 0);
@@ -529,7 +531,10 @@ impl Writer {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };
-        store.set_label(&progress::label_as_made(tip))?;
+        self.own_catalogs.retain(|it| it.0 != tip);
+        let earlier = Vec::from_iter(self.own_catalogs.iter().map(|it| it.0));
+        store.set_label(&progress::label_as_made(tip, &earlier))?;
+        self.own_catalogs.push((tip, tip.key_epoch));
         self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
         self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);

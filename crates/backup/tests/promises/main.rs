@@ -507,6 +507,35 @@ fn a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_
     assert_eq!(resumed.restorable(), Some(6));
 }
 
+/// Bug 284. The replica reads the rotation, or else `new-keys` has read its disk.
+#[test]
+fn so_is_one_from_before_a_restart_within_the_abandoned_history() {
+    for reads_the_rotation in [true, false] {
+        let objects = Objects::new();
+        let (mut lost, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+        lost.work(2);
+        thief.read(7);
+        thief.back_up();
+        for _ in 0..2 {
+            lost.work(1);
+            lost.restart_on(lost.copy_of_disk());
+        }
+        let mut resumed = Node::new(&objects, 0);
+        if reads_the_rotation {
+            lost.rotate();
+            lost.work(1);
+        } else {
+            let vouchers =
+                harbourline_backup::voucher_for_last_backup(&lost.store.label(), &node::keys(1));
+            resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap());
+        }
+        resumed.rotate();
+        let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+        resumed.vault = resumed.vault.without(&[range]);
+        assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}");
+    }
+}
+
 /// Bug 465. The node restores the forgery while the stolen keys still count, and makes no backup under those.
 #[test]
 fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation() {

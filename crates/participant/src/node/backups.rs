@@ -29,7 +29,7 @@ use crate::{Context, GROWING_TABLES};
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// The sequencers keep a node's envelopes until it reports its disk, so that cannot be as rare as backups may be.
 const MAX_UNREPORTED: Duration = Duration::from_secs(10);
-/// Beside the seed file, with a line from [`voucher_for_last_backup`] for each time that a seed was added.
+/// Beside the seed file, with the lines from [`voucher_for_last_backup`] for each time that a seed was added.
 pub const VOUCHERS_FILE: &str = "vouchers";
 /// Beside the seed file too, and so apart from the disk. It names the last backup that the replica has made.
 pub const LAST_BACKUP_FILE: &str = "last-backup";

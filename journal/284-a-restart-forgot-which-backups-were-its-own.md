@@ -1,0 +1,12 @@
+# 284: a restart made a replica forget which backups were its own
+
+**How it showed.** The journal of [398](398-a-replayed-rotation-strands-a-member.md) named it, and the test of the backups then showed it. A replica made a backup, restarted, and read a rotation, all in a history that was given up. The rotation was made again,
+and the replica could restore nothing. It would have needed the whole log or its operator.
+
+**What caused it.** After a rotation a replica vouches for the earlier backups that it has made. Its disk named only the last of them, and the others were in memory. `new-keys` also vouched for the last alone.
+
+**How it was fixed.** The store's label names all of the replica's own backups that are still there. The replica and `new-keys` both vouch for each. A store that has been restored begins without those names, since it cannot tell them from forgeries.
+
+**Which test shows it.** `so_is_one_from_before_a_restart_within_the_abandoned_history` in `backup/tests/promises/main.rs` failed without the fix. It has a forgery too. It was not tried on real processes.
+
+**What it cost.** The label has another format, in version 3, and some 30 bytes for each backup that is kept. `keys/vouchers` gets a line for each. After a start, a replica stores its vouchers for backups under retired keys once more.
