@@ -12,4 +12,4 @@ records took later members out of `cluster.toml`: such records are now refused.
 **Tests.** `submitting_an_admission_again_with_older_records_leaves_the_member_as_it_is`, `a_second_proposal_for_a_name_leaves_the_secrets_of_the_first` and
 `older_records_do_not_take_a_member_out_of_the_clusters_file`, in `harbourline/tests/governance/admissions.rs`.
 
-**Cost.** The secrets of a proposal that is never submitted stay in `governance/admitting-NAME.N`. Records that lack only a move, a quota or a timeout are not noticed to be old.
+**Cost.** The secrets of a proposal that is never submitted stay in `governance/admitting-NAME.N`. Records that lacked only a move or a timeout were not noticed to be old, which was [285](285-older-records-put-a-setting-back.md).

@@ -448,12 +448,33 @@ impl Governance {
         };
         let participant = participants.iter().find(|it| !is_recorded(it)).map(|it| &it.name);
         let instrument = instruments.iter().find(|it| !next.instruments.contains(it));
-        let Some(name) = participant.or(instrument.map(|it| &it.name)) else { return Ok(()) };
+        let lacked = participant.or(instrument.map(|it| &it.name)).map(String::as_str);
+        let Some(name) = lacked.or(self.setting_put_back_by(next)?) else { return Ok(()) };
         Err(ClusterError::config(format!(
             "{} lacks a change to {name} that {CLUSTER_FILE} has. Use the latest copy of the records, \
              or finish that change by running its command again.",
             self.records.join(CONSORTIUM_FILE).display()
         )))
+    }
+
+    /// One that the cluster's file has as the log has it, and that `next` has otherwise only as the records do.
+    fn setting_put_back_by(&self, next: &Consortium) -> Result<Option<&str>, ClusterError> {
+        let (recorded, roster) = (self.consortium()?, &self.governor.registry().roster);
+        let timeout_ms = self.cluster.decision_timeout_ms;
+        if roster.decision_timeout.as_millis() == u128::from(timeout_ms)
+            && next.decision_timeout_ms == recorded.decision_timeout_ms
+            && next.decision_timeout_ms != timeout_ms
+        {
+            return Ok(Some("the decision timeout"));
+        }
+        let (recorded, next) = (recorded.sequencer_addresses(), next.sequencer_addresses());
+        let put_back = self.cluster.nodes_with(crate::Role::Sequencer).find(|node| {
+            let (listed, next) = (node.address.as_ref(), next.get(node.replica));
+            roster.moved_sequencers.get(&(node.replica as u8)) == listed
+                && next == recorded.get(node.replica)
+                && next != listed
+        });
+        Ok(put_back.map(|node| node.name.as_str()))
     }
 
     /// The cluster's file goes first, so that a change which the consortium's file has is complete.

@@ -1,6 +1,7 @@
 //! An admission can be run again at any time, and that never costs a seed (bugs 115 and 331).
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -91,6 +92,26 @@ async fn older_records_do_not_take_a_member_out_of_the_clusters_file() {
     for change in ["set-timeout 30s", "admit bank-e"] {
         let refusal = failure(&mut ledger.command(&format!("govern {change} --key spare")));
         assert!(refusal.1.contains("lacks a change to bank-d"), "{refusal:?}");
+    }
+}
+
+/// Bug 285.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_do_they_put_back_a_timeout_or_the_address_that_a_sequencer_has_left() {
+    let ledger = Ledger::start().await;
+    let cluster = || Cluster::load(ledger.0.dir()).unwrap();
+    let old: SocketAddr = cluster().nodes[1].address.as_ref().unwrap().parse().unwrap();
+    let moving = format!("move-sequencer sequencer-1 {}:{}", old.ip(), old.port() + 1000);
+    let changes = [("set-timeout 30s", "the decision timeout"), (&moving, "sequencer-1")];
+    for (number, (change, what)) in changes.into_iter().enumerate() {
+        ledger.copy("governance", &format!("spare-{number}"));
+        ledger.run(&format!("govern {change}"));
+        let (before, next) = (cluster(), "govern add-party fund --host central-bank --json");
+        let output = ledger.command(&format!("{next} --key spare-{number}")).output().unwrap();
+        assert_eq!(cluster().nodes, before.nodes);
+        assert_eq!(cluster().decision_timeout_ms, 30_000);
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(said.contains(&format!("lacks a change to {what}")), "{said}");
     }
 }
 
