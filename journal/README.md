@@ -133,6 +133,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 280: [the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)
 - 281: [the console could not revoke a mandate at a node that lagged](281-the-console-could-not-revoke-at-a-node-that-lagged.md)
 - 282: [after `resume-log`, a replica confirmed a grant that its twin then revoked](282-a-grant-was-answered-and-then-undone.md)
+- 283: [the console forgot the id of a send that it could not confirm](283-the-console-forgot-an-unconfirmed-id.md)
+- 284: [a restart made a replica forget which backups were its own](284-a-restart-forgot-which-backups-were-its-own.md)
+- 285: [older records put a timeout or a sequencer's address back into the cluster's file](285-older-records-put-a-setting-back.md)
+- 286: [a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
 - 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
 - 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
 - 290: [the real object store does not halt sequencers that went on from old disks](290-the-real-store-does-not-halt-old-disks.md)
@@ -243,6 +247,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)
 - 481: [a restart made a node forget that it had lost its records of revocations](481-a-restart-hid-that-both-records-were-lost.md)
 - 482: [an old disk's journal of revocations outranked a damaged copy in the object store](482-an-old-disk-outranked-a-damaged-copy.md)
+- 483: [a damaged journal of revocations passed for whole](483-a-damaged-journal-passed-for-whole.md)
+- 484: [a listing showed a revocation before it had been kept](484-a-listing-showed-a-revocation-too-soon.md)
 - 488: [a token's connections were not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 

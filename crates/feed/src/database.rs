@@ -11,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
-use tokio_postgres::config::{LoadBalanceHosts, SslMode};
+use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -52,12 +52,7 @@ impl DatabaseConfig {
             let why = "its address asks for TLS, which needs --database-authority";
             return Err(FeedError::Refused(why.into()));
         }
-        connection
-            .ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require })
-            .application_name("harbourline feed")
-            .connect_timeout(PATIENCE)
-            .tcp_user_timeout(PATIENCE)
-            .keepalives_idle(PATIENCE);
+        connection.ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require });
         let tls = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the provider has them")
@@ -65,6 +60,39 @@ impl DatabaseConfig {
             .with_no_client_auth();
         Ok(Self { connection, tls: MakeRustlsConnect::new(tls) })
     }
+}
+
+/// The same address with its hosts rotated, and the feed's own settings. The library can only add hosts, so the rest is copied.
+fn beginning_with(address: &Config, first_host: usize) -> Config {
+    fn rotated<T>(list: &[T], by: usize) -> impl Iterator<Item = &T> {
+        list.iter().cycle().skip(by % list.len().max(1)).take(list.len())
+    }
+    let mut next = Config::new();
+    for host in rotated(address.get_hosts(), first_host) {
+        match host {
+            Host::Tcp(name) => next.host(name),
+            Host::Unix(path) => next.host_path(path),
+        };
+    }
+    rotated(address.get_hostaddrs(), first_host).for_each(|it| _ = next.hostaddr(*it));
+    rotated(address.get_ports(), first_host).for_each(|it| _ = next.port(*it));
+    address.get_user().map(|it| next.user(it));
+    address.get_password().map(|it| next.password(it));
+    address.get_dbname().map(|it| next.dbname(it));
+    address.get_options().map(|it| next.options(it));
+    address.get_keepalives_interval().map(|it| next.keepalives_interval(it));
+    address.get_keepalives_retries().map(|it| next.keepalives_retries(it));
+    next.ssl_mode(address.get_ssl_mode())
+        .ssl_negotiation(address.get_ssl_negotiation())
+        .channel_binding(address.get_channel_binding())
+        .target_session_attrs(address.get_target_session_attrs())
+        .load_balance_hosts(address.get_load_balance_hosts())
+        .keepalives(address.get_keepalives())
+        .application_name("harbourline feed")
+        .connect_timeout(PATIENCE)
+        .tcp_user_timeout(PATIENCE)
+        .keepalives_idle(PATIENCE);
+    next
 }
 
 pub struct Database {
@@ -79,17 +107,14 @@ impl Database {
     /// Creates the tables if they are not there. `founded` tells this ledger from any other.
     ///
     /// Of several hosts in the address, one that is frozen would keep the later ones from being
-    /// tried. So after a timeout they are to be tried `in_any_order`.
+    /// tried. So each timeout is to move the `first_host` on by one.
     pub async fn open(
         config: &DatabaseConfig,
-        in_any_order: bool,
+        first_host: usize,
         party: &Party,
         founded: Offset,
     ) -> Result<Self, FeedError> {
-        let mut address = config.connection.clone();
-        if in_any_order {
-            address.load_balance_hosts(LoadBalanceHosts::Random);
-        }
+        let address = beginning_with(&config.connection, first_host);
         let (mut client, connection) = address.connect(config.tls.clone()).await?;
         let connection = JoinSet::from_iter([connection]);
         // A feed whose machine has vanished must not keep the next one waiting for its locks.

@@ -76,8 +76,8 @@ impl Feed {
         let client = Client::connect(&self.profile).await?;
         let source = Source { client, party: &self.party, is_delayed: AtomicBool::new(false) };
         let founded = source.client.public_keys().await?.eras.into_keys().next();
-        let (founded, in_any_order) = (founded.unwrap_or_default(), patience.has_run_out());
-        let opening = Database::open(&self.database, in_any_order, &self.party, founded);
+        let (founded, first_host) = (founded.unwrap_or_default(), patience.times_run_out());
+        let opening = Database::open(&self.database, first_host, &self.party, founded);
         let mut database = patience.wait_for(opening).await?;
         loop {
             tracing::info!(party = %self.party, after = %database.offset(), "feeding");

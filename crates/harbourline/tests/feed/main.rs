@@ -374,6 +374,18 @@ async fn a_feed_that_is_far_behind_catches_up_under_its_tokens_quota() {
 }
 
 /// The database's machine still acknowledges every packet, so TCP sees nothing wrong.
+/// Bug 286. In a random order, it would seldom begin with the one that answers.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_turns_from_a_frozen_host_to_the_next_in_its_address() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (address, mut command) = (office.database.address(), office.command("bank-c"));
+    let never_accepts = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let frozen = format!(" host=127.0.0.1 port={} ", never_accepts.local_addr().unwrap().port());
+    command.env("HARBOURLINE_DATABASE", format!("{frozen}{address}{}", frozen.repeat(60)));
+    let _feed = Feed(command.spawn().unwrap());
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_gives_up_a_connection_on_which_the_database_has_frozen() {
     let office = BackOffice::open(&support::consortium(3)).await;
