@@ -141,7 +141,9 @@ def repeated_mandate(api, trading, rng):
     grant["expires_at"] = now + api.patiently(10**7)
 
     def granted_after(node, **change):
-        api.call(node, grantor, "SetMandates", 15, grantor=grantor, **change)
+        for _ in range(api.patiently(2)):  # A change whose outcome is unknown may yet take effect, at any step after it.
+            if api.call(node, grantor, "SetMandates", 15, grantor=grantor, **change)[1] != "UNAVAILABLE":
+                break
         time.sleep(0.3)
         own = {"grantor": grantor, "grantee": BROKER, "min_offset": api.highest}  # The other replica may lag.
         return bool(api.call(node, grantor, "ListMandates", **own)[0].mandates)
