@@ -19,3 +19,7 @@ A machine whose wall clock is still behind when it wakes has a wrong clock, and 
 
 **When it was attacked.** A second reader tried members that wake late or with wrong clocks, a replica that is away, a change of leader on waking, and a hostile minority of members.
 Two cases left the time behind, which are bugs [161](161-a-denied-suspension-was-never-made-up.md) and [162](162-a-member-that-woke-late-traded-at-the-old-time.md).
+A third halted the log, which is [bug 164](164-time-that-was-made-up-outdated-the-stores-note.md).
+
+The simulator's members did not say the time at all, and now do. Its witness had let time jump only to where every replica's clock has got, which the members' word for an absent replica overrules, as in seed 3082.
+It now also accepts a jump that most replicas' clocks have reached, if that leaves the log nearer to the true time than it was. Its bounds on how far ahead or behind the log may be are unchanged.

@@ -96,6 +96,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 161: [a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - 162: [a member that woke later than the sequencers traded at the old time](162-a-member-that-woke-late-traded-at-the-old-time.md)
 - 163: [an upload took the archive's reserve back before pruning had used it](163-an-upload-took-the-reserve-back.md)
+- 164: [time that was made up made the object store's last note look old](164-time-that-was-made-up-outdated-the-stores-note.md)
 - 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
 - 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
 - 170: [a late message started the log in the past](170-a-late-message-set-the-time-back.md)

@@ -79,6 +79,8 @@ impl Replica {
         }
         (lost.asking_since, lost.is_refuted) = (None, false);
         self.clock.saw(now, time);
-        true
+        // Only what lies between two epochs is known to be time in which the log did not run.
+        self.leader.take().into_iter().for_each(|it| it.resign(None, &mut self.connections));
+        false
     }
 }

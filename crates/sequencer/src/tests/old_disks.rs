@@ -150,6 +150,19 @@ fn an_object_store_that_was_away_when_the_disks_were_copied_cannot_vouch_for_the
     halts_before_anything_new(&mut world, latecomer);
 }
 
+/// Bug 164. The power fails just after the machines have woken, and one participant stays away.
+#[test]
+fn time_that_was_made_up_does_not_make_the_stores_last_note_too_old_to_vouch() {
+    let (mut world, member) = running_with_two_members();
+    world.run_ms(1500);
+    world.store_is_away = true;
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 25);
+    assert!(world.paid_at(member) > world.true_time().plus(Duration::from_secs(20)));
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.store_is_away = false;
+    world.all_ready();
+}
+
 #[test]
 fn governance_can_have_a_log_go_on_for_which_no_witness_can_vouch() {
     let (mut world, member) = running_with_two_members();

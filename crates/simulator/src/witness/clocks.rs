@@ -57,8 +57,12 @@ impl Clocks {
         // Of five replicas one may be retired, and is then not asked for the time.
         let agreed = clocks[clocks.len() / 5];
         let passed = truth.since(earlier_truth);
+        // While a replica is away the members stand in for it, and agree if the jump brings the time nearer to theirs.
+        let was_behind = truth.since(earlier.plus(passed));
+        let is_nearer = ahead <= was_behind.min(clocks[clocks.len() / 2]) + MOST_AHEAD;
         require!(
             ahead <= agreed + MOST_AHEAD
+                || is_nearer
                 || time.since(earlier) <= passed + passed / STEERING_DIVISOR + MOST_BEHIND,
             "within {passed:?} the log's time jumps from {earlier} to {time}, which some clock has yet to reach"
         );
@@ -86,6 +90,9 @@ mod tests {
         clocks.set(0, at(60), at(0));
         clocks.set(1, at(60), at(0));
         assert!(!holds(&clocks, at(185)), "one clock is right");
+        clocks.behind = Duration::from_secs(10);
+        let from_behind = |time| clocks.check((at(90), at(100)), (time, at(125))).is_ok();
+        assert!(from_behind(at(135)) && !from_behind(at(136)), "it may only come nearer");
         clocks.set(2, at(60), at(0));
         assert!(holds(&clocks, at(185)));
     }

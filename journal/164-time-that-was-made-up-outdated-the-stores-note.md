@@ -1,0 +1,12 @@
+# Bug 164: time that was made up made the object store's last note look old
+
+**How it showed.** The simulator's seed 2612 showed it, once its members said the time. The log had just [made up lost time](291-time-stays-behind-after-a-suspension.md) when all sequencers lost power, and one participant stayed away.
+Every disk was whole, and the object store was there, but ordering halted until an operator came.
+
+**What caused it.** The store vouches for a log if that has run for at most 3 s since the last note. Only what lies between two epochs was left out of that, and the jump lay within one.
+
+**How it was fixed.** A leader that makes up time begins a new epoch with it.
+
+**Which test shows it.** `time_that_was_made_up_does_not_make_the_stores_last_note_too_old_to_vouch`, in `sequencer/src/tests/old_disks.rs`, which failed before the fix.
+
+**What it cost.** Members dial the leader again after such a jump, as they do after an election.
