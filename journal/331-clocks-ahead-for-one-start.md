@@ -22,3 +22,6 @@ and for up to 3 s more. If half of those that are up then have clocks that are h
 The disks, the messages and all clock readings are the same in both, so the replicas do the same in both. The first needs the jump, so the second gets it. A clock that counts from the boot begins afresh in both.
 Without a restart it would be no proof either, since it stands still while a virtual machine is paused. If most of the members that are up share the error, the few right ones look like members whose clocks are behind, and no minority may halt the ledger.
 Errors of up to two hours are within what the ledger allows between clocks, and are steered out in nine days.
+
+**When it was attacked.** A second reader tried it on real processes: an outage of three hours with no participant up and then with one of three, and wrong clocks on either side that were set without a restart
+(the scenario *clocks-confirm-lost-time*). The log went on at the right time in each case. By reading, no minority of members can hold it up, and a member's word counts only with its pinned certificate and its pass.

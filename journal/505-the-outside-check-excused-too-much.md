@@ -31,6 +31,7 @@ The forgery of I8 could be undone by a later receipt of the same id, and that of
 
 Two floods only set up their episodes, and on a busy machine they ran out of time before the backlog was full. That failed S11 in three runs, and left F6 untested in one. Their trades now have sixteen legs, and no limit has changed.
 The scenario *way-on-past-changes-of-governance* took the word of `resume-log` for what had been lost. It now reads that from the archive and the surviving replica first.
+A second reader accepted the floods: they only bring the fault about, and what must hold after it is unchanged. The scenario had taken the name of the last segment for the archive's end, though a segment is named for its start. It now reads the checkpoint's name.
 
 Most promises that nothing had checked now have a scenario. Those for L6 and I29 found [bug 290](290-the-real-store-does-not-halt-old-disks.md) and [bug 390](390-taken-instructions-starve-behind-new-ones.md).
 
