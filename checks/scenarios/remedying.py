@@ -2,20 +2,6 @@
 from support import *
 
 TIGHT = SMALL + "backlog_bytes = 1048576\n"
-CLOCKS = r"""
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static volatile long *ahead;
-__attribute__((constructor)) static void begin(void) { ahead = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("AHEAD"), O_RDONLY), 0); }
-int clock_gettime(clockid_t id, struct timespec *time) {
-    int failed = syscall(SYS_clock_gettime, id, time);
-    if (ahead && (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE)) time->tv_sec += *ahead;
-    return failed;
-}"""
 NEVER_SYNCS = r"""
 #include <pthread.h>
 #include <string.h>
@@ -138,29 +124,45 @@ def each_witness_ends_the_wait():
 
 
 @scenario
+def two_that_lost_touch_are_vouched_for():
+    """NO_LEADER"""
+    c, cash, a = funded(SMALL)
+    for remedy in "the store", "the participant", "the sequencer", "an empty disk":
+        gone = leader(c)
+        others = [node for node in SEQUENCERS if node != gone]
+        time.sleep(3), take_store_away(c), c.kill("bank-b")
+        c.send_signal(signal.SIGSTOP, *others), c.kill(gone), time.sleep(2), c.send_signal(signal.SIGCONT, *others)
+        waits_for(c, others, "another replica or a witness"), status_says(c, "NO_LEADER")
+        if remedy == "the store":
+            put_store_back(c)
+        elif remedy == "the participant":
+            c.start("bank-b")
+        else:
+            remedy == "an empty disk" and c.wipe(gone), c.start(gone)
+        must(until(lambda: all(c.health(node)["ready"] for node in others), 30), "after", remedy, unready(c))
+        remedy == "the store" or put_store_back(c)
+        c.start(*[node for node in c.nodes if node not in c.processes]), goes_on(c, remedy)
+    return "the store, the participant, the sequencer and its replacement each ended the wait"
+
+
+@scenario
 def clocks_confirm_lost_time():
     """NO_LEADER, N1. It needs a C compiler."""
     c, cash, a = funded()
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", c.root + "/clock.so", "-"], input=CLOCKS.encode(), check=True)
-    members = [node for node in c.nodes if node not in SEQUENCERS]
-    files = {side: os.open("%s/%s" % (c.root, side), os.O_CREAT | os.O_WRONLY) for side in ("sequencers", "members")}
-    set_clocks = lambda side, hours: os.pwrite(files[side], (hours * 3600).to_bytes(8, "little"), 0)
-
-    def start(side, *nodes):
-        os.environ.update(LD_PRELOAD=c.root + "/clock.so", AHEAD="%s/%s" % (c.root, side))
-        c.start(*nodes)
-        del os.environ["LD_PRELOAD"]
+    clocks, sides = Clocks(c), {"sequencers": SEQUENCERS, "members": [node for node in c.nodes if node not in SEQUENCERS]}
+    set_clocks = lambda side, hours: [clocks.skew(node, hours * 3600) for node in sides[side]]
+    start = lambda *nodes: [clocks.start(node) for node in nodes]
 
     def goes_on_at(hours, after):
         is_on_time = lambda: abs(c.health("bank-a").get("offset", 0) / 1e6 - time.time() - hours * 3600) < 5
         must(until(is_on_time, 30), "after", after, "the time is wrong", unready(c)), goes_on(c, after)
 
-    c.kill(*c.nodes), set_clocks("sequencers", 3), set_clocks("members", 3), start("sequencers", *SEQUENCERS)
-    waits_for(c, SEQUENCERS, "members to confirm the time"), start("members", "bank-b", *MEDIATORS)
+    c.kill(*c.nodes), set_clocks("sequencers", 3), set_clocks("members", 3), start(*SEQUENCERS)
+    waits_for(c, SEQUENCERS, "members to confirm the time"), start("bank-b", *MEDIATORS)
     must(until(lambda: all(c.health(node)["ready"] for node in SEQUENCERS), 30), "with one participant up", unready(c))
-    start("members", "central-bank", "bank-a"), goes_on_at(3, "an outage")
+    start("central-bank", "bank-a"), goes_on_at(3, "an outage")
     for wrong, hours in ("members", 6), ("sequencers", 6):
-        c.kill(*SEQUENCERS), set_clocks("sequencers", hours if wrong == "members" else 720), start("sequencers", *SEQUENCERS)
+        c.kill(*SEQUENCERS), set_clocks("sequencers", hours if wrong == "members" else 720), start(*SEQUENCERS)
         waits_for(c, SEQUENCERS, "clocks to be set"), set_clocks(wrong, hours), goes_on_at(hours, "setting the %s' clocks" % wrong)
     set_clocks("sequencers", 9), time.sleep(5), goes_on_at(6, "a step that the members deny")
     set_clocks("members", 9), goes_on_at(9, "they had set their clocks")
