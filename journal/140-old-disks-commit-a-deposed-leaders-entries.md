@@ -26,3 +26,5 @@ failed before, and so did `nothing_is_lost_before_the_offset_if_the_others_go_ba
 **What it cost.** After a stall of the leader, or of most of its followers, ordering goes on one round trip later. When a leader's process dies, ordering goes on no sooner than 130 ms and a round trip after the last answer to it.
 The figures for a killed leader in docs/performance.md are from before that. A vote is a few bytes longer.
 Since the last fix, a successor also needs one round trip for its first lease, which shows only after a hand-over. A link that suddenly becomes slower by more than 70 ms stops ordering for a round trip or two. A heartbeat and its answer are some 25 bytes longer.
+
+**A second reading** found no way to make two terms overlap, by reading or in storms of disasters. It did find that a deposed leader's entries, once old disks had committed them, made `resume-log` pass over the archive ([123](123-old-disks-passed-over-the-archive.md)).

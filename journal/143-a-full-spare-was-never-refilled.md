@@ -10,3 +10,5 @@ read from it was told `LOG_PRUNED` once the object store had been lost.
 **Which test shows it.** That test, which is unchanged.
 
 **What it cost.** Nothing.
+
+**A second reading**, of the code alone, found nothing. A replica whose room stays full never looks, and would have nowhere to put what it found.

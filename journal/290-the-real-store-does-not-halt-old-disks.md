@@ -11,3 +11,5 @@ A store that is swapped between that reading and the writing, which follows at o
 **Which tests show it.** `a_note_that_turns_up_under_a_running_leader_halts_the_log`, in the sequencer's crate, failed before the fix. `checks/breaches/290-the-real-store-does-not-halt-old-disks.py` found the promise broken in two runs of two, and now holds.
 
 **What it cost.** The leader makes one more listing each second, and a read for each replica that has ever led.
+
+**A second reading** found that this held only until the new branch had archived a segment, which is [bug 132](132-the-real-store-passed-for-an-older-copy.md).

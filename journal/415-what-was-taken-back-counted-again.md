@@ -72,3 +72,6 @@ The copies remain for changes that are made while the store is away. Each replic
 **What no fix can reach.** Suppose that the store is away from before a change until most disks are lost, and that the governor who resumes the log is not given the copy. The replicas, the store and that governor then hold just what they would if the change had never been made.
 Members cannot supply it, since each is sent only its own part. A copy whose proposal has lapsed counts for nothing by the governors' own word, so they must sign it again.
 Refusing changes while the store is away would leave stolen keys in force for as long, so the command warns instead.
+
+**A second reading of the governance half**, of the code alone, found that it rested on `resume-log` choosing the archive, which it did not always do ([123](123-old-disks-passed-over-the-archive.md), [124](124-an-order-rested-on-an-old-look.md) and
+[131](131-a-void-order-lost-commits-before-the-next-offset.md)). The changed tests assert what they did before, and the archive must now be away for them to lose a change at all.

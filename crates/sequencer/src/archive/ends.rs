@@ -134,7 +134,7 @@ impl Archive<'_> {
         Ok(End { base, position, heads: self.heads().await?, damaged })
     }
 
-    async fn heads(&self) -> Result<Vec<Position>, Error> {
+    pub(super) async fn heads(&self) -> Result<Vec<Position>, Error> {
         let mut heads = Vec::new();
         for replica in self.list(HEADS).await? {
             heads.extend(self.get_value::<Position>(&path(HEADS, replica)).await?);

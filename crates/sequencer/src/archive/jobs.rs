@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
-use stream::{Batch, MemberId, StreamError, Timestamp};
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::kept::Direction;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
@@ -56,6 +56,12 @@ pub enum Outcome {
     Refilled(Result<Stretch, String>),
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
+    /// In place of `End`, from a store that is refused as an older copy. Its notes are authentic all the
+    /// same, and it may be the real store, beside a log that has gone on from copies.
+    OlderCopy {
+        problem: String,
+        heads: Vec<Position>,
+    },
     /// Whether or not it worked. A store that fails is reported by the reviews.
     HeadNoted {
         is_disputed: bool,
@@ -120,8 +126,15 @@ impl Session {
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
         let Self { guard, key, directories } = self;
         let Local { boundary: local, lineage } = &*job.local;
-        let found = guard.check_against(store, local.at.0, local.at.0).await?;
-        let archive = Archive { store, guard, key, serial: found, directories, local, lineage };
+        let under = |serial| Archive { store, guard, key, serial, directories, local, lineage };
+        let found = match guard.check_against(store, local.at.0, local.at.0).await {
+            Err(error) if matches!(job.task, Task::FindEnd) && WrongStore::is_older(&error) => {
+                let heads = under(guard.serial(store).await?).heads().await?;
+                return Ok(Outcome::OlderCopy { problem: report(error.into()), heads });
+            }
+            found => found?,
+        };
+        let archive = under(found);
         match &job.task {
             Task::Store { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))

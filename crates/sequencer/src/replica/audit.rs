@@ -91,7 +91,7 @@ pub struct Audit {
     has_passed: bool,
     /// Once this question of [`Heads`] is reached, the log must hold what was found.
     check_at: Option<u64>,
-    /// A member's position that the log lacks, and the question at which that becomes a proof.
+    /// A member's position or an older copy's note that the log lacks, and the question at which that becomes a proof.
     claim: Option<(Position, u64)>,
     /// `None` while a job is out.
     note_at: Option<Duration>,
@@ -198,6 +198,16 @@ impl Replica {
             self.hear_the_members(now);
         } else if self.is_vouched_for_without_a_commit(now) {
             self.consensus.doubt.let_overwrite();
+        }
+    }
+
+    pub(super) fn hear_an_older_copy(&mut self, notes: &[Position]) {
+        let is_missing = |note: &&Position| {
+            note.offset > self.history.head.resumed.at
+                && matches!(self.history.place(**note), Placement::Missing { .. })
+        };
+        if let (None, Some(note)) = (self.audit.claim, notes.iter().find(is_missing)) {
+            self.audit.claim = Some((*note, self.heads.want()));
         }
     }
 

@@ -288,7 +288,10 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 Outcome::Reviewed(result) => {
                     assert_eq!(result.unwrap().findings.err(), Some(wanted.clone()))
                 }
-                Outcome::End(_) | Outcome::HeadNoted { .. } | Outcome::Refilled(_) => {
+                Outcome::End(_)
+                | Outcome::OlderCopy { .. }
+                | Outcome::HeadNoted { .. }
+                | Outcome::Refilled(_) => {
                     unreachable!("it was not asked for")
                 }
             }

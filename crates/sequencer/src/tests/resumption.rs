@@ -194,3 +194,24 @@ fn a_void_order_gives_up_nothing_before_the_offset_of_the_next() {
         assert_eq!(world.whole_log().contains(&"paid".to_owned()), is_archived);
     }
 }
+
+/// Bug 132. The branch that went on has archived a segment, so the real store passes for an older copy.
+#[test]
+fn a_real_store_that_is_refused_as_an_older_copy_still_bears_witness() {
+    let (mut world, member) = running(3, Retention::default());
+    let (copies, copy) = (copy_disks(&world), world.store.fork());
+    let paid = world.paid_at(member);
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    let real = std::mem::replace(&mut world.store, copy);
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, "forked");
+    world.run_ms(35_000);
+    world.store = real;
+    stays_halted(&mut world);
+
+    world.label_store(1);
+    assert!(world.resume_log() < paid);
+    assert_eq!(world.whole_log(), ["founding", "ready", "forked", "end"]);
+}

@@ -80,6 +80,12 @@ pub enum WrongStore {
     Changed,
 }
 
+impl WrongStore {
+    pub fn is_older(error: &Error) -> bool {
+        matches!(error, Error::Generic { source, .. } if matches!(source.downcast_ref(), Some(Self::Older)))
+    }
+}
+
 impl From<WrongStore> for Error {
     fn from(wrong: WrongStore) -> Self {
         Self::Generic { store: "label", source: wrong.into() }
