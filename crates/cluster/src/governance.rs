@@ -7,6 +7,7 @@
 //! nothing is recorded in the files that the log does not have.
 
 mod admission;
+mod archive_key;
 mod changes;
 mod governors;
 mod moving;
@@ -35,6 +36,7 @@ pub use self::moving::{Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
+pub use self::archive_key::rekey_archive;
 pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};

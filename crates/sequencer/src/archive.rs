@@ -20,6 +20,7 @@ mod key;
 mod layout;
 mod pruning;
 mod records;
+mod rekeying;
 mod reserve;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ use self::layout::{Chunk, Directory};
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Findings, Pruning};
 use self::records::{if_found, if_sound};
+pub use self::rekeying::{Rekeyed, rekey};
 use crate::checked;
 pub use crate::entry::Boundary;
 use crate::lineage::Lineage;
@@ -91,6 +93,10 @@ enum Error {
     Refused(object_store::Error),
     #[error("{0} belongs to another log; give each ledger an archive of its own")]
     Foreign(Path),
+    #[error(
+        "{object} is under another archive key, number {number}; see `harbourline rekey-archive --help`"
+    )]
+    OtherKey { object: Path, number: u32 },
 }
 
 struct Opened {

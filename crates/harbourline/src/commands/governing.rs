@@ -4,6 +4,7 @@ mod apply;
 mod govern;
 mod new_governor;
 mod new_keys;
+mod rekey_archive;
 mod report;
 mod wrap_keys;
 
@@ -24,6 +25,8 @@ pub enum Command {
     NewKeys(new_keys::Arguments),
     /// Make a governor's keys on its own machine
     NewGovernor(new_governor::Arguments),
+    /// Replace the key that authenticates the sequencers' archive, while all of them are stopped
+    RekeyArchive(rekey_archive::Arguments),
     /// Put a node's secrets under the key of a PKCS#11 token
     WrapKeys(wrap_keys::Wrap),
     /// Turn wrapped secrets back into plain files
@@ -37,6 +40,7 @@ impl Command {
             Self::Apply(arguments) => apply::run(arguments, output),
             Self::NewKeys(arguments) => new_keys::run(arguments, output),
             Self::NewGovernor(arguments) => new_governor::run(arguments, output),
+            Self::RekeyArchive(arguments) => rekey_archive::run(arguments, output),
             Self::WrapKeys(arguments) => wrap_keys::wrap(arguments, output),
             Self::UnwrapKeys(arguments) => wrap_keys::unwrap(arguments, output),
         }

@@ -192,15 +192,38 @@ async fn a_replicas_stolen_key_opens_nothing_once_it_has_been_replaced() {
     success(harbourline().args(["govern", "set-timeout", "30s", "--dir"]).arg(market.dir()));
 }
 
-#[test]
-#[should_panic(expected = "known issue 427")]
-fn a_robbed_replicas_key_to_the_archive_is_replaced_too() {
-    let test = TestCluster::init(&crate::support::consortium(3));
-    let file = test.cluster().node_dir("sequencer-1").join("keys/archive.key");
-    let stolen = std::fs::read(&file).unwrap();
-    let words = ["govern", "rekey-sequencer", "sequencer-1"];
-    success(harbourline().env("HARBOURLINE_DIR", test.dir()).args(words));
-    assert!(std::fs::read(&file).unwrap() != stolen, "known issue 427");
+/// Bug 427.
+#[tokio::test]
+async fn a_robbed_replicas_key_to_the_archive_is_replaced_too() {
+    let market = crate::market_of(&crate::support::eager(crate::support::consortium(3))).await;
+    let names = ["sequencer-0", "sequencer-1", "sequencer-2"];
+    let files = names.map(|name| market.cluster().node_dir(name).join("keys/archive.key"));
+    let stolen = std::fs::read(&files[1]).unwrap();
+    let rekey = || {
+        let mut command = harbourline();
+        command.arg("rekey-archive").arg(market.cluster().node_file(names[0]));
+        command
+    };
+    let archived = async |through: u64| {
+        let is_archived = async || {
+            let ends = std::fs::read_dir(market.cluster().objects_dir().join("archive/ends")).ok()?;
+            let mut times = ends.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+            times.find(|time: &u64| *time >= through)
+        };
+        eventually("the archive has the payment", is_archived).await;
+    };
+    archived(pay(&market, "t1").await.offset.0).await;
+    assert!(failure(&mut rekey()).1.contains("Stop every sequencer"));
+
+    names.iter().for_each(|name| market.nodes.kill(name).unwrap());
+    let rekeyed = success(&mut rekey());
+    assert!(rekeyed["objects"].as_u64() > Some(0) && rekeyed["damaged"] == serde_json::json!([]));
+    let key = std::fs::read(&files[0]).unwrap();
+    assert_ne!(key, stolen);
+    files[1..].iter().for_each(|file| std::fs::write(file, &key).unwrap());
+    futures::future::join_all(names.map(|name| market.bring_up(name))).await;
+    archived(pay(&market, "t2").await.offset.0).await;
+    assert!(names.iter().all(|name| !market.log(name).contains("another archive key")));
 }
 
 /// Bug 460.

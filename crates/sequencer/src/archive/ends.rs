@@ -23,9 +23,9 @@ use crate::entry::{Base, RegistryChange, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
-const ENDS: &str = "ends";
-const HEADS: &str = "heads";
-const REGISTRIES: &str = "registries";
+pub(super) const ENDS: &str = "ends";
+pub(super) const HEADS: &str = "heads";
+pub(super) const REGISTRIES: &str = "registries";
 const ABANDONED: &str = "abandoned";
 /// How often, in the log's time, the registry is read back, so that damage is mended before it is needed.
 const SCRUB_EVERY: Duration = Duration::from_secs(10);

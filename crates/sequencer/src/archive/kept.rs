@@ -21,7 +21,7 @@ use super::pruning::REQUESTS_IN_FLIGHT;
 use super::records::if_found;
 use super::{Archive, Backups, Boundary, Error, Opened, Pruning, Stretch, is_covered};
 
-const KEPT: &str = "kept";
+pub(super) const KEPT: &str = "kept";
 /// An object that is smaller is absorbed by the next, or each round of pruning would leave one.
 const ABSORBED_BYTES: u64 = 64 << 10;
 

@@ -3,6 +3,9 @@
 //! A record is checksummed as on a disk, and ends in a keyed BLAKE3 hash of its value and its
 //! [`Place`]. So it cannot be altered, nor moved to another object or another part of one. The key is
 //! in each sequencer's `keys` folder, so it outlasts every data disk, and the store never sees it.
+//!
+//! A record also has the number of its key. One under another key than a replica's own is an error, and
+//! never damage, so a replica that has missed a [replacement](super::rekeying) gives nothing up for lost.
 
 use std::path::Path as FilePath;
 
@@ -12,15 +15,22 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shell::NodeError;
 use shell::secret::Secret;
-use shell::version::{self, Mismatch, Version};
+use shell::version::{self, Version};
 use stream::Position;
 
-use super::ARCHIVE;
+use super::{ARCHIVE, Error};
 use crate::checked;
+
+/// A record ends in its key's number, that number's complement, and 24 bytes of the keyed hash.
+const TRAILER_BYTES: usize = 32;
 
 /// The secret that one ledger's sequencers share.
 #[derive(Clone)]
-pub struct Key([u8; blake3::KEY_LEN]);
+pub struct Key {
+    secret: [u8; blake3::KEY_LEN],
+    /// Zero for the founding's key. A later one's is drawn by chance, so two that were made apart differ.
+    number: u32,
+}
 
 /// Where a record belongs.
 #[derive(Clone, Copy)]
@@ -39,21 +49,36 @@ impl<'a> Place<'a> {
 
 impl Key {
     pub const fn new(secret: [u8; blake3::KEY_LEN]) -> Self {
-        Self(secret)
+        Self { secret, number: 0 }
     }
 
-    /// What its file holds: the secret, and a check value. Under a key that was damaged, or is another
+    pub fn successor(&self) -> Self {
+        let mut numbers = std::iter::repeat_with(rand::random);
+        let number = numbers.find(|it| ![0, self.number].contains(it)).expect("they never end");
+        Self { secret: rand::random(), number }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// What its file holds: the secret, a check value, and any number. Under a key that was damaged, or is another
     /// ledger's, a replica would take the whole archive for lost.
     pub fn to_file(&self, ledger: &str) -> String {
+        let number = if self.number == 0 { String::new() } else { format!(":{}", self.number) };
+        let checked = format!("{ledger}{number}");
         let check =
-            blake3::keyed_hash(&self.derive("harbourline archive check"), ledger.as_bytes());
-        format!("{}:{}", blake3::Hash::from_bytes(self.0).to_hex(), &check.to_hex()[..16])
+            blake3::keyed_hash(&self.derive("harbourline archive check"), checked.as_bytes());
+        let secret = blake3::Hash::from_bytes(self.secret).to_hex();
+        format!("{secret}:{}{number}", &check.to_hex()[..16])
     }
 
     pub fn load(path: &FilePath, ledger: &str) -> Result<Self, NodeError> {
         let text = Secret::read(path)?.text;
-        let secret = text.split_once(':').and_then(|(hex, _)| blake3::Hash::from_hex(hex).ok());
-        let key = secret.map(|secret| Self(secret.into()));
+        let mut fields = text.trim().split(':');
+        let secret = fields.next().and_then(|hex| blake3::Hash::from_hex(hex).ok());
+        let number = fields.nth(1).and_then(|it| it.parse().ok()).unwrap_or(0);
+        let key = secret.map(|secret| Self { secret: secret.into(), number });
         let why = "it is not the key of this ledger's archive, which every sequencer has";
         key.filter(|key| key.to_file(ledger) == text.trim())
             .ok_or_else(|| NodeError::bad_key_file(path, why))
@@ -61,22 +86,37 @@ impl Key {
 
     /// Appends one record.
     pub(super) fn put(&self, buffer: &mut Vec<u8>, place: Place, value: &impl Serialize) {
-        let value = postcard::to_stdvec(value).expect("our records serialise");
-        let mac = self.mac(place, &value);
-        checked::put(buffer, &[&Version::CURRENT.mark(), &value, mac.as_bytes()]);
+        self.put_bytes(buffer, place, &postcard::to_stdvec(value).expect("our records serialise"));
+    }
+
+    pub(super) fn put_bytes(&self, buffer: &mut Vec<u8>, place: Place, value: &[u8]) {
+        checked::put(buffer, &[&Version::CURRENT.mark(), value, &self.trailer(place, value)]);
     }
 
     /// `None` unless a sequencer of this ledger wrote the record for this very place.
     pub(super) fn take<T: DeserializeOwned>(
         &self,
+        bytes: Bytes,
+        place: Place,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.take_bytes(bytes, place)?.and_then(|value| postcard::from_bytes(&value).ok()))
+    }
+
+    pub(super) fn take_bytes(
+        &self,
         mut bytes: Bytes,
         place: Place,
-    ) -> Result<Option<T>, Mismatch> {
+    ) -> Result<Option<Bytes>, Error> {
         let Some(record) = checked::take(&mut bytes) else { return Ok(None) };
-        let parts = version::unmarked(&record, ARCHIVE)?.split_last_chunk::<{ blake3::OUT_LEN }>();
+        let parts = version::unmarked(&record, ARCHIVE)?.split_last_chunk::<TRAILER_BYTES>();
+        let Some((value, trailer)) = parts else { return Ok(None) };
+        let [number, complement] = [0, 1].map(|at| u32::from_le_bytes(trailer.as_chunks().0[at]));
+        if number == !complement && number != self.number {
+            return Err(Error::OtherKey { object: place.object.clone(), number });
+        }
         // A `blake3::Hash` is compared in constant time.
-        let authentic = parts.filter(|(value, mac)| self.mac(place, value) == **mac);
-        Ok(authentic.and_then(|(value, _)| postcard::from_bytes(value).ok()))
+        let is_authentic = blake3::Hash::from_bytes(self.trailer(place, value)) == *trailer;
+        Ok(is_authentic.then(|| record.slice_ref(value)))
     }
 
     /// Hides the key that authenticates positions, or brings it back. That never changes, so the pad
@@ -86,14 +126,16 @@ impl Key {
         position_key.iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
     }
 
-    fn mac(&self, place: Place, value: &[u8]) -> blake3::Hash {
+    fn trailer(&self, place: Place, value: &[u8]) -> [u8; TRAILER_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(&self.derive("harbourline archive record"));
         let context = (Version::CURRENT.0, place.object.as_ref(), place.section);
         postcard::to_io(&context, &mut hasher).expect("it serialises");
-        hasher.update(value).finalize()
+        let mut trailer = *hasher.update(value).finalize().as_bytes();
+        trailer[..8].copy_from_slice([self.number, !self.number].map(u32::to_le_bytes).as_flattened());
+        trailer
     }
 
     fn derive(&self, purpose: &str) -> [u8; blake3::KEY_LEN] {
-        blake3::derive_key(purpose, &self.0)
+        blake3::derive_key(purpose, &self.secret)
     }
 }

@@ -23,7 +23,7 @@ use super::{Archive, Error, Opened, SEGMENTS, path};
 use crate::entry::Boundary;
 
 pub(super) const PRUNED: &str = "pruned";
-const GAPS: &str = "gaps";
+pub(super) const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
 /// By weight. It is all in memory at once.
 const MAX_KEPT_AT_ONCE: u64 = 8 << 20;

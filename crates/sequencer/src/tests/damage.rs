@@ -27,7 +27,7 @@ use super::pruning::{
 };
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
-use crate::archive::{Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
+use crate::archive::{self, Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
 use crate::entry::{Base, Boundary, Checkpoint};
 use crate::lineage::{self, Lineage};
 use crate::{ConnectionId, checked};
@@ -163,6 +163,109 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();
     world.say(active, "end");
+}
+
+/// The same, once the segment has left the replicas' disks too.
+fn with_a_member_long_stopped() -> (World, usize, Path) {
+    let (mut world, active, segment) = with_a_stopped_member();
+    world.run_ms(stream::ONCE_WINDOW.as_millis() as u64 + 2000);
+    trade(&mut world, active, 3);
+    (world, active, segment)
+}
+
+/// Stops the replicas, and puts the archive under a new key. Returns the objects that are damaged.
+fn rekey(world: &mut World) -> Vec<String> {
+    (0..3).for_each(|replica| world.lose_power(replica));
+    let new = world.key.successor();
+    let old = std::mem::replace(&mut world.key, new.clone());
+    // The second run is as one that follows a crash.
+    let run = || block_on(archive::rekey(&world.store, LEDGER, &old, &new)).unwrap().damaged;
+    let (damaged, again) = (run(), run());
+    assert_eq!(damaged, again);
+    damaged
+}
+
+fn start_all(world: &mut World) {
+    (0..3).for_each(|replica| world.start(replica));
+}
+
+/// Bug 427.
+#[test]
+fn under_a_new_key_the_archive_serves_all_that_it_had_and_outlasts_every_disk() {
+    let (mut world, active, _) = with_a_member_long_stopped();
+    let read = world.members[active].position;
+    world.run_ms(2 * SMALL.segment_ms);
+    assert_eq!(rekey(&mut world), [""; 0]);
+    world.machines.iter_mut().for_each(|machine| machine.disk = FakeDisk::default());
+    start_all(&mut world);
+    stays_halted(&mut world);
+    world.members[active].is_frozen = true;
+    assert!(world.resume_log() >= read.offset);
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.until("it is read", |world| world.members[stopped].has_read("commit"));
+}
+
+/// Bug 427. The stolen key is the founding's.
+#[test]
+fn what_a_stolen_key_forges_after_its_replacement_is_never_served() {
+    let (mut world, _, segment) = with_a_member_long_stopped();
+    let before = get(&world, &segment);
+    rekey(&mut world);
+    // The thief's records claim the new key's number, and have its own key's hash.
+    let number = world.key.number();
+    put(&world, &segment, before);
+    forge(&world, &segment, |records| {
+        for record in records {
+            let at = record.len() - 32;
+            record[at..at + 8].copy_from_slice([number, !number].map(u32::to_le_bytes).as_flattened());
+        }
+    });
+    start_all(&mut world);
+    is_told_of_a_loss(&mut world);
+}
+
+/// Bug 427. Either the replicas have missed the replacement, or the store is a copy from before it.
+#[test]
+fn an_archive_under_another_key_is_neither_served_nor_given_up() {
+    for is_store_behind in [false, true] {
+        let (mut world, _, segment) = with_a_member_long_stopped();
+        let before = get(&world, &segment);
+        rekey(&mut world);
+        let new = world.key.clone();
+        match is_store_behind {
+            true => put(&world, &segment, before),
+            false => world.key = KEY,
+        }
+        start_all(&mut world);
+        let stopped = world.join_from_the_beginning(3, 0);
+        world.run_ms(10_000);
+        assert!(!world.members[stopped].has_read("commit"));
+        assert_eq!(world.members[stopped].lost_through, None);
+
+        (0..3).for_each(|replica| world.lose_power(replica));
+        block_on(archive::rekey(&world.store, LEDGER, &KEY, &new)).unwrap();
+        world.key = new;
+        start_all(&mut world);
+        world.until("it is read", |world| world.members[stopped].has_read("commit"));
+    }
+}
+
+/// Bug 427.
+#[test]
+fn a_new_key_authenticates_nothing_that_the_old_did_not() {
+    let (mut world, _, segment) = with_a_member_long_stopped();
+    forge(&world, &segment, |records| {
+        for record in records {
+            if let Some(at) = find(record, b"commit") {
+                record[at..at + 6].copy_from_slice(b"cancel");
+            }
+        }
+    });
+    assert_eq!(rekey(&mut world), [segment.to_string()]);
+    start_all(&mut world);
+    is_told_of_a_loss(&mut world);
+    let other = world.join_from_the_beginning(4, 0);
+    world.until("it is read", |world| world.members[other].has_read("reject"));
 }
 
 #[test]
