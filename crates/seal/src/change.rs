@@ -91,6 +91,12 @@ pub struct Nominee {
     pub keys: PublicKeys,
 }
 
+impl Nominee {
+    pub(crate) fn seat(&self) -> GovernorKeys {
+        GovernorKeys { key: Fingerprint(self.keys.signing), certificate: self.certificate }
+    }
+}
+
 impl Change {
     /// No vote or verdict can be on its way for longer than the longest decision timeout.
     pub const OVERLAPS: RangeInclusive<Duration> =
@@ -172,12 +178,12 @@ pub(crate) fn seat(
 ) -> Result<Council, Problem> {
     let mut governors = council.map(|it| it.governors).unwrap_or_default();
     governors.retain(|name, _| !remove.contains(name));
-    for Nominee { name, certificate, keys } in add {
+    for nominee @ Nominee { name, keys, .. } in add {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
         if name.is_empty() || name.len() > 64 || !name.chars().all(is_plain) {
             return Err(refused("A governor's name has up to 64 letters, digits, `-` and `_`"));
         }
-        let seat = GovernorKeys { key: Fingerprint(keys.signing), certificate: *certificate };
+        let seat = nominee.seat();
         if *governors.entry(name.clone()).or_insert(seat) != seat {
             return Err(refused(format!("There is already a governor {name}, with other keys")));
         }

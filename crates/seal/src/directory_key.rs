@@ -5,6 +5,9 @@
 //! every participant's announced keys. It derives from a secret that only governors have, so each of
 //! them makes the same bytes of one proposal. That change also carries the key before it, so the
 //! latest key opens all earlier changes for a newcomer.
+//!
+//! Nor is a change under a key that a governor who had been removed before it can derive. The first one
+//! after a removal has a new secret, which its drafter makes, and offers to the others who must sign.
 
 use bytes::Bytes;
 use commit::Keyring;
@@ -14,24 +17,26 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
+use stream::Charter;
 
-use crate::Directory;
+use crate::{Directory, Nominee};
 
 const KEY: Purpose = "harbourline directory key";
 const SECRET: Purpose = "harbourline directory secret";
+const NEXT_SECRET: Purpose = "harbourline next directory secret";
 const RANDOMNESS: Purpose = "harbourline directory key's randomness";
 
 /// The digest of the change that a key's first use follows. The founding's key has none.
 pub(crate) type KeyName = Option<Fingerprint>;
 
-/// What a governor is given as it is appointed. It comes from the founder's key, and never changes.
-#[derive(Serialize, Deserialize)]
+/// What a governor is given as it is appointed. The first comes from the founder's key.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DirectorySecret([u8; 32]);
 
 /// What a participant is given.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DirectoryKey {
-    name: KeyName,
+    pub(crate) name: KeyName,
     bytes: [u8; 32],
 }
 
@@ -46,19 +51,28 @@ pub(crate) struct OpenChange {
     /// In the first change under a key.
     pub(crate) key_before: Option<DirectoryKey>,
     pub(crate) delta: Directory,
+    /// All who have been given the secret, if that has changed.
+    pub(crate) holders: Option<Vec<Nominee>>,
 }
 
-/// Which key the directory is under, as anybody can tell from the log.
-#[derive(Clone, Copy, Default)]
+/// Which key the directory is under, and who can derive it.
+#[derive(Default)]
 pub(crate) struct KeyInUse {
     pub(crate) name: KeyName,
     /// A participant's keys have been retired since it was given out.
     pub(crate) is_spent: bool,
+    pub(crate) holders: Vec<Nominee>,
 }
 
 impl KeyInUse {
-    pub(crate) fn of(change: &[u8]) -> Result<Self, Malformed> {
-        Ok(Self { name: decode::<SealedChange>(change)?.key, is_spent: false })
+    /// Those of the holders who still govern.
+    pub(crate) fn seated<'a>(&'a self, charter: &'a Charter) -> impl Iterator<Item = &'a Nominee> {
+        let seat_of = |it: &Nominee| charter.council.as_ref()?.governors.get(&it.name).copied();
+        self.holders.iter().filter(move |it| seat_of(it) == Some(it.seat()))
+    }
+
+    pub(crate) fn needs_new_secret(&self, charter: &Charter) -> bool {
+        self.seated(charter).count() < self.holders.len()
     }
 }
 
@@ -67,7 +81,33 @@ impl DirectorySecret {
         Self(founder.own_key(SECRET).fingerprint(&[]))
     }
 
-    /// From the governors' part of a change, which has a copy for each one that it appoints.
+    /// The one that this governor brings in with a change that follows the change `last`.
+    pub(crate) fn next(drafter: &SecretKeys, last: Fingerprint) -> Self {
+        Self(drafter.own_key(NEXT_SECRET).fingerprint(&last.0))
+    }
+
+    /// Under the key that only those two governors share, so a former one can neither read nor make it.
+    pub(crate) fn offer(&self, from: &SecretKeys, to: &PublicKeys, last: Fingerprint) -> Bytes {
+        from.pair_with(to).cipher.encrypt(&encode(&(NEXT_SECRET, last)), &self.0).into()
+    }
+
+    pub(crate) fn among(
+        offers: &[Bytes],
+        from: &PublicKeys,
+        to: &SecretKeys,
+        last: Fingerprint,
+    ) -> Option<Self> {
+        let (cipher, context) = (to.pair_with(from).cipher, encode(&(NEXT_SECRET, last)));
+        offers.iter().find_map(|it| cipher.decrypt(&context, it).ok()?.try_into().ok()).map(Self)
+    }
+
+    /// The key of that change to the directory, if it derives from this secret.
+    pub(crate) fn key_of(&self, change: &[u8]) -> Option<DirectoryKey> {
+        let key = self.key(decode::<SealedChange>(change).ok()?.key);
+        key.decrypt(change).is_ok().then_some(key)
+    }
+
+    /// From the governors' part of a change, which has a copy for each one that it gives the secret to.
     pub(crate) fn open(part: &[u8], governor: &SecretKeys) -> Option<Self> {
         let copies: Vec<Bytes> = decode(part).ok()?;
         copies.iter().find_map(|copy| decode(&governor.open(SECRET, copy).ok()?).ok())
@@ -104,14 +144,18 @@ impl DirectoryKey {
 
     /// Opens the changes that are under this key or an earlier one. Both lists have the oldest first.
     pub fn open_changes(&self, changes: &[Bytes]) -> Vec<Directory> {
-        let (mut key, mut deltas) = (self.clone(), Vec::new());
+        self.open_whole(changes).into_iter().map(|it| it.delta).collect()
+    }
+
+    pub(crate) fn open_whole(&self, changes: &[Bytes]) -> Vec<OpenChange> {
+        let (mut key, mut opened) = (self.clone(), Vec::new());
         for change in changes.iter().rev() {
-            let Ok(OpenChange { key_before, delta }) = key.decrypt(change) else { continue };
-            key = key_before.unwrap_or(key);
-            deltas.push(delta);
+            let Ok(change) = key.decrypt(change) else { continue };
+            key = change.key_before.clone().unwrap_or(key);
+            opened.push(change);
         }
-        deltas.reverse();
-        deltas
+        opened.reverse();
+        opened
     }
 
     fn cipher(&self) -> SymmetricKey {

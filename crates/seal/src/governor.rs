@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use commit::Amended;
+use commit::codec::{decode, encode};
 use envelope::SecretKeys;
 use ledger::Problem;
 use shell::version::Mismatch;
 use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, Timestamp};
 
-use crate::directory_key::{DirectorySecret, KeyInUse, KeyName};
+use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
 use crate::{Change, Publication, Registry};
 
 /// A send that has not come back after this long has been lost, and is made again.
@@ -32,8 +34,10 @@ pub struct Governor {
     /// `None` until it has read its own appointment.
     secret: Option<DirectorySecret>,
     key_in_use: KeyInUse,
-    /// Changes to the directory that wait for that secret.
-    sealed: Vec<(KeyName, bytes::Bytes)>,
+    /// Changes to the directory that wait for that secret, or for a later one.
+    sealed: Vec<Bytes>,
+    /// The next secret, if the proposer of the next change has made it.
+    offered: Option<DirectorySecret>,
     changed_at: Timestamp,
     offset: Timestamp,
     head: Option<Timestamp>,
@@ -59,6 +63,7 @@ impl Governor {
             secret: None,
             key_in_use: KeyInUse::default(),
             sealed,
+            offered: None,
             changed_at,
             offset,
             head: None,
@@ -99,33 +104,61 @@ impl Governor {
             let change = Amendment::decode(&delivery.common);
             let Some(change) = change.filter(|it| earlier.charter.admits(it, at)) else { continue };
             let Amended { roster, directory } = earlier.after(&change, at)?;
-            if let Some(sealed) = directory
-                && let Ok(in_use) = KeyInUse::of(&sealed)
-            {
-                self.key_in_use = in_use;
-                self.sealed.push((in_use.name, sealed));
-            }
             let mut retired = roster.retired.iter().skip(earlier.retired.len());
-            self.key_in_use.is_spent |= retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
-            self.registry.roster = roster;
-            if self.secret.is_none() {
-                self.secret = DirectorySecret::open(&delivery.part, &self.keys);
+            let has_retired = retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
+            if let Some(sealed) = directory {
+                self.read_directory(sealed, &delivery.part);
             }
-            (self.changed_at, self.sent_until) = (at, Timestamp::ZERO);
+            self.key_in_use.is_spent |= has_retired;
+            self.registry.roster = roster;
+            (self.changed_at, self.sent_until, self.offered) = (at, Timestamp::ZERO, None);
         }
         self.offset = batch.through.offset;
-        match &self.secret {
-            // What the nodes pass over, a governor does too.
-            Some(secret) => {
-                for (name, sealed) in self.sealed.drain(..) {
-                    let change = secret.key(name).decrypt(&sealed);
-                    let _ = change.and_then(|it| self.registry.directory.amend(it.delta));
-                }
-            }
-            None if self.has_read_to_the_head() => return Err(Unreadable::WrongKey),
-            None => {}
+        if self.secret.is_none() && self.has_read_to_the_head() {
+            return Err(Unreadable::WrongKey);
         }
         Ok(())
+    }
+
+    /// A reader cannot check its `part` against the signatures, so a secret in it counts only if it opens the change.
+    fn read_directory(&mut self, change: Bytes, part: &[u8]) {
+        self.sealed.push(change.clone());
+        let secrets = self.secret.clone().into_iter().chain(DirectorySecret::open(part, &self.keys));
+        let mut opening = secrets.filter_map(|secret| Some((secret.key_of(&change)?, secret)));
+        let Some((key, secret)) = opening.next() else { return };
+        let in_use = &mut self.key_in_use;
+        (self.secret, in_use.name, in_use.is_spent) = (Some(secret), key.name, false);
+        for OpenChange { delta, holders, .. } in key.open_whole(&std::mem::take(&mut self.sealed)) {
+            // What the nodes pass over, a governor does too.
+            let _ = self.registry.directory.amend(delta);
+            if let Some(holders) = holders {
+                in_use.holders = holders;
+            }
+        }
+    }
+
+    /// `None` if it has no seat, and so must not know it.
+    fn next_secret(&self) -> Option<DirectorySecret> {
+        let (charter, own) = (&self.registry.roster.charter, self.keys.public());
+        self.key_in_use.seated(charter).find(|it| it.keys.sealing == own.sealing)?;
+        Some(self.offered.clone().unwrap_or_else(|| DirectorySecret::next(&self.keys, charter.last)))
+    }
+
+    /// What the other governors need in order to draft the next change just as this one does, if anything.
+    pub fn offer(&self) -> Option<Vec<u8>> {
+        let (charter, in_use) = (&self.registry.roster.charter, &self.key_in_use);
+        let next = self.next_secret().filter(|_| in_use.needs_new_secret(charter))?;
+        let copies = in_use.seated(charter).map(|it| next.offer(&self.keys, &it.keys, charter.last));
+        Some(encode(&Vec::from_iter(copies)))
+    }
+
+    /// Returns false unless a present governor has made that [`offer`](Self::offer) for the next change.
+    pub fn accept(&mut self, offer: &[u8]) -> bool {
+        let (charter, copies) = (&self.registry.roster.charter, decode::<Vec<Bytes>>(offer));
+        let copies = copies.unwrap_or_default();
+        self.offered = (self.key_in_use.seated(charter))
+            .find_map(|it| DirectorySecret::among(&copies, &it.keys, &self.keys, charter.last));
+        self.offered.is_some()
     }
 
     /// `None` if the registry has all of the change already. Call it once it has caught up.
@@ -137,7 +170,7 @@ impl Governor {
                 (&self.registry, &wanted),
                 change.overlap(),
                 change.nominees(),
-                (secret, self.key_in_use),
+                (secret, &self.key_in_use, self.next_secret().as_ref()),
             )
         };
         (wanted != self.registry).then(draft).transpose()

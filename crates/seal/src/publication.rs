@@ -32,24 +32,35 @@ pub fn sign(approval: &mut Approval, subject: Fingerprint, keys: &SecretKeys) {
 }
 
 impl Publication {
-    /// What takes a reader from `earlier` to `later`. `nominees` get the directory's secret. Its key goes to
-    /// newcomers, to a member that may have missed it under keys that were lost, and to all if it is new.
+    /// What takes a reader from `earlier` to `later`. `nominees` get the directory's secret, and all governors do
+    /// if it must give way to the `next`. Its key goes to newcomers, to a member that may have missed it under
+    /// keys that were lost, and to all if it is new.
     pub(crate) fn between(
         (earlier, later): (&Registry, &Registry),
         overlap: Duration,
         nominees: &[Nominee],
-        (secret, in_use): (&DirectorySecret, KeyInUse),
+        (secret, in_use, next): (&DirectorySecret, &KeyInUse, Option<&DirectorySecret>),
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
-        if !nominees.is_empty() {
-            let copies = nominees.iter().map(|it| secret.seal_for(&it.keys).map_err(refused));
+        let delta = Some(later.directory.changes_since(&earlier.directory));
+        let delta = delta.filter(|it| *it != Directory::default() || !nominees.is_empty());
+        let (mut key, mut key_before) = (secret.key(in_use.name), None);
+        let is_renewed = delta.is_some() && in_use.needs_new_secret(&before.charter);
+        let (secret, mut holders) = match (is_renewed, next) {
+            (false, _) => (secret, in_use.holders.clone()),
+            (true, Some(next)) => (next, in_use.seated(&before.charter).cloned().collect()),
+            (true, None) => return Err(refused("Only a present governor can draft that")),
+        };
+        holders.retain(|it| !nominees.contains(it));
+        holders.extend_from_slice(nominees);
+        let given = if is_renewed { &holders } else { nominees };
+        if !given.is_empty() {
+            let copies = given.iter().map(|it| secret.seal_for(&it.keys).map_err(refused));
             let copies: Vec<_> = copies.collect::<Result<_, _>>()?;
             parts.push((MemberId::GOVERNANCE, encode(&copies).into()));
         }
-        let delta = Some(later.directory.changes_since(&earlier.directory));
-        let delta = delta.filter(|it| *it != Directory::default());
-        let (mut key, mut key_before) = (secret.key(in_use.name), None);
-        if in_use.is_spent && delta.is_some() {
+        let holders = (!given.is_empty()).then_some(holders);
+        if is_renewed || in_use.is_spent && delta.is_some() {
             key_before = Some(std::mem::replace(&mut key, secret.key(Some(before.charter.last))));
         }
         for (id, member) in after.members.range(MemberId::FIRST_PARTICIPANT..) {
@@ -62,7 +73,7 @@ impl Publication {
         let (roster, policy) =
             (after != before).then(|| after.changes_since(before, overlap)).unzip();
         parts.extend(policy.map(|policy| (MemberId::SEQUENCER, encode(&policy).into())));
-        let directory = delta.map(|delta| key.encrypt(&OpenChange { key_before, delta }));
+        let directory = delta.map(|delta| key.encrypt(&OpenChange { key_before, delta, holders }));
         let council = after.charter.council.clone().filter(|_| after.charter != before.charter);
         let amendment = Amendment {
             previous: before.charter.last,
@@ -96,7 +107,7 @@ impl Registry {
     ) -> Result<Vec<Submission>, Problem> {
         let (secret, council) =
             (DirectorySecret::of(founder), seat(None, governors, &[], threshold)?);
-        let key = (&secret, KeyInUse::default());
+        let key = (&secret, &KeyInUse::default(), None);
         let (nothing, roster) = (Self::default(), self.roster.clone());
         let members =
             Self { roster: Roster { charter: Charter::default(), ..roster }, ..Self::default() };

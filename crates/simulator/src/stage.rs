@@ -190,7 +190,11 @@ impl Stage {
 
     /// Governance, once it has read all that the log holds.
     pub fn governor(&self) -> Governor {
-        let mut governor = Governor::new(keys(MemberId::GOVERNANCE));
+        self.governor_with(keys(MemberId::GOVERNANCE))
+    }
+
+    pub fn governor_with(&self, keys: SecretKeys) -> Governor {
+        let mut governor = Governor::new(keys);
         let stream = (self.log.iter()).filter_map(|it| {
             it.submission.delivery_to(MemberId::GOVERNANCE, it.sender, it.timestamp)
         });
@@ -208,10 +212,11 @@ impl Stage {
 
     /// The stage's sequencer checks no signatures, so the change is in the log even if they are too few.
     pub fn govern_with(&mut self, change: &Change, signers: &[SecretKeys]) -> Result<(), Problem> {
-        if let Standing::Send(submission) = self.governor().advance_with(change, signers)? {
+        let drafter = |stage: &Self| stage.governor_with(signers[0].clone());
+        if let Standing::Send(submission) = drafter(self).advance_with(change, signers)? {
             self.send(MemberId::GOVERNANCE, submission).expect("it has not expired");
         }
-        self.registry = self.governor().registry().clone();
+        self.registry = drafter(self).registry().clone();
         Ok(())
     }
 

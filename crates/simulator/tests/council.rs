@@ -192,12 +192,56 @@ fn an_instruction_waits_out_a_suspension_without_using_up_its_attempts() {
     }
 }
 
+fn add_party(name: &str) -> Change {
+    Change::AddParty { party: party(name), host: "b".into() }
+}
+
+fn reads(stage: &Stage, reader: SecretKeys, name: &str) -> bool {
+    stage.governor_with(reader).registry().directory.host(&party(name)).is_ok()
+}
+
+/// Bug 426.
 #[test]
-#[should_panic(expected = "known issue 426")]
 fn a_former_governor_with_a_copy_of_the_log_reads_no_later_names() {
+    let (mut stage, founder) = (two_of_three(), keys(MemberId::GOVERNANCE));
+    stage.govern_with(&add_party("later"), &["x", "y"].map(governor)).unwrap();
+    assert!(reads(&stage, founder.clone(), "a") && !reads(&stage, founder, "later"));
+    assert_eq!(stage.govern(&add_party("its-own")).unwrap_err().code, Code::InvalidRequest);
+
+    // `x` made the present secret, and drafts its own replacement.
+    let replace =
+        Change::SetGovernors { add: vec![nominee("w")], remove: vec!["x".into()], threshold: 2 };
+    stage.govern_with(&replace, &["x", "y"].map(governor)).unwrap();
+    stage.govern_with(&add_party("last"), &["w", "z"].map(governor)).unwrap();
+    assert!(reads(&stage, governor("x"), "later") && !reads(&stage, governor("x"), "last"));
+    for name in ["a", "later", "last"] {
+        assert!(["w", "y", "z"].iter().all(|it| reads(&stage, governor(it), name)), "{name}");
+        let at_a_node = stage.ask(&party("a"), |desk| desk.context().directory.host(&party(name)).map_err(Into::into));
+        at_a_node.unwrap();
+    }
+}
+
+/// Bug 426.
+#[test]
+fn governors_draft_the_same_new_secret_and_take_none_from_a_former_one() {
     let mut stage = two_of_three();
-    let change = Change::AddParty { party: party("later"), host: "b".into() };
-    stage.govern_with(&change, &["x", "y"].map(governor)).unwrap();
-    let former = stage.governor();
-    assert!(former.registry().directory.host(&party("later")).is_err(), "known issue 426");
+    stage.govern_with(&add_party("first"), &["x", "y"].map(governor)).unwrap();
+    let remove = |name: &str| Change::SetGovernors { add: vec![], remove: vec![name.into()], threshold: 2 };
+    let digest = |it: &seal::Governor| it.draft(&add_party("later")).unwrap().unwrap().digest();
+    assert_eq!(stage.governor_with(governor("x")).offer(), None);
+    stage.govern_with(&remove("z"), &["x", "y"].map(governor)).unwrap();
+    let [x, mut y, mut z] = ["x", "y", "z"].map(|it| stage.governor_with(governor(it)));
+    let offer = x.offer().unwrap();
+    assert!(z.offer().is_none() && !z.accept(&offer));
+    assert_ne!(digest(&x), digest(&y));
+
+    let last = x.registry().roster.charter.last;
+    let offered_by = |name| {
+        let context = commit::codec::encode(&("harbourline next directory secret", last));
+        let pair = governor(name).pair_with(&governor("y").public());
+        commit::codec::encode(&vec![pair.cipher.encrypt(&context, &[7; 32])])
+    };
+    assert!(y.accept(&offered_by("x")) && !y.accept(&offered_by("z")));
+    assert!(y.accept(&offer));
+    assert_eq!(digest(&x), digest(&y));
 }

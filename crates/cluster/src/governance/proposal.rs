@@ -44,6 +44,9 @@ enum Business {
         /// The last change to the registry when this one was proposed.
         after: Fingerprint,
         motion: Box<Motion>,
+        /// The proposer's [`Governor::offer`], in hexadecimal.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        offer: Option<String>,
     },
     Order(Order),
 }
@@ -120,9 +123,13 @@ impl Proposal {
                     None,
                 )
             }
-            Business::Change { after, motion } => {
-                let Governance { governor, .. } = Governance::open(cluster.clone(), folder).await?;
+            Business::Change { after, motion, offer } => {
+                let Governance { mut governor, .. } = Governance::open(cluster.clone(), folder).await?;
                 check_is_current(&governor, *after, self.valid_until)?;
+                if !accept(&mut governor, offer.as_deref()) {
+                    let message = "no present governor has made that proposal's `offer`. Have it proposed again.";
+                    return Err(ClusterError::config(message));
+                }
                 let subject = governor.draft(&motion.change)?.ok_or_else(in_force)?.digest();
                 let council = governor.council();
                 let signed_by = council.signers(subject, &approval).map(str::to_owned).collect();
@@ -164,8 +171,10 @@ impl Proposal {
             Business::Order(order) => {
                 orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
             }
-            Business::Change { after, motion } => {
+            Business::Change { after, motion, offer } => {
                 let mut governance = Governance::open(cluster, folder).await?;
+                // If that fails, the change is in force, or is stale, or its signatures do not hold.
+                accept(&mut governance.governor, offer.as_deref());
                 // Also if the registry has the change, since any governor may have sent that alone.
                 if let Some(subject) = paperwork_subject {
                     check_quorum(governance.council(), subject, &on_paperwork)?;
@@ -220,9 +229,14 @@ impl Governance {
     pub fn propose(self, motion: Motion, valid_for: Duration) -> Result<Proposal, ClusterError> {
         self.governor.draft(&motion.change)?.ok_or_else(in_force)?;
         let after = self.governor.registry().roster.charter.last;
-        let business = Business::Change { after, motion: motion.into() };
+        let offer = self.governor.offer().map(hex::encode);
+        let business = Business::Change { after, motion: motion.into(), offer };
         Ok(Proposal::new(&self.cluster, self.governor.offset().plus(valid_for), business))
     }
+}
+
+fn accept(governor: &mut Governor, offer: Option<&str>) -> bool {
+    offer.is_none_or(|text| hex::decode(text).is_ok_and(|offer| governor.accept(&offer)))
 }
 
 fn check_is_current(
