@@ -33,7 +33,9 @@ pub struct TokenQuota {
     pub calls_per_s: NonZero<u64>,
     /// Of its requests, and of what they make the node put into the log.
     pub bytes_per_s: NonZero<u64>,
-    /// It may run ahead of both rates by this many seconds' worth.
+    /// Of the answers to its reads, and of its updates. Beyond it they wait.
+    pub read_bytes_per_s: NonZero<u64>,
+    /// It may run ahead of each rate by this many seconds' worth.
     pub burst_seconds: NonZero<u64>,
     /// Of the requests that it has begun to send and not finished.
     pub unfinished_bytes: NonZero<u64>,
@@ -52,6 +54,7 @@ impl Default for TokenQuota {
         Self {
             calls_per_s,
             bytes_per_s,
+            read_bytes_per_s: NonZero::new(16 << 20).expect("it is not zero"),
             burst_seconds,
             unfinished_bytes,
             unsent_bytes,
@@ -70,6 +73,7 @@ impl TokenQuota {
         Self {
             calls_per_s: rate,
             bytes_per_s: rate,
+            read_bytes_per_s: rate,
             unfinished_bytes,
             unsent_bytes,
             connections,
@@ -124,8 +128,8 @@ pub struct Account(Option<Arc<Usage>>);
 struct Usage {
     quota: TokenQuota,
     opened: Instant,
-    /// Of calls, and of bytes.
-    buckets: Mutex<[LeakyBucket; 2]>,
+    /// Of calls, of bytes, and of bytes that are read.
+    buckets: Mutex<[LeakyBucket; 3]>,
     unfinished_bytes: AtomicU64,
     max_unfinished_bytes: AtomicU64,
     unsent_bytes: AtomicU64,
@@ -135,8 +139,8 @@ struct Usage {
 
 impl Usage {
     /// The buckets' clock, and the quota of each.
-    fn terms(&self) -> (Timestamp, [Quota; 2]) {
-        let rates = [self.quota.calls_per_s, self.quota.bytes_per_s];
+    fn terms(&self) -> (Timestamp, [Quota; 3]) {
+        let rates = [self.quota.calls_per_s, self.quota.bytes_per_s, self.quota.read_bytes_per_s];
         (Timestamp::ZERO.plus(self.opened.elapsed()), rates.map(|it| self.quota.at_rate(it)))
     }
 }
@@ -217,6 +221,22 @@ impl Account {
             let (now, quotas) = usage.terms();
             usage.buckets.lock()[1].add(now, quotas[1], bytes);
         }
+    }
+
+    /// Counts the answer to a read, whether or not it is then sent.
+    pub fn count_read(&self, bytes: usize) {
+        if let Some(usage) = &self.0 {
+            let (now, quotas) = usage.terms();
+            usage.buckets.lock()[2].add(now, quotas[2], bytes as u64);
+        }
+    }
+
+    /// How long a read must wait for what the caller has read so far. It need not ask again after that, so
+    /// a stream that is catching up starves none of the caller's other reads.
+    pub fn wait_to_read(&self) -> Option<Duration> {
+        let usage = self.0.as_ref()?;
+        let (now, quotas) = usage.terms();
+        usage.buckets.lock()[2].usage(now, quotas[2]).wait()
     }
 
     /// To be kept until the answer of a long read is in hand. `None` if there is no quota.

@@ -126,20 +126,23 @@ async fn a_token_cannot_have_the_node_hold_requests_that_it_never_finishes() {
     }
 }
 
+/// Bug 425. A slow machine only makes it easier to keep to the rate.
 #[tokio::test]
-#[should_panic(expected = "known issue 425")]
 async fn a_token_answers_for_what_it_reads() {
-    let (bytes_per_s, burst_seconds) = (figure(1), figure(10_000));
-    let test = market_with(TokenQuota { bytes_per_s, burst_seconds, ..Default::default() }).await;
-    let (greedy, mut bytes) = (Raw::connect(test.profile("pension-fund")).await, 0);
+    const BYTES_PER_S: usize = 5_000;
+    let (read_bytes_per_s, burst_seconds) = (figure(BYTES_PER_S as u64), figure(1));
+    let test = market_with(TokenQuota { read_bytes_per_s, burst_seconds, ..Default::default() }).await;
+    let greedy = Raw::connect(test.profile("pension-fund")).await;
     let ask = async || greedy.stub().get_registry(greedy.request(Default::default())).await;
     eventually("the node answers", async || ask().await.ok()).await;
-    loop {
-        match ask().await {
+    let (began, mut bytes) = (std::time::Instant::now(), 0);
+    while bytes < 4 * BYTES_PER_S {
+        let answer = in_time(ask()).await;
+        let allowed = BYTES_PER_S as f64 * (1.0 + began.elapsed().as_secs_f64());
+        assert!(bytes as f64 <= allowed, "it has been sent {bytes} bytes, of {allowed}");
+        match answer {
             Ok(answer) => bytes += prost::Message::encoded_len(answer.get_ref()),
-            Err(status) if status.code() == tonic::Code::ResourceExhausted => return,
-            Err(_) => {}
+            Err(status) => assert_ne!(status.code(), tonic::Code::ResourceExhausted),
         }
-        assert!(bytes < 100_000, "known issue 425: it has been sent {bytes} bytes");
     }
 }

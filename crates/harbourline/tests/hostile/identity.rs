@@ -70,22 +70,6 @@ async fn a_member_reads_only_its_own_stream() {
     assert_eq!(senders, [MemberId::GOVERNANCE; 2], "it gets the registry, and nothing else");
 }
 
-/// Nothing counts what a replica sends to a member, so this needs no long stream.
-#[tokio::test]
-#[should_panic(expected = "known issue 425")]
-async fn a_member_cannot_have_its_stream_sent_again_without_end() {
-    let market = market().await;
-    let through = pay(&market, "t1").await.offset;
-    let words = "govern set-quota bank-a --bytes-per-s 1 --burst-bytes 10000 --dir";
-    success(harbourline().args(words.split(' ')).arg(market.dir()));
-    let mut bytes = 0;
-    for _ in 0..100 {
-        let deliveries = stream_of(&market, "bank-a", through).await;
-        bytes += deliveries.iter().map(|it| it.common.len() + it.part.len()).sum::<usize>();
-        assert!(bytes < 50_000, "known issue 425: it has been sent {bytes} bytes");
-    }
-}
-
 #[tokio::test]
 async fn what_a_member_sends_arrives_as_its_own_and_each_recipient_gets_one_part() {
     let market = market().await;

@@ -62,6 +62,22 @@ impl Caller {
         self.claims.may_act(&party).map(|()| party)
     }
 
+    /// Holds a read back while the caller is beyond its `read_bytes_per_s`.
+    async fn pace(&self) -> Result<(), Problem> {
+        let Some(wait) = self.account.wait_to_read() else { return Ok(()) };
+        Box::pin(self.while_live(async {
+            tokio::time::sleep(wait).await;
+            Ok(())
+        }))
+        .await
+    }
+
+    fn admit_read(&self, answer: &impl Message) -> Result<(), Problem> {
+        let bytes = answer.encoded_len();
+        self.account.count_read(bytes);
+        self.unsent.admit(bytes)
+    }
+
     /// For whatever waits for an offset that the caller has named. A token must not reach a moment
     /// that comes after its expiry.
     async fn while_live<T>(
@@ -134,8 +150,11 @@ impl Service {
         request: Request<T>,
         handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
     ) -> Reply<M> {
-        self.serve(request, handle, |caller, answer: &M| caller.unsent.admit(answer.encoded_len()))
-            .await
+        let paced = |shared, caller: Caller, body| async move {
+            caller.pace().await?;
+            handle(shared, caller, body).await
+        };
+        self.serve(request, paced, |caller, answer: &M| caller.admit_read(answer)).await
     }
 
     async fn change<

@@ -16,6 +16,7 @@ use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::connections::{ConnectionId, Connections};
 use super::history::History;
+use super::rereading::Rereading;
 use super::roll::FAR_BEHIND;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
@@ -56,6 +57,10 @@ struct Reader {
     heartbeat: Duration,
     /// It is sent no batch before then.
     rests_until: Duration,
+    /// Where the log was when it subscribed.
+    head: Timestamp,
+    /// It has been made to wait for its member's quota, and is sent one batch after that, whatever others take.
+    has_waited: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +72,7 @@ pub struct Readers {
     /// Those who are due once they have rested.
     resting: BTreeSet<(Duration, ConnectionId)>,
     admitted_through: (u64, bool),
+    rereading: Rereading,
 }
 
 impl Readers {
@@ -181,6 +187,8 @@ impl Readers {
                 sent_at: Duration::ZERO,
                 heartbeat: HEARTBEAT,
                 rests_until: Duration::ZERO,
+                head,
+                has_waited: false,
             };
             self.readers.insert(connection, reader);
             self.due.insert(connection);
@@ -200,7 +208,8 @@ impl Readers {
             if now < reader.sent_at + reader.heartbeat || !connections.has_room(connection) {
                 continue;
             }
-            if reader.from < head && !reader.is_fetching {
+            let is_held = reader.has_waited && now < reader.rests_until;
+            if reader.from < head && !reader.is_fetching && !is_held {
                 self.due.insert(connection);
             } else {
                 reader.sent_at = now;
@@ -255,9 +264,23 @@ impl Readers {
             let (is_near, mut deliveries) =
                 (history.offset().since(reader.from) < NEAR_THE_HEAD, 0);
             while connections.has_room(connection) && !reader.is_fetching {
+                let (member, policy) = (reader.only_from.unwrap_or(reader.member), &history.policy);
+                if !reader.has_waited
+                    && (reader.only_from.is_some()
+                        || self.rereading.applies(member, reader.position.offset, reader.head))
+                    && let Some(wait) = self.rereading.wait(now, member, policy)
+                {
+                    (reader.has_waited, reader.rests_until) = (true, now.saturating_add(wait));
+                    self.resting.insert((reader.rests_until, connection));
+                    break;
+                }
                 if let Some(mut batch) = reader.next_batch(history) {
+                    reader.has_waited = false;
                     if let Some(sender) = reader.only_from {
                         batch.deliveries.retain(|it| it.sender == sender);
+                        self.rereading.count_through(now, member, Timestamp::MAX, &batch, policy);
+                    } else {
+                        self.rereading.count(now, member, reader.head, &batch, policy);
                     }
                     reader.may_begin_later &= batch.through.offset <= reader.from;
                     let after = std::mem::replace(&mut reader.position, batch.through);

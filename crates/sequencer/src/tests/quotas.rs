@@ -38,6 +38,39 @@ pub fn with_a_small_quota() -> World {
     world
 }
 
+/// Bug 425. Its quota is less than the least that it may read again, which is 16 MiB and 1 MiB a second.
+#[test]
+fn a_member_cannot_have_its_stream_sent_again_without_end() {
+    const MIB: usize = 1 << 20;
+    let mut world = World::new(3, Retention::default(), 0);
+    govern(&mut world, Terms { quota: Quota::new(1, 10_000), ..Terms::default() });
+    let [sender, live, twin] = [2, 3, 3].map(|id| world.join_from_the_beginning(id, 0));
+    (0..32).for_each(|_| world.send(sender, submission(Class::Starts, vec![0; MIB / 4], &[3])));
+    let say = |world: &mut World, text: &'static str| {
+        world.send(sender, submission(Class::Starts, text, &[3]));
+        world.until("its nodes have it", |it| [live, twin].iter().all(|at| it.members[*at].has_read(text)))
+    };
+    say(&mut world, "all of it");
+
+    let began = world.now;
+    let again = Vec::from_iter((0..10).map(|_| {
+        let reader = world.join_from_the_beginning(3, 0);
+        world.members[reader].cannot_scout = true;
+        reader
+    }));
+    world.run_ms(3000);
+    let read = again.iter().flat_map(|it| &world.members[*it].read);
+    let bytes: usize = read.map(|it| it.common.len()).sum();
+    // Each of the three replicas counts for itself, but only one or two have been asked.
+    let sources = std::collections::BTreeSet::from_iter(again.iter().map(|it| world.source_of(*it)));
+    let allowed = sources.len() * (16 + 8 + (world.now - began).as_secs() as usize + 2) * MIB;
+    assert!(bytes <= allowed && allowed < 80 * MIB, "it has been sent {bytes} bytes, of {allowed}");
+
+    assert!(say(&mut world, "news") < Duration::from_millis(100), "its live nodes were held back");
+    world.run_ms(70_000);
+    assert!(again.iter().all(|it| world.members[*it].has_read("news")), "a restore is stranded");
+}
+
 fn flood(world: &mut World, member: usize, junk: &Submission) {
     (0..500).for_each(|_| world.send(member, junk.clone()));
 }

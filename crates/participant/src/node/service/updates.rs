@@ -6,7 +6,6 @@ use std::sync::Arc;
 use api::{convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
 use ledger::{InstructionState, Offset, Party, Problem};
-use prost::Message;
 use stream::Abandoned;
 use tonic::Status;
 
@@ -63,6 +62,7 @@ impl Follower {
         } else {
             self.listener.wait().await;
         }
+        self.caller.pace().await?;
         self.caller.claims.may_read(&self.party)?;
         let (news, offset) = self.shared.ask(|desk| {
             // The stream of a slow client may outlast the history that it was showing.
@@ -83,7 +83,7 @@ impl Follower {
             allegements: convert_all(news.allegements),
             instructions: convert_all(news.instructions),
         };
-        self.caller.unsent.admit(batch.encoded_len())?;
+        self.caller.admit_read(&batch)?;
         Ok(batch)
     }
 }
