@@ -81,6 +81,11 @@ impl Keeper {
         self.archived_through = archived_through;
     }
 
+    /// The node has read to the head of the log, and the vault of each later turn has the keys that this took.
+    pub fn note_caught_up(&mut self) {
+        self.writer.exemptions.has_all_keys = true;
+    }
+
     /// Whether the next turn carries on with a backup or a restore, rather than beginning a backup.
     pub fn is_midway(&self) -> bool {
         self.ceiling.is_some()

@@ -29,6 +29,8 @@ pub struct Exemptions {
     doubted: Vec<Name>,
     /// The offsets of those that it kept only because they were pinned.
     spared: Vec<Timestamp>,
+    /// The node has been at the head of the log, so no catalog of its own is under keys that it lacks.
+    pub has_all_keys: bool,
 }
 
 impl Exemptions {
@@ -63,7 +65,7 @@ pub async fn tidy(
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
-    Exemptions { pinned, doubted, spared }: &mut Exemptions,
+    Exemptions { pinned, doubted, spared, has_all_keys }: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
     spared.clear();
@@ -71,8 +73,11 @@ pub async fn tidy(
     let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
     others.sort_by_key(|(name, _)| Reverse(name.rank()));
     // An old disk may be behind what the replica has promised.
-    if others.first().is_some_and(|(newest, _)| newest.rank() > tip.rank()) {
-        return Ok(());
+    // But whoever can write to the store can plant a name, so one that does not open is treated as any damaged catalog is.
+    for (newer, _) in others.iter().take_while(|(it, _)| it.rank() > tip.rank()) {
+        if !*has_all_keys || !matches!(vault.open(newer).await?, Err(Damage::Altered(_))) {
+            return Ok(());
+        }
     }
     // Nothing goes before there is a backup of the log as it has gone on.
     if listing.abandoned.iter().any(|it| it.replica == tip.replica && it.offset > tip.offset) {
@@ -82,9 +87,15 @@ pub async fn tidy(
     // The runs whose parts are all wanted.
     let (mut kept, mut is_full) = (runs.to_vec(), false);
     let doubted_before = std::mem::take(doubted);
-    for (age, (name, catalog_bytes)) in (1..).zip(others) {
+    let planted = others.iter().filter(|(it, _)| it.rank() > tip.rank()).count();
+    for (place, (name, catalog_bytes)) in (1usize..).zip(others) {
+        let age = place.saturating_sub(planted);
         let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
         let older = if is_full && !is_pinned { None } else { Some(vault.get(name, &kept).await?) };
+        // It goes only if it has failed to open twice.
+        if name.rank() > tip.rank() && !matches!(older, Some(Err(Damage::Altered(_)))) {
+            return Ok(());
+        }
         if matches!(older, Some(Err(Damage::Unreadable(_)))) && !doubted_before.contains(name) {
             doubted.push(*name);
             continue;

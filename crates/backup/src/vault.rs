@@ -385,7 +385,7 @@ impl Vault {
         Ok(self.open(name).await?.and_then(|it| postcard::from_bytes(&it).map_err(altered)))
     }
 
-    async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
+    pub(crate) async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
         let ciphertext = match self.read(&self.path(name.to_path()), None).await? {
             Ok(ciphertext) => ciphertext,
             Err(damage) => return Ok(Err(damage)),

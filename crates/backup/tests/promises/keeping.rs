@@ -486,3 +486,42 @@ fn a_backup_within_the_archive_stays_once_a_twin_has_given_up_its_anchor_for_it(
     let offsets = Vec::from_iter(objects.ending_in("backup").into_iter().map(offset));
     assert!(offsets.iter().any(|it| (15..=20).contains(it)), "{offsets:?}");
 }
+
+/// Bug 428. Until the node has caught up, such a catalog may be its own, under keys that it has yet to be given.
+#[test]
+fn a_catalog_that_was_planted_without_the_keys_does_not_stop_the_tidying() {
+    for key_epoch in ["", "-9"] {
+        let (objects, mut replica, _) = twins();
+        replica.work(3).unwrap();
+        let first = objects.ending_in("backup").remove(0);
+        let (folder, name) = first.as_ref().rsplit_once('/').unwrap();
+        let name = format!("{folder}/1{}", name[1..].replacen('.', &format!("{key_epoch}."), 1));
+        let planted = Path::from(name);
+        objects.write(&planted, objects.read(&first));
+        let mut is_kept_after_work = |is_caught_up| {
+            if is_caught_up {
+                replica.keeper.note_caught_up();
+            }
+            (0..300).for_each(|_| _ = replica.work(3).unwrap());
+            [&first, &planted].map(|it| objects.ending_in("backup").contains(it))
+        };
+        assert_eq!(is_kept_after_work(false), [true; 2]);
+        assert_eq!(is_kept_after_work(true), [false; 2]);
+        assert_eq!(replica.node.restorable(), Some(1803));
+    }
+}
+
+/// Bug 428.
+#[test]
+fn an_old_disk_that_has_caught_up_still_deletes_nothing_of_a_later_backup() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let old = replica.node.copy_of_disk();
+    (0..20).for_each(|_| _ = replica.work(30).unwrap());
+    let stored = Vec::from_iter(objects.all().into_iter().map(|it| it.location));
+    replica.node.restart_on(old);
+    replica.restart();
+    replica.keeper.note_caught_up();
+    (0..30).for_each(|_| _ = replica.work(1));
+    assert!(stored.iter().all(|path| objects.all().iter().any(|it| it.location == *path)));
+}

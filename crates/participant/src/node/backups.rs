@@ -182,6 +182,9 @@ async fn back_up(
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
+        if shared.is_serving() {
+            keeper.note_caught_up();
+        }
         // It is read before the flush, so that the backup is at least as late as it is.
         let Context { keyring, abandoned, .. } = serving.state.context();
         if !keeper.is_midway() {
