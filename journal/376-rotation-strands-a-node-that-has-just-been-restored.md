@@ -18,3 +18,7 @@ until the node has made another. That is among the README's limits, and an opera
 **A second reader** found that the first version wrote the record into bundles too, to which no node may write. `a_replaced_machine_comes_back_by_itself_with_every_commit` failed for that, and `records_last_backup` is now off there.
 The reader asked why `new-keys` does not vouch for that record when the disk is already lost. It was left so on purpose. An operator who suspects a break-in wipes the disk and keeps the keys, and only that operator knows whether the
 intruder could write to them. A reading also followed the writer, the tidying and the restore for a way to a forgery after a rotation, and found none: a catalog's hashes fix each block that a restore fetches, whichever key it is under.
+
+**This is still open for a node that runs from a bundle**, unless its operator sets `records_last_backup`. A third reader looked for another place for the record. The data folder is lost with the disk, and a thief can write
+to the object store and to the log as the node can, so [bug 465's argument](465-a-restored-forgery-gets-a-voucher.md) applies. It takes a second place that lasts, which only an operator can give. Nothing is lost meanwhile, as the node waits for `vouch_for`.
+`new_keys_vouch_for_that_backup_though_the_node_may_not_write_beside_its_seed` in `harbourline/tests/governance/forged_backups.rs` shows it, as an expected failure.

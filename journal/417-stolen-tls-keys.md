@@ -35,7 +35,7 @@ governors have, so all of them draft the same bytes. That change also carries th
 
 **Tests.** `retired_keys_do_not_open_later_changes_to_the_directory` in `simulator/tests/governance.rs` failed before. The test after it has a node that lacked its keys through two new keys of the directory.
 
-**Cost.** The format of the directory's changes is another. The log keeps one sealed key for each participant with each new key. A former governor keeps the secret, and with a copy of the log still reads later names.
+**Cost.** The format of the directory's changes is another. The log keeps one sealed key for each participant with each new key. A former governor kept the secret, which was [bug 426](426-a-former-governor-reads-later-names.md).
 
 ## A flood of handshakes
 

@@ -10,3 +10,5 @@ it could have done the same with large downloads and uploads, whose memory [bug 
 **Which test shows it.** `calls_that_a_tenant_hangs_up_on_count_against_it_until_the_disk_has_done_with_them` in `objects/tests/tenants/requests.rs` failed without the fix.
 
 **What it cost.** One more task for each call, and two for a download. A member's twins share the 32.
+
+**A second reader** checked by reading that each call takes its memory before its turn at the disk, and waits for none of it while it has a turn, so that the two bounds cannot deadlock.

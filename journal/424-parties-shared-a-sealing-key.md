@@ -10,3 +10,6 @@
 `a_retry_from_the_participants_own_profile_is_a_retry` in `harbourline/tests/api/trade_ids.rs` keeps what that key was for.
 
 **What it cost.** Adding `party` to a participant's profile, or taking it out of a party's, changes the key. A retry with hidden legs across that change gets `ID_CONFLICT`, and must ask for the outcome.
+
+**A second reader** looked for anything that an edited profile could lock up. Only clients have a sealing key, and use it only to seal a trade. No node, envelope in the log or backup needs it to be opened.
+The changed test in `init.rs` is stricter than the old one, which asserted the hole itself.

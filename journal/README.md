@@ -240,9 +240,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 422: [a listing's memory had no bound](422-a-listing-had-no-bound.md)
 - 423: [a deletion that was repeated took a later backup](423-a-deletion-was-repeated.md)
 - 424: [the parties of a node shared one sealing key](424-parties-shared-a-sealing-key.md)
-- 425: [reading counts against no quota](425-reading-has-no-quota.md)
-- 426: [a former governor reads later names](426-a-former-governor-reads-later-names.md)
-- 427: [the archive's key cannot be replaced](427-the-archives-key-cannot-be-replaced.md)
+- 425: [reading counted against no quota](425-reading-has-no-quota.md)
+- 426: [a former governor read later names](426-a-former-governor-reads-later-names.md)
+- 427: [the archive's key could not be replaced](427-the-archives-key-cannot-be-replaced.md)
+- 428: [a planted catalog stopped the tidying of backups](428-a-planted-catalog-stopped-the-tidying.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)

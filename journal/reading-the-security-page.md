@@ -1,7 +1,10 @@
 # Reading SECURITY.md against the code
 
 A reader who had written none of the fixes compared the page with its text at `544b398`, and its sections on the API, the object server, the directory and backups with the code. The primitives, the health port and most figures were looked up in the code too.
-What it says of the commit, of traffic and of a thief's votes has not been checked again, and neither have the advisories, though no package has changed since.
+The advisories have not been checked again, though no package has changed since.
+
+A second reader compared what it says of the commit and of traffic with the protocol's description and the classes of messages, and each row on a thief's votes with `theft.rs`, `missing_legs.rs` and the tests that are named for it.
+The table of traffic lacked two things, which it now has: a notice's priority shows that it cancels or revokes, and the object store sees when a member does so. A large envelope for everybody was said to be unlimited, but the quota counts each copy.
 
 ## Where it says less than it did
 
@@ -13,6 +16,10 @@ What it says of the commit, of traffic and of a thief's votes has not been check
 | Nothing was said of whoever is on the path to a sequencer | It sees which node is calling | The price of [a handshake that no flood crowds out](417-stolen-tls-keys.md#a-flood-of-handshakes) |
 | A health port names no trade | An alarm has the offset of a request that a thief approved | The alarm had it then too. The sequencer knows every offset, and no id or party is shown |
 
+The second reader judged these five. In the second and the last, the code does no less than it did, and the old sentence was untrue or loose. The third adds a wait that governance can end alone, and is the price of losing no leg.
+The other two are real changes, and were kept. Without the overdraft a member over its quota could not revoke. To hide the certificate, a node would need a public key of the replica before its first message, and it has only a hash of that.
+The old page had promised nothing of the path, where a node's address mostly says as much.
+
 ## The holes that it admits
 
 | hole | outcome |
@@ -20,9 +27,9 @@ What it says of the commit, of traffic and of a thief's votes has not been check
 | A listing's memory, and a tenant's calls, have no bound | Fixed: [422](422-a-listing-had-no-bound.md) and [421](421-a-tenant-hangs-up.md) |
 | A request to the object server can be repeated | Fixed for deletions: [423](423-a-deletion-was-repeated.md) |
 | A node's parties share a sealing key | Fixed: [424](424-parties-shared-a-sealing-key.md) |
-| Reading has no quota, at a replica or at an API | Open: [425](425-reading-has-no-quota.md) |
-| A former governor reads later names | Open: [426](426-a-former-governor-reads-later-names.md) |
-| The archive's key is not replaced | Open: [427](427-the-archives-key-cannot-be-replaced.md) |
+| Reading has no quota, at a replica or at an API | Fixed: [425](425-reading-has-no-quota.md) |
+| A former governor reads later names | Fixed: [426](426-a-former-governor-reads-later-names.md) |
+| The archive's key is not replaced | Fixed: [427](427-the-archives-key-cannot-be-replaced.md) |
 | A flood of handshakes takes time | A port must do some work to learn that a caller is a stranger, so only a firewall removes that |
 | A member vetoes, waits, feigns overload, or says that the books differ | An honest member can be in each of these states, and nobody else sees its data |
 | An issuer with a mandate gives many contracts | The party has agreed, and the sequencer must not see what a request makes |

@@ -30,13 +30,13 @@ use shell::{Authority, DataDir, Fingerprint};
 use stream::{Amendment, Approval, Council, Event, MemberId, Quota, StreamError, Submission};
 
 pub use self::admission::Application;
+pub use self::archive_key::rekey_archive;
 pub use self::governors::Candidate;
 use self::governors::{Credentials, not_governance};
 pub use self::moving::{Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
-pub use self::archive_key::rekey_archive;
 pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};

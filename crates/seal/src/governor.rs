@@ -123,7 +123,8 @@ impl Governor {
     /// A reader cannot check its `part` against the signatures, so a secret in it counts only if it opens the change.
     fn read_directory(&mut self, change: Bytes, part: &[u8]) {
         self.sealed.push(change.clone());
-        let secrets = self.secret.clone().into_iter().chain(DirectorySecret::open(part, &self.keys));
+        let secrets =
+            self.secret.clone().into_iter().chain(DirectorySecret::open(part, &self.keys));
         let mut opening = secrets.filter_map(|secret| Some((secret.key_of(&change)?, secret)));
         let Some((key, secret)) = opening.next() else { return };
         let in_use = &mut self.key_in_use;
@@ -141,14 +142,17 @@ impl Governor {
     fn next_secret(&self) -> Option<DirectorySecret> {
         let (charter, own) = (&self.registry.roster.charter, self.keys.public());
         self.key_in_use.seated(charter).find(|it| it.keys.sealing == own.sealing)?;
-        Some(self.offered.clone().unwrap_or_else(|| DirectorySecret::next(&self.keys, charter.last)))
+        Some(
+            self.offered.clone().unwrap_or_else(|| DirectorySecret::next(&self.keys, charter.last)),
+        )
     }
 
     /// What the other governors need in order to draft the next change just as this one does, if anything.
     pub fn offer(&self) -> Option<Vec<u8>> {
         let (charter, in_use) = (&self.registry.roster.charter, &self.key_in_use);
         let next = self.next_secret().filter(|_| in_use.needs_new_secret(charter))?;
-        let copies = in_use.seated(charter).map(|it| next.offer(&self.keys, &it.keys, charter.last));
+        let copies =
+            in_use.seated(charter).map(|it| next.offer(&self.keys, &it.keys, charter.last));
         Some(encode(&Vec::from_iter(copies)))
     }
 

@@ -216,7 +216,9 @@ fn a_former_governor_with_a_copy_of_the_log_reads_no_later_names() {
     assert!(reads(&stage, governor("x"), "later") && !reads(&stage, governor("x"), "last"));
     for name in ["a", "later", "last"] {
         assert!(["w", "y", "z"].iter().all(|it| reads(&stage, governor(it), name)), "{name}");
-        let at_a_node = stage.ask(&party("a"), |desk| desk.context().directory.host(&party(name)).map_err(Into::into));
+        let at_a_node = stage.ask(&party("a"), |desk| {
+            desk.context().directory.host(&party(name)).map_err(Into::into)
+        });
         at_a_node.unwrap();
     }
 }
@@ -226,7 +228,8 @@ fn a_former_governor_with_a_copy_of_the_log_reads_no_later_names() {
 fn governors_draft_the_same_new_secret_and_take_none_from_a_former_one() {
     let mut stage = two_of_three();
     stage.govern_with(&add_party("first"), &["x", "y"].map(governor)).unwrap();
-    let remove = |name: &str| Change::SetGovernors { add: vec![], remove: vec![name.into()], threshold: 2 };
+    let remove =
+        |name: &str| Change::SetGovernors { add: vec![], remove: vec![name.into()], threshold: 2 };
     let digest = |it: &seal::Governor| it.draft(&add_party("later")).unwrap().unwrap().digest();
     assert_eq!(stage.governor_with(governor("x")).offer(), None);
     stage.govern_with(&remove("z"), &["x", "y"].map(governor)).unwrap();

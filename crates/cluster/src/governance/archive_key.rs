@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use sequencer::archive::{Key, Rekeyed, rekey};
+use shell::Identity;
 use shell::secret::Secret;
 use shell::tls::Tls;
-use shell::Identity;
 
 use crate::files::{self, Readers};
 use crate::{ClusterError, NodeFile, RoleConfig};

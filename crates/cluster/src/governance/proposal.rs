@@ -124,7 +124,8 @@ impl Proposal {
                 )
             }
             Business::Change { after, motion, offer } => {
-                let Governance { mut governor, .. } = Governance::open(cluster.clone(), folder).await?;
+                let Governance { mut governor, .. } =
+                    Governance::open(cluster.clone(), folder).await?;
                 check_is_current(&governor, *after, self.valid_until)?;
                 if !accept(&mut governor, offer.as_deref()) {
                     let message = "no present governor has made that proposal's `offer`. Have it proposed again.";

@@ -131,7 +131,8 @@ async fn a_token_cannot_have_the_node_hold_requests_that_it_never_finishes() {
 async fn a_token_answers_for_what_it_reads() {
     const BYTES_PER_S: usize = 5_000;
     let (read_bytes_per_s, burst_seconds) = (figure(BYTES_PER_S as u64), figure(1));
-    let test = market_with(TokenQuota { read_bytes_per_s, burst_seconds, ..Default::default() }).await;
+    let test =
+        market_with(TokenQuota { read_bytes_per_s, burst_seconds, ..Default::default() }).await;
     let greedy = Raw::connect(test.profile("pension-fund")).await;
     let ask = async || greedy.stub().get_registry(greedy.request(Default::default())).await;
     eventually("the node answers", async || ask().await.ok()).await;

@@ -190,7 +190,8 @@ async fn a_robbed_replicas_key_to_the_archive_is_replaced_too() {
     };
     let archived = async |through: u64| {
         let is_archived = async || {
-            let ends = std::fs::read_dir(market.cluster().objects_dir().join("archive/ends")).ok()?;
+            let ends =
+                std::fs::read_dir(market.cluster().objects_dir().join("archive/ends")).ok()?;
             let mut times = ends.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
             times.find(|time: &u64| *time >= through)
         };

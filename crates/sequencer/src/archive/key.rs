@@ -131,7 +131,8 @@ impl Key {
         let context = (Version::CURRENT.0, place.object.as_ref(), place.section);
         postcard::to_io(&context, &mut hasher).expect("it serialises");
         let mut trailer = *hasher.update(value).finalize().as_bytes();
-        trailer[..8].copy_from_slice([self.number, !self.number].map(u32::to_le_bytes).as_flattened());
+        trailer[..8]
+            .copy_from_slice([self.number, !self.number].map(u32::to_le_bytes).as_flattened());
         trailer
     }
 

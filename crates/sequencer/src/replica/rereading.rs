@@ -69,5 +69,8 @@ impl Rereading {
 
 fn quota(member: MemberId, policy: &Policy) -> Option<Quota> {
     let Quota { bytes_per_s, burst_bytes } = policy.quota(member)?;
-    Some(Quota::new(bytes_per_s.get().max(LEAST_BYTES_PER_S), burst_bytes.get().max(LEAST_BURST_BYTES)))
+    Some(Quota::new(
+        bytes_per_s.get().max(LEAST_BYTES_PER_S),
+        burst_bytes.get().max(LEAST_BURST_BYTES),
+    ))
 }

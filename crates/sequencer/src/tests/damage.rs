@@ -217,7 +217,8 @@ fn what_a_stolen_key_forges_after_its_replacement_is_never_served() {
     forge(&world, &segment, |records| {
         for record in records {
             let at = record.len() - 32;
-            record[at..at + 8].copy_from_slice([number, !number].map(u32::to_le_bytes).as_flattened());
+            record[at..at + 8]
+                .copy_from_slice([number, !number].map(u32::to_le_bytes).as_flattened());
         }
     });
     start_all(&mut world);

@@ -48,7 +48,9 @@ fn a_member_cannot_have_its_stream_sent_again_without_end() {
     (0..32).for_each(|_| world.send(sender, submission(Class::Starts, vec![0; MIB / 4], &[3])));
     let say = |world: &mut World, text: &'static str| {
         world.send(sender, submission(Class::Starts, text, &[3]));
-        world.until("its nodes have it", |it| [live, twin].iter().all(|at| it.members[*at].has_read(text)))
+        world.until("its nodes have it", |it| {
+            [live, twin].iter().all(|at| it.members[*at].has_read(text))
+        })
     };
     say(&mut world, "all of it");
 
@@ -62,7 +64,8 @@ fn a_member_cannot_have_its_stream_sent_again_without_end() {
     let read = again.iter().flat_map(|it| &world.members[*it].read);
     let bytes: usize = read.map(|it| it.common.len()).sum();
     // Each of the three replicas counts for itself, but only one or two have been asked.
-    let sources = std::collections::BTreeSet::from_iter(again.iter().map(|it| world.source_of(*it)));
+    let sources =
+        std::collections::BTreeSet::from_iter(again.iter().map(|it| world.source_of(*it)));
     let allowed = sources.len() * (16 + 8 + (world.now - began).as_secs() as usize + 2) * MIB;
     assert!(bytes <= allowed && allowed < 80 * MIB, "it has been sent {bytes} bytes, of {allowed}");
 

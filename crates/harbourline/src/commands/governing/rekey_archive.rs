@@ -30,7 +30,8 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { file, from }: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let (key, rekeyed) = block_on(async { Ok(cluster::rekey_archive(&file, from.as_deref()).await?) })?;
+    let (key, rekeyed) =
+        block_on(async { Ok(cluster::rekey_archive(&file, from.as_deref()).await?) })?;
     let damaged = rekeyed.damaged.iter().map(|it| format!("{it} was damaged, and still is.\n"));
     let text = format!(
         "{}The archive's {} objects are under the key in {}. Give every sequencer that file, and start them.",
