@@ -13,4 +13,4 @@ An honest call may wait beyond its token's expiry, so an expired token's are clo
 
 **What it cost.** One pass over the connections twice a second. Others' calls on a shared connection end with it. A connection that began with a call without a token is closed once when its first token goes in one of those ways.
 
-**A second reader** followed a token's use through calls without a token, a change of token on one connection, and headers that outlast their body, by reading, and found no way to keep a dead token's share of the quota.
+**A second reader** got round it with [answers that have no body](429-unread-headers-outlived-their-token.md).

@@ -244,6 +244,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 426: [a former governor read later names](426-a-former-governor-reads-later-names.md)
 - 427: [the archive's key could not be replaced](427-the-archives-key-cannot-be-replaced.md)
 - 428: [a planted catalog stopped the tidying of backups](428-a-planted-catalog-stopped-the-tidying.md)
+- 429: [unread headers outlived their token](429-unread-headers-outlived-their-token.md)
+- 430: [a repeated deletion raced with a put](430-a-repeated-deletion-raced-with-a-put.md)
 - 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
 - 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)

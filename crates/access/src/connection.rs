@@ -14,12 +14,29 @@ use shell::Visit;
 
 use crate::{Account, Accounts, Unsent};
 
+/// HTTP/2 keeps about this many values of headers that it has written, for as long as the connection.
+const HEADERS_KEPT: usize = 4;
+
 /// One token's use of one connection. Each of its calls keeps this for as long as it holds memory.
 pub(crate) struct TokenUse {
     claims: Arc<Claims>,
     account: Account,
     /// The last sweep found it stale too, so its calls have had time to say why they end.
     was_stale: AtomicBool,
+    /// One clone for each [`HeldHeaders`].
+    headers: Arc<()>,
+}
+
+/// The headers or trailers of one answer, which can wait in the connection after their call has ended.
+pub(crate) struct HeldHeaders {
+    _token_use: Arc<TokenUse>,
+    _count: Arc<()>,
+}
+
+impl HeldHeaders {
+    pub(crate) fn of(token_use: &Arc<TokenUse>) -> Self {
+        Self { _token_use: token_use.clone(), _count: token_use.headers.clone() }
+    }
 }
 
 #[derive(Clone)]
@@ -45,7 +62,8 @@ pub(crate) fn caller(
         Some(LastCaller(last)) if Arc::ptr_eq(&last.claims, claims) => last.clone(),
         _ => {
             let (claims, account, was_stale) = (claims.clone(), account.clone(), false.into());
-            let token_use = Arc::new(TokenUse { claims, account, was_stale });
+            let token_use =
+                Arc::new(TokenUse { claims, account, was_stale, headers: Arc::new(()) });
             notes.get_or_insert_default::<TokenUses>().0.push(Arc::downgrade(&token_use));
             notes.insert(LastCaller(token_use.clone()));
             token_use
@@ -73,9 +91,12 @@ pub(crate) fn stranger(visit: &Visit) -> (Account, Option<Arc<TokenUse>>) {
 
 impl TokenUse {
     /// An honest call may wait beyond its token's expiry, so that counts only while others lack room.
-    fn is_stale(&self, has_calls: bool) -> bool {
-        let is_in_the_way = || self.claims.check_live().is_err() && self.account.is_crowded();
-        self.claims.is_revoked() || has_calls && (self.claims.is_withdrawn() || is_in_the_way())
+    fn is_in_the_way(&self) -> bool {
+        self.claims.check_live().is_err() && self.account.is_crowded()
+    }
+
+    fn held_headers(&self) -> usize {
+        Arc::strong_count(&self.headers) - 1
     }
 }
 
@@ -84,14 +105,62 @@ pub(crate) fn close_those_of_stale_tokens(accounts: &Accounts) {
     for visit in accounts.visits() {
         let mut notes = visit.notes.lock();
         let last = notes.get().map(|LastCaller(it)| Arc::as_ptr(it));
+        let mut headers_in_the_way = 0;
         notes.get_or_insert_default::<TokenUses>().0.retain(|weak| {
-            let has_calls = weak.strong_count() > usize::from(last == Some(weak.as_ptr()));
+            let (holders, is_last) = (weak.strong_count(), last == Some(weak.as_ptr()));
             let Some(token_use) = weak.upgrade() else { return false };
-            let is_stale = token_use.is_stale(has_calls);
+            let (claims, headers) = (&token_use.claims, token_use.held_headers());
+            let has_calls = holders > headers + usize::from(is_last);
+            let is_in_the_way = token_use.is_in_the_way();
+            headers_in_the_way += if is_in_the_way { headers } else { 0 };
+            let is_stale = claims.is_revoked() && (is_last || has_calls)
+                || has_calls && (claims.is_withdrawn() || is_in_the_way)
+                || is_in_the_way && headers_in_the_way > HEADERS_KEPT;
             if token_use.was_stale.swap(is_stale, Relaxed) && is_stale {
                 visit.dismiss();
             }
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use api::token::{Parties, Revocations, id_of};
+    use tonic::body::Body;
+    use tonic::codegen::http::Response;
+
+    use super::*;
+    use crate::TokenQuota;
+
+    /// Bug 429. A refusal has no body, and waits in a connection that is not read. The thief shows its own token last.
+    #[tokio::test]
+    async fn unread_headers_do_not_keep_a_revoked_tokens_share_of_the_quota() {
+        for (unread, is_closed) in [(HEADERS_KEPT, false), (100, true)] {
+            let listener = shell::listen("127.0.0.1:0").unwrap();
+            let _caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let connection = shell::Reception::new(listener, 1).accept().await;
+            let unsent_bytes = (unread as u64 * (4 << 10)).try_into().unwrap();
+            let accounts = Accounts::new(TokenQuota { unsent_bytes, ..Default::default() }, None);
+            let (visit, revocations) = (connection.visit(), Revocations::default());
+            let [stolen, own] = ["stolen", "own"].map(|name| {
+                let parties = Parties::from_iter([name.parse().unwrap()]);
+                let claims = Claims::new(parties.clone(), parties, Duration::from_secs(3600));
+                Arc::new(revocations.watch(name, claims))
+            });
+            let refuse = |_| {
+                let (account, token_use) = caller(&visit, &accounts, &stolen);
+                let refusal = Response::builder().header("grpc-status", "3").body(Body::empty());
+                let unsent = Unsent::of_call(account, token_use, false);
+                unsent.count(refusal.unwrap(), visit.clone()).into_parts().0
+            };
+            let _waiting = Vec::from_iter((0..unread).map(refuse));
+            caller(&visit, &accounts, &own);
+            revocations.add_listed(&id_of("stolen").to_string()).unwrap();
+            (0..2).for_each(|_| close_those_of_stale_tokens(&accounts));
+            assert_eq!(visit.take_turn(Duration::ZERO).await.is_err(), is_closed);
+        }
     }
 }

@@ -19,7 +19,7 @@ use shell::Visit;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderMap, HeaderValue, Response};
 
-use crate::connection::TokenUse;
+use crate::connection::{HeldHeaders, TokenUse};
 use crate::quota::Account;
 
 /// About what an open response takes, apart from its bytes. No answer up to this size is refused.
@@ -35,7 +35,7 @@ pub struct Unsent(Arc<Count>);
 
 struct Count {
     account: Account,
-    _token_use: Option<Arc<TokenUse>>,
+    token_use: Option<Arc<TokenUse>>,
     is_json: bool,
     bytes: Mutex<Sizes>,
 }
@@ -58,7 +58,7 @@ impl Unsent {
         token_use: Option<Arc<TokenUse>>,
         is_json: bool,
     ) -> Self {
-        Self(Arc::new(Count { account, _token_use: token_use, is_json, bytes: Mutex::default() }))
+        Self(Arc::new(Count { account, token_use, is_json, bytes: Mutex::default() }))
     }
 
     /// Counts a message that has just been made, or refuses it and counts nothing.
@@ -101,7 +101,9 @@ impl Unsent {
         let Some(value) = headers.values_mut().next() else { return };
         let unsent = Self::new(self.0.account.clone());
         unsent.hold(0, visit);
-        let counted = Bytes::from_owner(CountedValue { value: value.clone(), _unsent: unsent });
+        let _held = self.0.token_use.as_ref().map(HeldHeaders::of);
+        let counted =
+            Bytes::from_owner(CountedValue { value: value.clone(), _unsent: unsent, _held });
         *value = HeaderValue::from_maybe_shared(counted).expect("it was a header's value");
     }
 }
@@ -160,6 +162,7 @@ impl CountedBody {
 struct CountedValue {
     value: HeaderValue,
     _unsent: Unsent,
+    _held: Option<HeldHeaders>,
 }
 
 impl AsRef<[u8]> for CountedValue {

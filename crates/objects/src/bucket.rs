@@ -104,6 +104,7 @@ impl S3 for Bucket {
             let _in_memory = in_memory;
             // Only now, since a client that is still sending would not hear the refusal.
             room.admit(content.len(), path.parts().count()).await?;
+            let _not_being_deleted = room.lock_of(path.as_ref()).read().await;
             let _not_being_labelled = puts.read().await;
             let (began, bytes) = (Instant::now(), content.len() as u64);
             let put = store.put(&path, content.into()).await.map_err(failed)?;
@@ -185,13 +186,16 @@ impl S3 for Bucket {
         let paths = keys.clone().map(|key| self.path(&request, key));
         let paths = paths.collect::<S3Result<Vec<_>>>()?;
         let (store, as_of) = (self.store.clone(), deletes_as_of(&request.headers));
+        let quota = &self.quotas[self.folder_of(&request)?];
+        let names = quota.clone();
         let deleting = async move {
             for path in paths {
+                let _not_being_put = names.lock_of(path.as_ref()).write().await;
                 delete(&*store, &path, as_of).await?;
             }
             Ok(())
         };
-        self.quotas[self.folder_of(&request)?].at_the_disk(deleting).await?;
+        quota.at_the_disk(deleting).await?;
         let deleted =
             keys.map(|key| DeletedObject { key: Some(key.clone()), ..Default::default() });
         let deleted = Some(deleted.collect());

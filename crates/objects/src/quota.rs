@@ -8,13 +8,14 @@
 //! What the archive takes counts as free. Only backups let it be pruned, so if it could lower their
 //! threshold, it would grow until the disk was full.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shell::{Seats, Visit};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, RwLock, Semaphore};
 
 /// Twice the largest segment of the log. A folder's uploads in progress share this much memory, and
 /// its answers as much again.
@@ -22,6 +23,7 @@ pub const MAX_OBJECT_BYTES: usize = 512 << 20;
 const MAX_CONNECTIONS: usize = 512;
 /// A small part of the threads that all tenants' calls share.
 const MAX_CALLS_AT_THE_DISK: usize = 32;
+const NAME_LOCKS: usize = 256;
 const FREE_SPACE_FACTOR: u64 = 2;
 /// A member needs few files, so it gets only a small part of the inodes that are still free.
 const FREE_INODES_DIVISOR: u64 = 4;
@@ -46,6 +48,7 @@ pub struct FolderQuota {
     /// The same for answers that have yet to be written.
     answers: Arc<Semaphore>,
     turns: Arc<Semaphore>,
+    names: Box<[RwLock<()>]>,
     connections: Seats,
     count: Mutex<Count>,
     archive: Option<PathBuf>,
@@ -107,6 +110,7 @@ impl FolderQuota {
             memory,
             answers,
             turns,
+            names: (0..NAME_LOCKS).map(|_| RwLock::default()).collect(),
             connections,
             count: Mutex::default(),
             archive: None,
@@ -123,6 +127,12 @@ impl FolderQuota {
         if !matches!(self.limit, Limit::None) {
             self.connections.take(visit);
         }
+    }
+
+    /// Lock striping. A put holds it for reading, and a deletion for writing, so that it deletes what it has looked at.
+    pub fn lock_of(&self, name: &str) -> &RwLock<()> {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+        &self.names[hash as usize % NAME_LOCKS]
     }
 
     /// Waits for one of the folder's turns. A thread that has begun goes on if the caller hangs up, so

@@ -91,6 +91,37 @@ async fn no_object_or_listing_is_altered_cut_short_or_said_to_be_missing() {
     assert!(!matches!(read(&*store).await, Ok(_) | Err(object_store::Error::NotFound { .. })));
 }
 
+/// Bug 430. The deletion is repeated all the time, so that it falls between any two steps of a put.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_deletion_that_races_with_the_put() {
+    static SEEN: Mutex<String> = Mutex::new(String::new());
+    let server = server_with_a_backup().await;
+    let record = |request: String| {
+        request.clone_into(&mut SEEN.lock().unwrap());
+        request
+    };
+    let store = client_behind(&server, record, |it| it).await;
+    store.delete(&"own/backup".into()).await.unwrap();
+    // A file's time is that of the kernel's last tick.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    let mut repeaters = tokio::task::JoinSet::new();
+    for _ in 0..8 {
+        let (address, deletion) = (server.1.clone(), SEEN.lock().unwrap().clone());
+        repeaters.spawn(async move {
+            while let Ok(mut connection) = TcpStream::connect(&address).await {
+                while connection.write_all(deletion.as_bytes()).await.is_ok()
+                    && read_message(&mut connection).await.is_some()
+                {}
+            }
+        });
+    }
+    for _ in 0..100 {
+        server.2.put(&"own/backup".into(), "ours".into()).await.unwrap();
+        assert_eq!(read(&*server.2).await.unwrap(), b"ours");
+        server.2.delete(&"own/backup".into()).await.unwrap();
+    }
+}
+
 /// Bug 423. A part that was found damaged is deleted, and then stored again under the same name.
 #[tokio::test]
 async fn a_deletion_that_is_repeated_or_held_back_takes_no_later_object_of_that_name() {
