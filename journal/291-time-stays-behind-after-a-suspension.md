@@ -23,3 +23,4 @@ A third halted the log, which is [bug 164](164-time-that-was-made-up-outdated-th
 
 The simulator's members did not say the time at all, and now do. Its witness had let time jump only to where every replica's clock has got, which the members' word for an absent replica overrules, as in seed 3082.
 It now also accepts a jump that most replicas' clocks have reached, if that leaves the log nearer to the true time than it was. Its bounds on how far ahead or behind the log may be are unchanged.
+Another reader has accepted that change to the witness.
