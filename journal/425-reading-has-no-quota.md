@@ -9,7 +9,7 @@ So nothing counts that was sequenced after the reader connected, or that the mem
 Both make a reader wait and never refuse it. One that has waited is served once whatever others have taken since, so a restore or a long stream starves none of its owner's other reads.
 
 **Which tests show it.** `a_member_cannot_have_its_stream_sent_again_without_end` in `sequencer/src/tests/quotas.rs`, and `a_token_answers_for_what_it_reads` in `harbourline/tests/api/quotas.rs`.
-They replace two expected failures of the same names. Those demanded a refusal at the rate for sending, under which a member with a low quota could never have restored a node.
+Each failed with the pacing taken out. They replace two expected failures of the same names. Those demanded a refusal at the rate for sending, under which a member with a low quota could never have restored a node.
 
 **What it cost.** A member with a low quota restores more slowly, down to 1 MiB a second. Meanwhile its other node can wait for about one batch's time when it connects anew, and for longer if a thief with its keys is reading too.
 A token that names its parties reads 16 MiB a second by default, after its burst.

@@ -9,7 +9,7 @@ a record unnoticed, as anybody there could before bug 105 was fixed.
 Each record now has its key's number. A replica that has missed the new key, or a store that was put back from before it, would otherwise look like an archive that is all damaged, which the replicas give up. It is an error instead.
 To change keys while the replicas run was the rival. That takes three rounds of restarts, and a rewrite that races with pruning.
 
-**Which tests show it.** Four tests in `sequencer/src/tests/damage.rs`, from `under_a_new_key_the_archive_serves_all_that_it_had_and_outlasts_every_disk` on. `a_robbed_replicas_key_to_the_archive_is_replaced_too`
+**Which tests show it.** Five tests in `sequencer/src/tests/damage.rs`, from `under_a_new_key_the_archive_serves_all_that_it_had_and_outlasts_every_disk` on. `a_robbed_replicas_key_to_the_archive_is_replaced_too`
 in `harbourline/tests/hostile/identity.rs` runs the command on real processes. As an expected failure it asked `govern rekey-sequencer` to change the file, but a governor has neither that key nor the store's credentials.
 
 **What it cost.** Every sequencer is stopped while the archive is read and written once. A record's keyed hash has 192 bits, and had 256. Whoever can write to the store can stop the archive with one record of another number

@@ -205,6 +205,32 @@ fn under_a_new_key_the_archive_serves_all_that_it_had_and_outlasts_every_disk() 
     world.until("it is read", |world| world.members[stopped].has_read("commit"));
 }
 
+/// Bug 427.
+#[test]
+fn no_kind_of_object_stays_under_the_old_key() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(active, "kept apart");
+    trade(&mut world, active, 1);
+    let through = world.members[late].position.offset;
+    world.members[late].outbox.backed_up(stream::Promise { through, anchor: Timestamp::ZERO });
+    trade(&mut world, active, 3);
+    for folder in ["segments", "kept", "pruned", "heads", "ends", "registries"] {
+        assert!(!names(&world, folder).is_empty(), "{folder}");
+    }
+    let is_under_the_old_key = |world: &World, path: &Path| {
+        let mut bytes = get(world, path);
+        let mut records = std::iter::from_fn(|| checked::take(&mut bytes));
+        let number = [0, u32::MAX].map(u32::to_le_bytes);
+        records.any(|it| it[it.len().saturating_sub(32)..].starts_with(number.as_flattened()))
+    };
+    assert!(names(&world, "kept").iter().all(|path| is_under_the_old_key(&world, path)));
+    assert_eq!(rekey(&mut world), [""; 0]);
+    for path in names(&world, "") {
+        assert!(!is_under_the_old_key(&world, &path), "{path}");
+    }
+}
+
 /// Bug 427. The stolen key is the founding's.
 #[test]
 fn what_a_stolen_key_forges_after_its_replacement_is_never_served() {
