@@ -93,6 +93,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 146: [a slow election after the loss of the leader needed a witness](146-a-slow-election-needed-a-witness.md)
 - 147: [a candidate counted what witnesses had said before the election](147-old-words-of-witnesses-counted.md)
 - 148: [the log's time jumped to the end of a lease](148-time-jumped-to-the-end-of-a-lease.md)
+- 149: [a leader that was put back stamped its lease twice, and was elected for that](149-a-leader-stamped-its-lease-twice.md)
 - 160: [a follower that was behind deleted a checkpoint that it could not read](160-a-follower-that-is-behind-deletes-a-checkpoint.md)
 - 161: [a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
 - 162: [a member that woke later than the sequencers traded at the old time](162-a-member-that-woke-late-traded-at-the-old-time.md)
@@ -129,6 +130,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
 - 220: [a node pruned history that no client had had a chance to read](220-history-pruned-before-it-could-be-read.md)
+- 240: [a follower that had just started followed a leader that was put back](240-a-follower-that-started-followed-a-snapshot.md)
+- 241: [a snapshot of an earlier run halted the log](241-a-snapshot-of-an-earlier-run-halted-the-log.md)
 - 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)

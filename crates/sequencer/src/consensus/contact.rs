@@ -3,7 +3,7 @@
 //! it has forgotten. As a follower it makes a majority with a leader that has since been deposed.
 //!
 //! **Invariant.** A leader or a candidate that has not heard a majority for [`LAPSES_AFTER`] steps down before
-//! it acts on anything, even if it was paused itself. A follower that has not heard its leader for [`LAPSES_AFTER`] takes no entry from it, and
+//! it acts on anything, even if it was paused itself. A follower that has started, or has not heard its leader for [`LAPSES_AFTER`], takes no entry from it, and
 //! does not count towards its majority, until so many followers have shown that leader their logs that one
 //! of them must have each commit. A machine is silent for longer than that while it is put back.
 //!
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use raft::{StateRole, Storage};
 use serde::{Deserialize, Serialize};
+use stream::Position;
 
 use super::Consensus;
 use super::message::{Body, Call, PeerMessage};
@@ -45,7 +46,7 @@ pub struct Contact {
     heard_by: [(Option<Duration>, Duration); 5],
     /// By replica, what it said in the last pre-vote that was counted.
     pre_voted_in: [Option<Duration>; 5],
-    /// When it last heard a leader or led, or else the restart rule or an election checked the log.
+    /// When it last heard a leader or led, or else an election checked the log.
     heard_at: Duration,
     /// The last time at which it is known to have had every commit.
     pub complete_at: Option<Duration>,
@@ -149,6 +150,37 @@ impl Consensus {
     pub fn note_contact(&mut self, now: Duration, from: u8, message: &PeerMessage) {
         self.step_down_if_isolated(now);
         self.contact.hear(now, from, message.stretch);
+        // Raft compares ids alone, so it would elect a leader for the entries that it has made twice.
+        if let Some((last, digest)) = message.end
+            && self.doubt.is_assured()
+            && self.has_other_than(last, digest)
+            && lineage::author(self.node.store().stamp_at(last.index).position) == self.seat.replica
+        {
+            self.forked_at = Some(last);
+        }
+    }
+
+    /// A witness has shown the position of a committed entry. If this log passes that time in the same
+    /// epoch with no entry there, then its leader has stamped that span twice.
+    pub fn hold_against(&mut self, witnessed: Position) {
+        let log = self.node.store();
+        let (mut before, mut after) = (self.node.raft.raft_log.committed, log.last().index);
+        let position = |index| log.stamp_at(index).position;
+        if !(position(before).offset < witnessed.offset
+            && witnessed.offset < position(after).offset)
+        {
+            return;
+        }
+        while before + 1 < after {
+            let middle = before.midpoint(after);
+            match position(middle).offset < witnessed.offset {
+                true => before = middle,
+                false => after = middle,
+            }
+        }
+        if position(after).epoch == witnessed.epoch && position(after).offset != witnessed.offset {
+            self.forked_at = Some(log.stamped_at(after).0);
+        }
     }
 
     /// Raft counts its timeouts in ticks, which do not pass while this replica is paused.
@@ -215,16 +247,6 @@ impl Consensus {
                 self.doubt.is_raised()
                     || !self.is_out_of_touch(now.monotonic, from)
                     || message.stretch.echo == self.contact.unbroken_since[usize::from(from)]
-            }
-            // Raft compares ids alone, so it would elect a leader for the entries that it has made twice.
-            Body::Raft { call: Call::Vote { last: (last, digest), .. }, .. }
-                if self.doubt.is_assured() && self.has_other_than(*last, *digest) =>
-            {
-                let position = self.node.store().stamp_at(last.index).position;
-                if lineage::author(position) == self.seat.replica {
-                    self.forked_at = Some(*last);
-                }
-                true
             }
             // Raft would take the leader's word that it has what a follower has acknowledged.
             Body::Raft { call: Call::Appended { index }, .. } if self.leading() == Some(term) => {

@@ -175,9 +175,7 @@ impl Consensus {
                 let longest = request.grant.left.max(LEASE).saturating_mul(MOST_GROWTH);
                 held.round_trips[peer] = Some(now.saturating_sub(request.sent_at).min(longest));
             }
-            Call::Vote { pre_vote: false, granted: true, lease: grant, .. }
-                if leading.is_none() =>
-            {
+            Call::Vote { pre_vote: false, granted: true, lease: grant } if leading.is_none() => {
                 lease.granted.extend(now, grant);
             }
             Call::TakeOver { released } => lease.invitation = (term.saturating_add(1), released),

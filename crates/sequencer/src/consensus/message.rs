@@ -33,6 +33,8 @@ pub struct PeerMessage {
     /// See [`super::contact`].
     pub(super) lapse: Option<u64>,
     pub(super) stretch: Stretch,
+    /// Where the sender's log ends, in the messages that come before an election.
+    pub(super) end: Option<(LogId, Digest)>,
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
@@ -102,6 +104,7 @@ impl PeerMessage {
             assurance: Assurance::None,
             lapse: None,
             stretch: Stretch::default(),
+            end: None,
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
             is_out_of_touch: false,
@@ -193,8 +196,6 @@ pub(super) enum Call {
         granted: bool,
         /// What the voter's earlier leaders may stamp: see [`super::lease`].
         lease: Grant,
-        /// Where its log ends.
-        last: (LogId, Digest),
     },
     AskHead {
         context: Bytes,
@@ -256,7 +257,6 @@ impl Call {
                 pre_vote: kind == MsgRequestPreVoteResponse,
                 granted: !message.reject,
                 lease: Grant::default(),
-                last: Default::default(),
             },
             MsgReadIndex => Self::AskHead { context: head_context() },
             MsgReadIndexResp => Self::Head { index, context: head_context() },

@@ -108,11 +108,14 @@ impl Consensus {
     }
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
+        self.send(now, peer, self.question(nonce));
+    }
+
+    fn question(&self, nonce: u64) -> Body {
         let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
         let (claim, resumed_at) = (self.restart.own_claim(), self.last_stamp().resumed.at);
         let is_halt_confirmed = self.confirmed_halt().is_some();
-        let body = Body::Question { nonce, claim, is_halted, is_halt_confirmed, loss, resumed_at };
-        self.send(now, peer, body);
+        Body::Question { nonce, claim, is_halted, is_halt_confirmed, loss, resumed_at }
     }
 
     /// Returns whether `message` may be read. If not, its sender is told what it lacks.
@@ -128,16 +131,28 @@ impl Consensus {
                 self.send(now, from, Body::Greeting);
             }
             _ if hears != Some(false) => return true,
-            Body::Greeting | Body::Unheard => {}
-            _ => {
-                let mut output = self.addressed(now, from, Body::Unheard);
-                if let Output::Peer { message: reply, .. } = &mut output {
-                    reply.shown = message.issued;
+            // A machine that was put back to an earlier run must hear this one, to be told that it is not heard.
+            Body::Greeting => {
+                if let Some(nonce) = self.restart.unanswered_claim(from) {
+                    self.reply(now, from, message, self.question(nonce));
                 }
-                self.outputs.push(output);
             }
+            Body::Unheard if self.restart.waiting_for().is_some_and(|it| it.contains(&from)) => {
+                self.restart.claim_again();
+            }
+            Body::Unheard => {}
+            _ => self.reply(now, from, message, Body::Unheard),
         }
         false
+    }
+
+    /// To a run that is not heard, under the pass that it has issued.
+    fn reply(&mut self, now: Now, to: u8, message: &PeerMessage, body: Body) {
+        let mut output = self.addressed(now, to, body);
+        if let Output::Peer { message: reply, .. } = &mut output {
+            reply.shown = message.issued;
+        }
+        self.outputs.push(output);
     }
 
     pub(super) fn on_question(&mut self, now: Now, from: u8, nonce: u64, resumed_at: Timestamp) {
@@ -209,7 +224,8 @@ impl Consensus {
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.adopt(term);
-        self.contact.begin_afresh(now);
+        // The floor goes by ids, which a leader that has been put back would use again.
+        self.contact.lapse = Some(self.restart.fresh());
         self.mark_at_rejoining = self.marks.of(self.seat.replica);
         match self.restart.survey().filter(|survey| survey.has_chosen()) {
             _ if self.abandoned_after.is_some() => {}

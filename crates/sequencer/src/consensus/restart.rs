@@ -192,13 +192,19 @@ impl Restart {
         line.run == Some(run)
     }
 
-    /// A peer hears another run in this seat. Returns whether that is the end of this one.
-    pub fn yield_seat(&mut self, now: Duration) -> bool {
+    /// Goes back to its first round, and returns true, if it has yet to join.
+    pub fn claim_again(&mut self) -> bool {
         let may_try_again = self.claim == Claim::Always;
         if may_try_again && !self.is_claiming() {
             self.issue_passes();
             self.begin(Purpose::DrawLines);
         }
+        may_try_again
+    }
+
+    /// A peer hears another run in this seat. Returns whether that is the end of this one.
+    pub fn yield_seat(&mut self, now: Duration) -> bool {
+        let may_try_again = self.claim_again();
         let unbroken = self.unheard.filter(|(_, last)| now < *last + UNHEARD_FOR / 2);
         let since = unbroken.map_or(now, |(since, _)| since);
         self.unheard = Some((since, now));

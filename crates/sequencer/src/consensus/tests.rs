@@ -83,6 +83,7 @@ impl Subject {
             assurance: Assurance::None,
             lapse: None,
             stretch: Default::default(),
+            end: None,
             is_out_of_touch: false,
             shown,
             issued: 0,
@@ -106,6 +107,9 @@ impl Subject {
 
     /// From replica 1, as the leader of `term`.
     fn is_sent(&mut self, term: u64, id: LogId) {
+        if let Some(nonce) = self.consensus.contact.lapse {
+            self.hear(1, self.passes[1], Body::Readmitted(nonce));
+        }
         let entries = vec![Entry { id, data: Default::default() }];
         let call =
             Call::Append { after: LAST, digest: Default::default(), commit: LAST.index, entries };

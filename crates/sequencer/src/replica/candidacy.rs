@@ -107,7 +107,10 @@ impl Replica {
                 && self.consensus.have_heard_each_other(now.monotonic, *from, since)
         });
         let found = self.audit.archive_end().into_iter().flatten();
-        found.flat_map(|end| end.positions()).for_each(|it| candidacy.witness(it.offset));
+        for position in found.flat_map(|end| end.positions()) {
+            candidacy.witness(position.offset);
+            self.consensus.hold_against(position);
+        }
         if candidacy.held.is_empty() {
             return;
         }

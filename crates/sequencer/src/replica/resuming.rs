@@ -179,6 +179,7 @@ impl Replica {
             return;
         }
         self.candidacy.witness(position.offset);
+        self.consensus.hold_against(position);
         if position.epoch == last.position.epoch {
             self.read_by_members = position.max(self.read_by_members);
         }

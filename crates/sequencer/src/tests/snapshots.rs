@@ -97,7 +97,7 @@ fn put_back(seed: u64) {
         for replica in 0..count {
             if let Some(code) = world.machines[replica].ended_with.take() {
                 if code == "SEQUENCER_REPLACED" {
-                    world.start(replica);
+                    world.restart(replica, |_, _| {});
                 } else {
                     assert_eq!((replica, code.as_str()), (victim, "LOG_FORKED"));
                     world.restart(replica, |disk, _| *disk = FakeDisk::default());
