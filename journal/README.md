@@ -132,6 +132,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 220: [a node pruned history that no client had had a chance to read](220-history-pruned-before-it-could-be-read.md)
 - 240: [a follower that had just started followed a leader that was put back](240-a-follower-that-started-followed-a-snapshot.md)
 - 241: [a snapshot of an earlier run halted the log](241-a-snapshot-of-an-earlier-run-halted-the-log.md)
+- 242: [a follower that was put back by a moment stayed behind](242-a-follower-put-back-by-a-moment.md)
 - 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)

@@ -71,10 +71,15 @@ impl Consensus {
             && self.marks.of(self.seat.replica) > self.mark_at_rejoining
             && self.is_behind_its_mark()
         {
-            self.restart.start_over(now.wall.0 ^ self.marks.of(self.seat.replica).index);
-            self.doubt = Doubt::new(self.seat);
-            self.step_down();
+            self.start_over(now, self.marks.of(self.seat.replica).index);
         }
+    }
+
+    /// For a replica that has been shown to have forgotten the entry at `index`.
+    pub(super) fn start_over(&mut self, now: Now, index: u64) {
+        self.restart.start_over(now.wall.0 ^ index);
+        self.doubt = Doubt::new(self.seat);
+        self.step_down();
     }
 
     /// Whether its disk is known to be an old one.
