@@ -47,6 +47,6 @@ The first replaces the test that was expected to fail, which asked for an entry 
 `an_overload_counts_from_its_first_sign_for_what_it_has_held_up_but_a_hiccup_has_no_aftermath` are in `simulator/tests/overload.rs`.
 
 **What it cost.** The protocol and the store's format changed. A hiccup now costs one envelope for each participant. For 30 s after a change of leader, marks go to participants that are down too, and are kept for them like any other envelope.
-If a hiccup is followed at once by the loss of the leader, it counts as an overload that has lasted.
+If a hiccup of three members or more is followed at once by the loss of the leader, it counts as an overload that has lasted. So does one member's, if the log then stands still for 1.25 s ([bug 293](293-a-slow-leader-passed-for-overload.md)).
 
 **What it rests on.** Some member or the leader must have seen a sign of the overload, and have told a replica, by the time the log passes the settle-by time. A trade whose time ends before any sign is told `EXPIRED`, as nothing then tells it from one that was sent late to a calm ledger.

@@ -175,6 +175,10 @@ impl FairQueue {
         self.lanes.iter_mut().for_each(|lane| lane.release(reader));
     }
 
+    pub fn count_starts(&self) -> usize {
+        self.lanes[Lane::Starts as usize].queues.iter().map(VecDeque::len).sum()
+    }
+
     pub fn oldest_starts(&self, member: MemberId) -> Option<&Waiting> {
         let flow = Flow { member, is_urgent: false };
         let queue = self.lanes[Lane::Starts as usize].queues.get(flow.index())?;

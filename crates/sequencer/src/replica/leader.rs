@@ -46,6 +46,8 @@ const MAX_ENTRY_WEIGHT: usize = 512 << 10;
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A member whose new work has waited this long is told to send no more.
 const SHED_AFTER: Duration = Duration::from_millis(250);
+/// While less new work than this is waiting, a pause between two entries is no overload, however long.
+const SHORT_LINE: usize = 128;
 /// A member whose new work has waited this long is told to send no faster than it is taken.
 const HOLDING_AFTER: Duration = Duration::from_millis(25);
 /// A reader that has had no room for one submission for this long gives its sender credit from then on.
@@ -623,8 +625,11 @@ impl Leader {
             inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
         // The member is about to end that wait, so its work for other readers need not be turned away.
         let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
+        let stamped_at = self.idle_entry_at.saturating_sub(IDLE_ENTRY_EVERY);
+        let is_short = waiting_since.is_some() && self.queue.count_starts() < SHORT_LINE;
+        let until = if is_short { stamped_at } else { now };
         let has_waited =
-            |span| waiting_since.is_some_and(|since| now.saturating_sub(since) >= span + grace);
+            |span| waiting_since.is_some_and(|since| until.saturating_sub(since) >= span + grace);
         let mut paces = self.paces.clone();
         for (&reader, &per_s) in &limited {
             match paces.binary_search_by_key(&reader, |it| it.reader) {

@@ -7,7 +7,7 @@
 //! trades before any member has found it. So that entry has a mark already, for every participant. It is
 //! made of the log's last mark, and of what members have told this replica while they looked for a leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -91,18 +91,29 @@ impl Overloads {
         let head = history.offset();
         // Whether the overload of which there was a sign at that time was still going on as the log stopped.
         let is_open = |at: Timestamp| head < at.plus(LASTS_FOR) && time < at.plus(OLDEST_INHERITED);
-        if let Some((at, mark)) = &history.last_mark
-            && is_open(at.plus(MARKS_APART.1))
-        {
-            mark.members.iter().for_each(|(member, since)| self.note(now, *since, *member));
+        let mark = history.last_mark.as_ref().filter(|(at, _)| is_open(at.plus(MARKS_APART.1)));
+        let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (it.0, it.1, *at)));
+        let said = saturations.0.iter().filter(|(_, it)| is_open(time.minus(now - it.end)));
+        let members = marked.clone().map(|it| it.0).chain(said.clone().map(|it| *it.0));
+        // Then no sign has been missed, and a hiccup must not be made into more than it was.
+        let is_orderly = time.since(head) < LASTING_OVERLOAD
+            && BTreeSet::from_iter(members).len() < WIDESPREAD.0;
+        for (member, since, at) in marked {
+            let is_hiccup = is_orderly && at < since.plus(LASTING_OVERLOAD);
+            let age = if is_hiccup { time.since(at) } else { Duration::ZERO };
+            self.note(now.saturating_sub(age), since, member);
         }
-        for (member, said) in &saturations.0 {
-            if is_open(time.minus(now - said.end)) {
+        for (member, said) in said {
+            let since = time.minus(now - said.start);
+            match is_orderly {
+                true => self.note(said.end, since.max(head), *member),
                 // It may have told the other replicas first.
-                let since = time.minus(now - said.start + LASTING_OVERLOAD);
-                self.note(now, since.max(head), *member);
-                self.add_reader(now, *member);
+                false => self.note(now, since.minus(LASTING_OVERLOAD).max(head), *member),
             }
+            self.add_reader(now, *member);
+        }
+        if is_orderly {
+            self.review(now);
         }
     }
 

@@ -640,3 +640,37 @@ fn a_member_cannot_pile_up_answers_to_recalls_that_it_never_reads() {
     world.run_ms(20);
     assert!(world.members[BUSY].unread_weight() < 100_000);
 }
+
+/// Bug 293. The log stands still for a moment as the leader's link gets slow, and again as it hands over.
+#[test]
+fn a_slow_leader_on_a_calm_ledger_is_no_overload() {
+    let mut market = Market::new();
+    let leader = market.world.leader();
+    market.offer(400, 0..4_000, 3, false);
+    let machine = &mut market.world.machines[leader];
+    (machine.late_ms, machine.hears_late_ms) = (100, 100);
+    market.run_until(5_000);
+    assert_ne!(market.world.leader(), leader);
+    assert_eq!(market.world.members[SENDERS].read.iter().find_map(OverloadMark::of), None);
+    assert_eq!(market.stops(), 0);
+}
+
+/// Bug 293.
+#[test]
+fn a_quick_change_of_leader_makes_no_lasting_overload_of_one_members_hiccup() {
+    for lost_after_ms in [150, 400, 800] {
+        let Market { mut world, .. } = Market::new();
+        let leader = world.leader();
+        world.members[BUSY].outbox.set_saturated(true);
+        world.run_ms(100);
+        world.members[BUSY].outbox.set_saturated(false);
+        world.run_ms(lost_after_ms);
+        world.lose_power(leader);
+        world.close_connections_of(leader);
+        world.run_ms(4_000);
+        let marks = world.members[SENDERS].read.iter();
+        let lasting =
+            marks.filter_map(|it| Some(OverloadMark::of(it)?.lasting(it.timestamp).count()));
+        assert_eq!(lasting.max(), Some(0), "{lost_after_ms} ms");
+    }
+}
