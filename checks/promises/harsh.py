@@ -52,7 +52,7 @@ def _on_small_disks(f, folders, nodes):
     finally:
         f.kill(*nodes)
         for folder in folders:
-            move(folder, ["umount"])
+            move(folder, ["umount", "--lazy"])  # Another program, such as `du`, may be looking at it.
 
 
 def _fill(f, folders, nodes, restarted):
