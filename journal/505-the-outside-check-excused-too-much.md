@@ -35,7 +35,7 @@ A second reader accepted the floods: they only bring the fault about, and what m
 
 Most promises that nothing had checked now have a scenario. Those for L6 and I29 found [bug 290](290-the-real-store-does-not-halt-old-disks.md) and [bug 390](390-taken-instructions-starve-behind-new-ones.md).
 
-A later repeat on a starved machine found bugs 292 (rule I10) and 392 (Q3), and four more faults of the check's own.
+A later repeat on a starved machine found bugs 292 (rule I10), 293 (I19), 294, 392 (Q3) and 393 (F4), and these faults of the check's own.
 
 | the fault | now |
 | --- | --- |
@@ -43,6 +43,7 @@ A later repeat on a starved machine found bugs 292 (rule I10) and 392 (Q3), and 
 | The short form gave up if a stall made a node unready before or after the faults, and A4 could read a replica that had yet to read the revocation | Such calls are repeated. The listing names the highest offset seen |
 | *those-who-limp-give-way* wanted a leader to log that it led no more, but it can end first. In one failure its successor had led 6 ms after the signal | A successor within 50 ms counts too, which only a handover can give |
 | *two-builds-meet* gave an older build a setting that it does not know, and runs side by side could take each other's ports | The setting is taken out. Each run has a loopback address of its own |
+| A4 went on though the outcome of its revocation was unknown, `rehearse` met its own client in the governor's folder, and `harsh` could not unmount a disk that was busy | The change is sent again, the command waits for the folder, and the unmount is lazy |
 
 The fixes of bugs 117, 166, 331 and 415 now have scenarios, and each of those is broken at `2809736`.
 
