@@ -84,6 +84,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
+- 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md) (open)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)

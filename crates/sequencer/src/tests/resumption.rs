@@ -11,7 +11,7 @@ use super::lost_disks::{running, stays_halted};
 use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
 use super::world::World;
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::{Disk, Retention};
 
 fn fill_segments(world: &mut World, member: usize) {
     for number in 0..10 {
@@ -214,4 +214,41 @@ fn a_real_store_that_is_refused_as_an_older_copy_still_bears_witness() {
     world.label_store(1);
     assert!(world.resume_log() < paid);
     assert_eq!(world.whole_log(), ["founding", "ready", "forked", "end"]);
+}
+
+/// Bug 133. An order to go on from the archive writes that under a new index, and then the entry that resumes it.
+#[test]
+#[should_panic(expected = "known issue 133")]
+fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
+    let (mut world, member) = running(3, SMALL);
+    let deposed = world.leader();
+    let bystander = world.join_from_the_beginning(3, deposed);
+    world.run_ms(500);
+    world.machines[deposed].is_cut_off = true;
+    for number in 0..20 {
+        world.send(bystander, submission(Class::Starts, format!("{number}"), &[3]));
+        world.run_ms(5);
+    }
+    world.members[bystander].is_frozen = true;
+    world.say(member, &"x".repeat(SMALL.segment_bytes));
+    world.run_ms(20);
+    (world.members[member].is_frozen, world.machines[deposed].is_cut_off) = (true, false);
+    for replica in (0..3).filter(|replica| *replica != deposed) {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+    }
+    world.resume_log();
+    world.run_ms(5);
+    let mut half = world.machines[deposed].disk.copy();
+    for name in half.list().unwrap().into_iter().filter(|name| name.ends_with(".log")) {
+        half.remove(&name).unwrap();
+    }
+
+    // All are emptied, and the order is given again. That disk then turns up.
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.all_ready();
+    world.machines[deposed].may_end = true;
+    world.restart(deposed, |disk, _| *disk = half);
+    world.run_ms(10_000);
+    assert!(world.health(deposed).ready || !world.is_up(deposed), "known issue 133");
 }
