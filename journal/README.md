@@ -217,6 +217,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
 - 390: [under overload, instructions that were taken starved behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 392: [cancellations and changes of mandates were refused as a quota was raised](392-overload-as-a-quota-was-raised.md)
+- 393: [a sequencer that was started on a full disk ended](393-sequencer-ends-when-started-on-a-full-disk.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 

@@ -22,7 +22,7 @@ use super::files::{
     segment_name,
 };
 use super::recycling::{FreeFile, FreeFiles};
-use super::reserve::Reserve;
+use super::reserve::{Reserve, is_for_want_of_room};
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
@@ -133,6 +133,8 @@ pub struct Log<D> {
     disk: D,
     seat: Seat,
     segments: VecDeque<OpenSegment>,
+    /// Where the last segment begins, if the disk had no room for its file at the start.
+    unbegun: Option<Checkpoint>,
     free: FreeFiles,
     reserve: Reserve,
     /// How many changes to the registry the reserve allows for.
@@ -246,6 +248,7 @@ impl<D: Disk> Log<D> {
             disk,
             seat,
             segments: VecDeque::new(),
+            unbegun: None,
             free: FreeFiles::default(),
             reserve: Reserve::default(),
             registry_count: 0,
@@ -301,10 +304,18 @@ impl<D: Disk> Log<D> {
             let (ends, salt) = (file.ends.clone(), file.salt);
             self.segments.push_back(OpenSegment { after_index, ends, salt, inherited_bytes: 0 });
         }
-        match kept.last().map_or(Some(base), SegmentFile::end) {
-            Some(after) => self.begin_segment(after),
-            None => Ok(()),
+        self.unbegun = kept.last().map_or(Some(base), SegmentFile::end);
+        match self.begin_last_segment() {
+            Err(error) if is_for_want_of_room(&error) => Ok(()),
+            begun => begun,
         }
+    }
+
+    fn begin_last_segment(&mut self) -> io::Result<()> {
+        let Some(after) = self.unbegun else { return Ok(()) };
+        self.begin_segment(after).inspect_err(|_| _ = self.segments.pop_back())?;
+        self.unbegun = None;
+        Ok(())
     }
 
     /// When this returns `Ok`, all of `write` is durable. After an error, try the same write again,
@@ -315,7 +326,15 @@ impl<D: Disk> Log<D> {
     }
 
     fn try_to_write(&mut self, write: &Write) -> io::Result<()> {
-        // First, because on a full disk this is what makes room for the rest.
+        // No segment may go until the one that follows them is there.
+        match self.begin_last_segment() {
+            Err(error) if is_for_want_of_room(&error) => {
+                self.reserve.give_up(&mut self.disk)?;
+                self.begin_last_segment()?;
+            }
+            begun => begun?,
+        }
+        // Before the rest, because on a full disk this is what makes room.
         if let Some(base) = &write.discard {
             self.spare_end.take_if(|_| write.rewrites_spare);
             let spared = self.write_spare(&base.spare);

@@ -46,15 +46,22 @@ impl Reserve {
         disk: &mut D,
         write: impl Fn(&mut D) -> io::Result<()>,
     ) -> io::Result<()> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
         match write(disk) {
-            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
-                self.held_bytes = 0;
-                // A file that is removed gives its blocks back only later.
-                disk.truncate(RESERVE, 0)?;
+            Err(error) if is_for_want_of_room(&error) => {
+                self.give_up(disk)?;
                 write(disk)
             }
             written => written,
         }
     }
+
+    pub fn give_up(&mut self, disk: &mut impl Disk) -> io::Result<()> {
+        self.held_bytes = 0;
+        // A file that is removed gives its blocks back only later.
+        disk.truncate(RESERVE, 0)
+    }
+}
+
+pub fn is_for_want_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -11,6 +11,7 @@ use super::disk::FakeDisk;
 use super::limping::running;
 use super::world::World;
 use super::{SMALL, submission};
+use crate::Disk;
 use crate::Retention;
 
 /// Every replica that leads at some time in the next so many seconds.
@@ -231,4 +232,25 @@ fn a_new_leader_sends_its_only_follower_each_entry_once_and_no_more_than_a_windo
         it.health((leader + 2) % 3).leader
     });
     assert!(took < Duration::from_secs(28), "{took:?}");
+}
+
+/// Bug 393. The disk had no room for the segment that follows the last one to have closed.
+#[test]
+fn a_replica_that_starts_on_a_full_disk_waits_for_room() {
+    let (mut world, member) = super::lost_disks::running(3, SMALL);
+    let replica = (world.leader() + 1) % 3;
+    world.say(member, &"x".repeat(2 * SMALL.segment_bytes));
+    world.run_ms(10);
+    world.restart(replica, |disk, _| {
+        let last = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".log")).unwrap();
+        disk.remove(&last).unwrap();
+        disk.0.borrow_mut().is_full = true;
+    });
+    world.run_ms(1000);
+    assert!(world.is_waiting_for(replica, "its disk"), "{:?}", world.health(replica));
+    world.machines[replica].disk.0.borrow_mut().is_full = false;
+    world.all_ready();
+    world.restart(replica, |_, _| {});
+    world.all_ready();
+    assert_eq!(world.whole_log().len(), 4);
 }
