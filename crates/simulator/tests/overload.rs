@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
-use ledger::{Code, Instruction, InstructionState, Offset, Problem, Term, TradeState};
+use ledger::{Code, Instruction, InstructionState, Obstacle, Offset, Problem, Term, TradeState};
 use stream::{MemberId, OverloadMark};
 
 const DEADLINE: Option<Duration> = Some(Duration::from_secs(3));
@@ -203,6 +203,27 @@ fn an_attempt_that_times_out_at_an_overloaded_issuer_is_no_expiry_but_at_a_pause
             assert_eq!((status.state, status.attempts.len()), (expected, 1), "{asker}");
         }
     }
+}
+
+/// Its coordinator then waits for a side that has instructed and is not ready, as it would for one that is short.
+#[test]
+fn nor_is_it_if_a_side_is_held_up_just_before_its_next_release() {
+    let mut has_waited_for_the_side = false;
+    for steps in 190..210 {
+        let mut stage = funded();
+        stage.pace("mint", Some(20));
+        stage.pause("mint");
+        assert_eq!(offer(&mut stage, "c/t"), [true; 3]);
+        pass(&mut stage, steps);
+        stage.delay("a");
+        pass(&mut stage, 299 - steps);
+        let waiting_for = stage.instruction("c", "c/t").unwrap().waiting_for;
+        has_waited_for_the_side |= waiting_for.contains(&Obstacle::Side(party("a")));
+        pass(&mut stage, 11);
+        let state = stage.instruction("c", "c/t").unwrap().state;
+        assert_eq!(state, InstructionState::OVERLOADED, "{steps}: {waiting_for:?}");
+    }
+    assert!(has_waited_for_the_side);
 }
 
 #[test]
