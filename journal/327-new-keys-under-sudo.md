@@ -9,4 +9,6 @@ folder's owner. `unwrap-keys` still takes away the right of all others to read.
 
 **Tests.** `a_seed_file_keeps_its_owner_its_group_and_its_mode` in `cluster/tests/seed_file.rs`. It tests the owner only when it runs as root.
 
-**Cost.** None. Access control lists are not carried over.
+**Cost.** None. At first access control lists were not carried over, which was [287](287-a-seed-file-lost-its-access-control-list.md).
+
+**With the fix taken out.** The test fails when the new file inherits nothing.

@@ -68,7 +68,7 @@ pub(crate) fn replace(path: &Path, content: &str, readers: Readers) -> Result<()
     sync(&path.with_file_name(""))
 }
 
-/// Gives `draft` the owner, group and mode of the file at `path`. If there is none, it goes to the
+/// Gives `draft` the owner, group, mode and access control list of the file at `path`. If there is none, it goes to the
 /// folder's owner, which only root can bring about.
 fn inherit_access(draft: &File, path: &Path) -> io::Result<()> {
     let Ok(old) = path.metadata() else {
@@ -85,7 +85,24 @@ fn inherit_access(draft: &File, path: &Path) -> io::Result<()> {
     {
         return Err(error);
     }
+    // The mode of a file with a list has the list's mask in place of the group's rights.
+    #[cfg(target_os = "linux")]
+    inherit_access_control_list(draft, path)?;
     draft.set_permissions(old.permissions())
+}
+
+#[cfg(target_os = "linux")]
+fn inherit_access_control_list(draft: &File, path: &Path) -> io::Result<()> {
+    use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+    use rustix::io::Errno;
+
+    const NAME: &str = "system.posix_acl_access";
+    const LARGEST_ATTRIBUTE_BYTES: usize = 64 << 10;
+    let mut list = vec![0; LARGEST_ATTRIBUTE_BYTES];
+    match getxattr(path, NAME, &mut list[..]) {
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        length => Ok(fsetxattr(draft, NAME, &list[..length?], XattrFlags::empty())?),
+    }
 }
 
 /// Waits until no other command is rewriting a file in the folders of `files`, and keeps them out

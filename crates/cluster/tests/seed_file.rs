@@ -50,3 +50,25 @@ fn a_seed_file_keeps_its_owner_its_group_and_its_mode() {
     unwrap_keys(&node.with_file_name("keys"), None).unwrap();
     assert_eq!(access(), before);
 }
+
+/// Bug 287. Without the list, the mode would let the file's group read it in that user's place.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_seed_file_keeps_its_access_control_list() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+
+    const NAME: &str = "system.posix_acl_access";
+    let (_dir, [node, _]) = replicas();
+    let (seed, own_id) = (node.with_file_name("keys/seed"), rustix::process::geteuid().as_raw());
+    // The owner, one named user, the group, the mask and the others, each with its rights.
+    let entries = [(1, 6, !0), (2, 4, own_id), (4, 0, !0), (16, 4, !0), (32, 0, !0)];
+    let words = entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]);
+    let list = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    if setxattr(&seed, NAME, &list, XattrFlags::empty()).is_err() {
+        return eprintln!("this file system has no access control lists");
+    }
+    new_keys(std::slice::from_ref(&node)).unwrap();
+    let mut kept = [0; 256];
+    let length = getxattr(&seed, NAME, &mut kept[..]).unwrap();
+    assert_eq!(kept[..length], list);
+}
