@@ -8,4 +8,4 @@
 
 **Which test shows it.** `a_leader_stays_while_its_only_follower_takes_a_slow_snapshot`, which failed before the fix.
 
-**What it cost.** By reading, three faults at once bring 380's halt back: a leader that loses large packets, a cut link to one follower, and a snapshot for the other.
+**What it cost.** Three faults at once brought 380's halt back: a leader that lost large packets, a cut link to one follower, and a snapshot for the other. That was [386](386-a-leader-stayed-for-snapshots-that-never-arrived.md).

@@ -15,12 +15,16 @@ use crate::entry::Checkpoint;
 /// The most that a leader keeps for followers beyond what it would keep anyway.
 const MAX_HELD_BYTES: u64 = 256 << 20;
 const MAX_HELD_ENTRIES: u64 = 1 << 20;
+/// One that is lost may have met a broken connection. This many in a row show that none gets through.
+const LOSSES_THAT_END_HOPE: u32 = 2;
 
 struct Follower {
     term: u64,
     snapshot_index: u64,
     /// `None` once the snapshot has arrived or is lost.
     sent_at: Option<Duration>,
+    /// How many snapshots before this one it never took.
+    losses: u32,
 }
 
 #[derive(Default)]
@@ -44,13 +48,17 @@ impl Consensus {
         held.unwrap_or_default().max(self.node.store().base.index)
     }
 
-    /// Whether that follower has been sent a snapshot, and does not yet keep up.
-    pub(super) fn is_catching_up(&self, peer: u8) -> bool {
-        self.catch_up.followers.contains_key(&peer)
+    /// Whether a snapshot is on its way to that follower, and may well reach it.
+    pub(super) fn awaits_snapshot(&self, peer: u8) -> bool {
+        let follower = self.catch_up.followers.get(&peer);
+        follower.is_some_and(|it| it.sent_at.is_some() && it.losses < LOSSES_THAT_END_HOPE)
     }
 
     pub(super) fn note_snapshot_sent(&mut self, now: Duration, to: u8, snapshot_index: u64) {
-        let follower = Follower { term: self.term(), snapshot_index, sent_at: Some(now) };
+        let matched = self.node.raft.prs().get(raft_id(to)).map_or(0, |it| it.matched);
+        let lost = self.catch_up.followers.get(&to).filter(|it| matched < it.snapshot_index);
+        let losses = lost.map_or(0, |it| it.losses.saturating_add(1));
+        let follower = Follower { term: self.term(), snapshot_index, sent_at: Some(now), losses };
         self.catch_up.followers.insert(to, follower);
     }
 

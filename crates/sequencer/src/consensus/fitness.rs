@@ -109,7 +109,7 @@ impl Consensus {
         let is_repairing = self
             .detector
             .fitness(now)
-            .any(|(peer, _)| self.is_catching_up(peer) || self.is_gaining(now, peer));
+            .any(|(peer, _)| self.awaits_snapshot(peer) || self.is_gaining(now, peer));
         let unheard = self.seat.others().filter(is_unheard).filter(|_| has_hung || !is_repairing);
         let voters = fit().count() + unheard.count();
         (next <= self.last_index() && is_stuck && voters >= majority).then_some(next)

@@ -192,6 +192,34 @@ fn a_leader_stays_while_its_only_follower_takes_a_slow_snapshot() {
     assert_eq!(world.machines[leader].snapshots_sent, 1);
 }
 
+/// Bug 386. The snapshot never arrives, and the other two could go on by themselves.
+#[test]
+fn a_leader_whose_large_messages_are_lost_steps_down_though_the_one_follower_it_hears_is_behind() {
+    // Without a limit entries arrive, so the follower rejects them, and is sent one snapshot after another.
+    for (needs_snapshot, limit) in [(true, Some(1400)), (true, None), (false, Some(1400))] {
+        let retention = if needs_snapshot { SMALL } else { Retention::default() };
+        let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..retention }, 0);
+        world.join_from_the_beginning(2, 0);
+        world.all_ready();
+        let leader = world.leader();
+        let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
+        world.machines[follower].is_cut_off = true;
+        for _ in 0..200 {
+            world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+            world.run_ms(10);
+        }
+        trade(&mut world, 0, 12);
+        world.machines[leader].max_message_bytes = limit;
+        world.machines[leader].loses_snapshots = true;
+        world.cuts.extend([(leader, third), (third, leader)]);
+        world.machines[follower].is_cut_off = false;
+        world.run_ms(2000);
+        assert_eq!(world.machines[leader].snapshots_sent > 0, needs_snapshot);
+        world.until("the third replica leads", |it| it.health(third).leader);
+        world.say(0, &"large".repeat(400));
+    }
+}
+
 /// Returns the leader, and a follower that has been cut off while so many times 4 KiB were sent.
 fn with_a_follower_behind(count: usize) -> (World, usize, usize) {
     let mut world = World::new(3, Retention::default(), 0);
