@@ -14,3 +14,5 @@ A record that is not authentic counts as damaged, and its reader is told so (bug
 
 **What it cost.** The archive's format changed, and each record is 32 bytes longer. Sequencers have one more secret, which is never rotated. `init` makes it even when all founders make their own keys, so the sequencers' bundles must now travel privately.
 Two tests that list which secrets may be where, in `machines.rs` and `governance/council.rs`, now name that file too. The store's keeper can still delete objects, or put back an older state of the whole store. Labels and marks are not authenticated, as forging them achieves no more than that.
+
+**With the fix taken out.** Each of those tests fails with its part of the fix taken out: the keyed hash, the comparison with the epochs, or the mask.

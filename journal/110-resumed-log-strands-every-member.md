@@ -17,3 +17,5 @@ The anchor's own parts are not read back once they have left the newest backup, 
 **A fault of the first fix.** An idle replica kept a large anchor for good after a later one had replaced it, since only new backups made a tidying due, and
 `the_disk_and_the_backups_shrink_once_history_has_gone` failed. A tidying is now also due when a backup that stayed only for its pin has lost that.
 `an_idle_replica_deletes_the_anchor_that_a_later_one_has_replaced` shows it.
+
+**With the fix taken out.** The first two tests fail when anchors are neither pinned nor heeded, and the last fails when a lapsed pin makes no tidying due.

@@ -11,3 +11,5 @@ After a move that is one `node.toml`. The settings of the machine's other nodes 
 
 **Cost.** Each folder must be copied, in order, since a later one does not repeat an earlier one's files. The other nodes of the moved replica's machine no longer get its new address in their files as a side effect.
 The `node.toml` of the changed node still comes from governance's copy, so an operator who has edited it must lend the edited one.
+
+**With the fix taken out.** The test fails when the command names the machine's whole bundle again.

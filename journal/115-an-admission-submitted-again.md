@@ -13,3 +13,5 @@ records took later members out of `cluster.toml`: such records are now refused.
 `older_records_do_not_take_a_member_out_of_the_clusters_file`, in `harbourline/tests/governance/admissions.rs`.
 
 **Cost.** The secrets of a proposal that is never submitted stay in `governance/admitting-NAME.N`. Records that lacked only a move or a timeout were not noticed to be old, which was [285](285-older-records-put-a-setting-back.md).
+
+**With the fix taken out.** Each test fails with its own fault put back.

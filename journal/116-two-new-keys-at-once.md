@@ -9,3 +9,5 @@
 **Tests.** `commands_that_run_at_once_keep_each_others_seeds` in `cluster/tests/seed_file.rs`.
 
 **Cost.** `wrap-keys` on a governor's folder waits while a `govern` command uses that folder.
+
+**With the fix taken out.** The test fails without the lock.

@@ -10,3 +10,5 @@ The folders of `unwrap-keys --to` and of a newly appointed governor are synced t
 **Tests.** `every_new_folder_is_synced_into_the_folder_above_it` in `harbourline/tests/governance/durability.rs` notes each `mkdir` and `fsync` of seven commands and a node.
 
 **Cost.** A few more syncs of folders for each command, and at each start of a node.
+
+**With the fix taken out.** The test fails when the folders above are not synced.

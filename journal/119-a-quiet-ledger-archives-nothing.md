@@ -9,3 +9,5 @@
 **Which test shows it.** `a_quiet_ledger_that_loses_every_disk_loses_no_more_than_its_last_segments_time`, in `sequencer/src/tests/pruning.rs`.
 
 **What it cost.** An idle ledger stores and deletes a small segment twice a minute, and a sequencer has a file for each that it holds. The tests that run whole nodes set an hour, since several of them must lose a commit.
+
+**With the fix taken out.** The test fails when segments are closed by their size alone.

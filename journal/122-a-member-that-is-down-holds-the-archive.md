@@ -13,3 +13,5 @@ The simulator's witness of pruning now also accepts an envelope that is kept apa
 
 **What it cost.** The archive has a new kind of object, and a segment's directory names who voted in it. Each round of pruning makes one more listing, and rewrites one small object for each member that is away.
 By default the archive must still have room for half an hour of log.
+
+**With the fix taken out.** The first test fails when nothing is kept apart, and the second when a missing copy is not noticed.

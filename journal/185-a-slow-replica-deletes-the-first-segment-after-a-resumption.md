@@ -11,3 +11,5 @@ One that was slow deleted the successor, which another had uploaded and confirme
 **Which test shows it.** `a_replica_that_is_slow_to_set_an_abandoned_segment_aside_never_deletes_its_successor`, in `sequencer/src/tests/damage.rs`, holds one replica up after each of its requests in turn. The seed itself was not rerun with the fix, which was made on a later commit.
 
 **What it cost.** After a resumption, more than one replica may upload that one segment.
+
+**With the fix taken out.** The test fails when that name is deleted as before.

@@ -9,3 +9,5 @@
 **Test.** `the_receipt_of_a_commit_that_was_given_up_does_not_verify` in `harbourline/tests/recovery/lost_majority.rs`.
 
 **Cost.** One more field in the API. A file of keys from before the resumption cannot know of it, so a reader must fetch the file afresh.
+
+**With the fix taken out.** The test fails when `verify` passes over the ranges.

@@ -50,3 +50,6 @@ The first replaces the test that was expected to fail, which asked for an entry 
 If a hiccup of three members or more is followed at once by the loss of the leader, it counts as an overload that has lasted. So does one member's, if the log then stands still for 1.25 s ([bug 293](293-a-slow-leader-passed-for-overload.md)).
 
 **What it rests on.** Some member or the leader must have seen a sign of the overload, and have told a replica, by the time the log passes the settle-by time. A trade whose time ends before any sign is told `EXPIRED`, as nothing then tells it from one that was sent late to a calm ledger.
+
+**With the fix taken out.** The test of an attempt that times out passes even if a side that is not ready always counts as the cause, since its side is held up too early.
+`nor_is_it_if_a_side_is_held_up_just_before_its_next_release` was added beside it, and fails then.

@@ -13,3 +13,5 @@ code that `GetTrade` gave. A report now changes nothing about any time before it
 **Which tests show it.** `a_queue_for_turns_is_no_overload_to_an_instruction_that_does_not_stand_in_it` and `a_late_report_of_overload_changes_nothing_that_has_been_shown_as_expired` in `simulator/tests/overload.rs`.
 
 **What it cost.** The format of the report and of its table changed. See also [209](209-expiry-said-under-overload.md).
+
+**With the fix taken out.** The first test fails when the queue counts for every instruction, and the second when a report speaks for the time before it.

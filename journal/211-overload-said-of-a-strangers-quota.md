@@ -13,3 +13,5 @@ Only when a quarter of the members are overloaded does that count for every trad
 **What it cost.** See [209](209-expiry-said-under-overload.md).
 
 **What is left.** Nothing is known of a trade that never reached the log, so there a pace for any reader still counts.
+
+**With the fix taken out.** The first test fails when any member's overload counts, and the second when waiting for a quota does.

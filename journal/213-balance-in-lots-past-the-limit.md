@@ -11,3 +11,5 @@ If a hostile or robbed receiver has approved its way past 2^64 all the same, `Ge
 `an_issuer_survives_a_holder_that_accepts_more_than_any_balance` demanded the clamped answer, and now demands the error and the true contracts.
 
 **What it cost.** A leg that moves a lot joins one more queue at its receiver's node.
+
+**With the fix taken out.** The first test fails when lots are not counted, and the second when the answer is clamped.

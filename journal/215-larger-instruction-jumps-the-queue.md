@@ -9,3 +9,5 @@
 **Which test shows it.** `news_of_a_larger_instruction_does_not_take_it_past_the_smaller_ones_that_wait` in `simulator/tests/waiting.rs`.
 
 **What it cost.** No format changed.
+
+**With the fix taken out.** The test fails when an instruction does not keep its place.

@@ -9,3 +9,5 @@
 **Test.** `a_rotation_that_was_given_up_and_made_again_costs_no_trade` in `harbourline/tests/recovery/lost_majority.rs`.
 
 **Cost.** About ten bytes for each recipient between a client and its node, in the format of a sealed trade. Nothing more goes into the log.
+
+**With the fix taken out.** The test fails when the keys are not compared.

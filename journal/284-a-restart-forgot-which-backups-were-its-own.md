@@ -7,6 +7,7 @@ and the replica could restore nothing. It would have needed the whole log or its
 
 **How it was fixed.** The store's label names all of the replica's own backups that are still there. The replica and `new-keys` both vouch for each. A store that has been restored begins without those names, since it cannot tell them from forgeries.
 
-**Which test shows it.** `so_is_one_from_before_a_restart_within_the_abandoned_history` in `backup/tests/promises/main.rs` failed without the fix. It has a forgery too. It was not tried on real processes.
+**Which test shows it.** `so_is_one_from_before_a_restart_within_the_abandoned_history` in `backup/tests/promises/main.rs` failed without the fix. It has a forgery too. The case was also run on real processes, once with the fix and once without,
+with the archive away so that the rotation could be lost. Without it the node waited with `BACKUP_UNVOUCHED`, and with it the node came back with the right balance.
 
 **What it cost.** The label has another format, in version 3, and some 30 bytes for each backup that is kept. `keys/vouchers` gets a line for each. After a start, a replica stores its vouchers for backups under retired keys once more.

@@ -10,3 +10,5 @@ so repeats that are turned away for any other reason cannot stop it either.
 **Which test shows it.** `attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can` in `simulator/tests/waiting.rs`.
 
 **What it cost.** Memory for up to 1,024 ids for each silent member. If more have waited, that member's return costs a rescan.
+
+**With the fix taken out.** The test fails when nothing is parked.

@@ -26,3 +26,6 @@ It costs the room of two and a half segments, which is 20 MiB by default, and on
 
 **When it was attacked.** A second reader went through a crash at each step of giving the reserve up, a store that is away meanwhile, and uploads that run beside pruning. The last found [bug 163](163-an-upload-took-the-reserve-back.md).
 The test that bounds the size of an archived common part now leaves the reserve out of its sum. It is as strict, since its bounds are the same and every object of the log still counts.
+
+**With the fix taken out.** The first test fails when pruning does not delete before its marker. Since the reserve, the test of uploads that took the room passes even if the search stops at a missing segment,
+but that of [367](367-a-hole-where-votes-are-read-back.md) fails then.

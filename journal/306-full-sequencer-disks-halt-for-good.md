@@ -11,3 +11,5 @@ While its writes fail, a replica lets go of archived segments without waiting fo
 **Which tests show it.** `disks_that_filled_while_the_object_store_was_away_free_themselves_when_it_is_back` and `disks_that_filled_within_seconds_free_themselves_and_forget_no_tag`, in `sequencer/src/tests/faults.rs`. The script 306 holds.
 
 **What it cost.** The reserve takes 128 KiB, twice the registry, and a sixteenth of the log up to 16 MiB. It is written once after each start. A replica whose writes have failed keeps fewer spare segments for a while.
+
+**With the fix taken out.** Both tests fail without the reserve, and the second also when a failing disk waits as a sound one does.

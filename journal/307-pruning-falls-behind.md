@@ -10,3 +10,5 @@
 Whether this was the cause in [a day in an hour](a-day-in-an-hour.md) has not been shown.
 
 **What it cost.** One more listing in each round that prunes, and up to 31 directories that are read in vain.
+
+**With the fix taken out.** With one request at a time the test fails: 130 segments took 401 round trips.

@@ -9,3 +9,5 @@
 **Which test shows it.** `a_guard_relies_on_no_mark_or_object_that_a_loss_of_power_could_take_back`, in `shell/src/objects/paced.rs`. The script 311 holds.
 
 **What it cost.** In a shared directory, one sync of a folder for each mark or segment of another replica. An object server syncs only what is still being stored, or is from before its start.
+
+**With the fix taken out.** The test fails when the folder is not synced.

@@ -10,3 +10,5 @@ Nothing is deleted, since the error may pass and may have struck a majority. Tha
 **Which tests show it.** `a_file_that_cannot_be_read_counts_as_damage_and_the_whole_log_can_be_put_back`, in `sequencer/src/tests/recovery.rs`, and `a_replica_with_a_bad_sector_is_repaired_after_all_have_lost_power`, in `faults.rs`. The script 312 holds.
 
 **What it cost.** The files that are set aside take room until an operator deletes them. An error that lasts for half a second on most replicas at once now ends in `LOG_LOST`, until the files are put back.
+
+**With the fix taken out.** Both tests fail when those errors do not count as damage.

@@ -13,3 +13,5 @@ Nothing is deleted for that reason: a segment that a member still needs stays be
 
 **A case that was missed.** A segment that could not be read for a while was deleted if any backup covered it, even one beyond the archive's end, which a disaster gives up (bug 110).
 A note of a gap is now made, and stays, until the member's anchor covers it. The alarm still ends with the member's next backup. The test is `a_segment_that_cannot_be_read_for_a_while_stays_until_an_anchor_covers_it`, in `sequencer/src/tests/pruning.rs`.
+
+**With the fix taken out.** All three tests fail when an error in reading is taken for a store that is away.

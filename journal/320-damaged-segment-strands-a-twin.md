@@ -10,3 +10,5 @@ It also notes a gap for that member alone, which raises `ARCHIVE_GAP` until such
 **Which test shows it.** `a_reader_whose_share_is_damaged_is_told_and_named_and_no_other_is`, in `sequencer/src/tests/damage.rs`. The script 320 holds.
 
 **What it cost.** Nothing that was measured. A damaged share is not mended from a replica that still has the segment.
+
+**With the fix taken out.** The test fails when the reader is not told.

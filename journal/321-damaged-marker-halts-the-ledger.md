@@ -17,3 +17,5 @@ The test is `spare_envelopes_whose_file_was_damaged_are_read_back_from_the_archi
 
 **A fault of the fix.** A follower that could not read the newest checkpoint for a while deleted it, and put its own earlier one in its place. A checkpoint within the replica's log now stays until a later one is stored.
 A replica whose log had yet to reach it still deleted it, which is [bug 160](160-a-follower-that-is-behind-deletes-a-checkpoint.md). The test is `a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place`, in `sequencer/src/tests/damage.rs`.
+
+**With the fix taken out.** The first three tests fail when a damaged object fails its job, and that of the spare envelopes fails when no holes are looked for.

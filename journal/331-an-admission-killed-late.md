@@ -8,6 +8,6 @@
 Another application or other parties under that name are still refused.
 
 **Tests.** `an_admission_that_ended_before_it_started_the_node_is_finished_by_running_it_again` in `harbourline/tests/governance/admissions.rs`, and the last line of
-`an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_own_files`. With the old code the first fails earlier than at the repetition, since that code deleted the obstacle with which the test cuts the command short.
+`an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_own_files`. With just this fix taken out, both fail at the repetition, with "is a member already".
 
 **Cost.** Repeating an admission also starts a node that was stopped on purpose.

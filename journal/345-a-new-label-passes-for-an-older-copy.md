@@ -14,3 +14,5 @@ The replica then let go of the segment, and its disk claimed more than any mark 
 **A case that was left at first.** If the replica died before its next look at the store, it forgot what it had set out to write, and refused the store until another replica had marked further.
 Now a segment leaves the disk only after a job has succeeded that knew it to have left memory, and the first mark under a new label is at least what any job has said. So the disk never claims more than the marks.
 The test is `a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_for_an_older_copy`, in `sequencer/src/tests/archive.rs`. A segment stays on the disk until the next upload or review has ended, which is usually within a second.
+
+**With the fix taken out.** Each of the two tests fails with its part of the fix taken out.

@@ -10,3 +10,5 @@ A node that is told so restores only a backup that reaches that far. If the memb
 **Which test shows it.** `a_reader_from_before_what_is_kept_apart_is_asked_only_for_a_backup_that_exists`, in `sequencer/src/tests/pruning.rs`.
 
 **What it cost.** Nothing that was measured.
+
+**With the fix taken out.** The test fails when the last kept envelope is named again.

@@ -7,6 +7,6 @@
 **Fix.** A writer remembers the names of the catalogs that its own store has named. After a rotation it stores a [voucher](314-routine-rotation-strands-a-wiped-node.md) from the new keys for each that is still there. A name has the
 hash of its catalog, so no forgery gains by that. At first that included one that the store was only restored from, which was [bug 465](465-a-restored-forgery-gets-a-voucher.md).
 
-**Test.** `a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_forgery_is` in `backup/tests/promises/main.rs`. It was not tried on real processes.
+**Test.** `a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_forgery_is` in `backup/tests/promises/main.rs`. It fails without those vouchers. It was run on real processes for [284](284-a-restart-forgot-which-backups-were-its-own.md).
 
 **Cost.** After each rotation, one listing and an empty object for each backup that is kept, before the next promise. At first the names were only in memory, which was [284](284-a-restart-forgot-which-backups-were-its-own.md).

@@ -15,3 +15,5 @@ So a member that is merely called like somebody else's party does not pass. A cl
 
 **Cost.** Certificates from before the fix lack the name, so our clients refuse them. A Python caller that uses no profile must give `participant` unless the party's host has the party's name,
 and two of the Python tests now do. A handshake tells a stranger the member's name. A browser, or an outside client that checks only the host, is as exposed as before.
+
+**With the fix taken out.** The two tests in `impostors.rs` fail when the library checks only the host.

@@ -10,3 +10,5 @@
 **Tests.** `an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_own_files` in `harbourline/tests/machines.rs`.
 
 **Cost.** None. Sharing a machine is still allowed. Which nodes are there comes from the governor's own `cluster.toml`, which may be out of date, but the machine's name is always shown.
+
+**With the fix taken out.** The test fails when the command names the machine's whole bundle again.

@@ -31,3 +31,5 @@ for a request that the party's own node rejects.
 **A case that the fix missed.** A node that [makes its cancellations and revocations again](415-what-was-taken-back-counted-again.md) after `resume-log` sent only the first alternative. It neither votes nor answers until the log has them,
 so one counterparty that had no room kept it out of service. It now sends both. `a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has_lost` fails without that.
 The share for urgent envelopes also opened [bug 491](491-a-small-envelope-kept-large-ones.md).
+
+**With the fix taken out.** Four tests in `withdrawals.rs` fail when a revocation has no alternative for the node alone.

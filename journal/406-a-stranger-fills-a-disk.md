@@ -21,3 +21,5 @@ The holder's quota was charged at least twice that. The last case is why the all
 **A second reader** found that no promise was weakened: [quotas.md](../docs/quotas.md#what-the-bound-amounts-to) and [promises.md](../docs/promises.md) had already said that only its quota bounds what a member makes others keep.
 An issuer must keep every commit's id and contracts for ever, so any rule can only slow a holder down, and one that spares the busiest honest member is the default quota. By reading, the quota is also all that bounds the aborted trades of two
 who cannot commit: a former holder whose account is empty, and a grantee that spoils trades which its grantor approves. The first would have only to keep one unit, and the second can be revoked.
+
+**With the fix taken out.** Both tests fail without the allowance.

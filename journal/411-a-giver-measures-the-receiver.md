@@ -13,3 +13,5 @@ where the receiver has instructed the very legs, and where it hosts the issuer i
 **What it cost.** A stored flight has one more stance. The issuer's node reads each receiver's holding when it votes. A grantee's trade that fits alone, but not after those in flight before it, now times out where it was rejected.
 
 **What the fix missed.** A probe that fitted held the receiver's room until the issuer's node had rejected it, and the wait of other payments could be timed. That is [bug 480](480-a-giver-timed-the-receivers-room.md).
+
+**With the fix taken out.** The first test fails when the receiver's node does not abstain.

@@ -144,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 284: [a restart made a replica forget which backups were its own](284-a-restart-forgot-which-backups-were-its-own.md)
 - 285: [older records put a timeout or a sequencer's address back into the cluster's file](285-older-records-put-a-setting-back.md)
 - 286: [a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
+- 287: [a seed file lost its access control list](287-a-seed-file-lost-its-access-control-list.md)
 - 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
 - 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
 - 290: [the real object store does not halt sequencers that went on from old disks](290-the-real-store-does-not-halt-old-disks.md)
@@ -215,6 +216,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 383: [a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
 - 384: [a robbed node stopped for votes that it did not need](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
+- 386: [a leader kept the lead for snapshots that never arrived](386-a-leader-stayed-for-snapshots-that-never-arrived.md)
 - 390: [under overload, instructions that were taken starved behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 392: [cancellations and changes of mandates were refused as a quota was raised](392-overload-as-a-quota-was-raised.md)
 - 393: [a sequencer that was started on a full disk ended](393-sequencer-ends-when-started-on-a-full-disk.md)
