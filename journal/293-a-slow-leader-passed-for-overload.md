@@ -12,6 +12,7 @@ It came with the fix of [bug 209](209-expiry-said-under-overload.md), since whic
 If the log stood still for less than 1.25 s, and fewer than three members have given signs, a new leader takes those signs at their true age (`overloads.rs`).
 
 **Which tests show it.** `a_slow_leader_on_a_calm_ledger_is_no_overload` and `a_quick_change_of_leader_makes_no_lasting_overload_of_one_members_hiccup`, in `sequencer/src/tests/overload.rs`.
+`checks/breaches/293-a-slow-leader-counts-as-an-overload.py` had failed in one run of four. It held in three of three with the fix, which is weak evidence.
 
 **What it cost.** While the log pauses, new work is taken until 128 submissions are waiting, or its node has had no leader for 2 s.
 

@@ -151,6 +151,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 291: [time stayed behind after the sequencers' machines were suspended](291-time-stays-behind-after-a-suspension.md)
 - 292: [`GetTrade` said `UNKNOWN` of a coordination that had been cancelled](292-cancelled-instruction-was-not-refused.md)
 - 293: [a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
+- 294: [a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 
 **An ordinary fault stopped the ledger or a member.**
 

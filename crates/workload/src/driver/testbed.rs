@@ -138,16 +138,16 @@ impl Testbed {
 
     pub fn sample_usage(&self, node: NodeIndex) -> Usage {
         let usage = &mut self.usage.lock()[node];
-        match self.pid(node) {
-            Some(pid) => usage.sample(pid),
-            None if self.supervisor().is_some() => usage.rss_kib = 0,
-            // It is on another machine, and says for itself.
+        match self.supervisor().map(|_| self.pid(node)) {
+            Some(Some(pid)) => usage.sample(pid),
+            Some(None) => usage.rss_kib = 0,
+            // It says for itself, since it may be on another machine, or have been restarted.
             None => {}
         }
         *usage
     }
 
-    /// Asks the nodes on other machines what they have spent. One that is silent keeps its last word.
+    /// Asks somebody else's nodes what they have spent. One that is silent keeps its last word.
     pub async fn ask_for_usage(&self) {
         let Keeper::SomebodyElse(pids) = &self.keeper else { return };
         let ask = async |node: NodeIndex| {
@@ -155,7 +155,7 @@ impl Testbed {
                 self.usage.lock()[node].note(usage);
             }
         };
-        join_all((0..pids.len()).filter(|&node| pids[node].is_none()).map(ask)).await;
+        join_all((0..pids.len()).map(ask)).await;
     }
 
     /// Keeps [asking](Self::ask_for_usage) until `work` is done.
