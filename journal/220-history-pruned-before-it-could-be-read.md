@@ -29,3 +29,5 @@ These are all the runs of a release build of `a62cb1e`, one at a time, with the 
 | 527313105, which had failed | 90 to 160 | 10,329 | every guarantee held |
 
 The machine was so busy that few trades committed: the run with seed 90303 got little more than one core. So these runs try the answers and the streams under overload and faults, and say little about pruning under heavy traffic.
+
+**A second reading** found that a second restart lost the marks. That is [bug 495](495-a-second-restart-pruned-unread-history.md).

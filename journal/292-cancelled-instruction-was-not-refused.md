@@ -9,3 +9,5 @@
 **Which tests show it.** `a_cancelled_coordination_is_refused_even_while_an_attempt_that_it_overtook_is_in_flight` in `simulator/tests/waiting.rs`, and `checks/breaches/292-cancelled-instruction-is-not-refused.py`.
 
 **What it cost.** Nothing.
+
+**A second reading** found that the attempt cannot commit, but that its abort could follow `REFUSED`. That is [bug 295](295-refused-and-then-aborted.md).

@@ -18,7 +18,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md), [what it missed](what-the-outside-check-missed.md) |
 | **Attacking it again** | [the fixes to backups](attacking-backups.md), [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [what it missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md) |
-| **Reading it again** | [attacking the later fixes](attacking-the-later-fixes.md), [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md) |
+| **Reading it again** | [attacking the later fixes](attacking-the-later-fixes.md), [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
 | **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
 | **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
 | **Governing it** | [changing the registry](changing-the-registry.md), [the size of the registry](the-size-of-the-registry.md), [shutting out old keys](shutting-out-old-keys.md), [a thief who votes](a-thief-who-votes.md), [forged backups](forged-backups.md) |
@@ -152,6 +152,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 292: [`GetTrade` said `UNKNOWN` of a coordination that had been cancelled](292-cancelled-instruction-was-not-refused.md)
 - 293: [a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
 - 294: [a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
+- 295: [a coordinator was told `REFUSED`, and then `ABORTED`](295-refused-and-then-aborted.md)
+- 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
 
 **An ordinary fault stopped the ledger or a member.**
 

@@ -243,3 +243,38 @@ fn a_cancelled_coordination_is_refused_even_while_an_attempt_that_it_overtook_is
         stage.let_through("c");
     }
 }
+
+/// Bug 295. The issuer has not been told of the cancellation, and its reason would end any other attempt's id.
+#[test]
+fn an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_after_refused() {
+    let (mut stage, life) = (Stage::default(), Some(PERIOD * 5));
+    let issue = || trade("c/t", "mint issues a 1 EUR as L1");
+    stage.fund("a", "5 EUR as L1");
+    let before = stage.now();
+    stage.coordinate_within(life, "c/t", &["a", "mint"]).unwrap();
+    let settle_by = Some(stage.now().plus(PERIOD * 5));
+    stage.instruct_within(life, "a", issue()).unwrap();
+    stage.pause("c");
+    stage.instruct_within(life, "mint", issue()).unwrap();
+    pass(&mut stage, 1);
+    let released_by = stage.now();
+    ["a", "mint"].into_iter().for_each(|name| stage.pause(name));
+    stage.have_no_room_for(&["mint"]);
+    assert!(!stage.cancel("c", "c/t").unwrap());
+    stage.have_no_room_for(&[]);
+    stage.read("c", released_by);
+    stage.delay("c");
+    stage.wake("c");
+    pass(&mut stage, 6);
+    let told = |stage: &Stage| {
+        let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), settle_by));
+        status.unwrap().state
+    };
+    assert_eq!(told(&stage), TradeState::Refused);
+
+    stage.wake("mint");
+    let state = stage.instruction("mint", "c/t").unwrap().state;
+    assert_eq!(state, InstructionState::Failed(Code::LotLabelTaken));
+    assert_eq!(told(&stage), TradeState::Refused);
+    assert_eq!(stage.updates("c", before), []);
+}

@@ -190,6 +190,12 @@ async fn a_node_that_was_away_keeps_what_its_clients_have_had_no_chance_to_read(
     let much_later = async || other.offset().await.ok().filter(|it| *it > after_s(paid.offset, 4));
     eventually("the history has passed", much_later).await;
     test.bring_up("bank-a").await;
+    // Bug 495. It has caught up on its disk, and goes away again.
+    let has_caught_up =
+        async || client.offset().await.ok().filter(|it| *it > after_s(paid.offset, 4));
+    eventually("it has caught up", has_caught_up).await;
+    test.nodes.stop("bank-a").await.unwrap();
+    test.bring_up("bank-a").await;
     // By then it has swept at least once.
     let back_at = other.offset().await.unwrap();
     eventually("a second has passed", async || {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use commit::{Decision, Reason, SealedVerdict};
-use ledger::{Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party};
+use ledger::{
+    Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
+};
 use seal::Authority;
 use store::StoreError;
 use stream::Delivery;
@@ -14,8 +16,8 @@ use super::needs::{Movement, Resource, labels, movements};
 use super::{Fault, Step, Topic};
 use crate::pool::Taken;
 use crate::schema::{
-    Account, FLIGHTS, HOLDERS, Holding, LOT_LABELS, LOTS, Lot, Move, Number, Proof, StoredUpdate,
-    TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    Account, FLIGHTS, HOLDERS, Holding, LIVES, LOT_LABELS, LOTS, Lot, Move, Number, Proof,
+    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -156,7 +158,8 @@ impl Step<'_> {
         at: Offset,
     ) -> Result<(), StoreError> {
         let outcome = Outcome::Aborted(code);
-        if !trade.waits() || trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken {
+        let is_last = trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken;
+        if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key)? {
             let omits_legs = !self.may_keep_legs(trade, stance, at)?;
             let details = Details { omits_legs, ..Details::default() };
             return self.publish(trade, outcome, details, requested_at, at);
@@ -173,6 +176,12 @@ impl Step<'_> {
             requested_at,
             at,
         )
+    }
+
+    /// At the coordinator's node, which may then have said `REFUSED`, and must not follow that with an outcome.
+    fn has_coordination_ended(&self, key: &TradeKey) -> Result<bool, StoreError> {
+        let life = LIVES.get(&self.db, &(key.submitter.clone(), key.clone()))?;
+        Ok(life.is_some_and(|it| it.state.is_final()))
     }
 
     fn move_pooled(

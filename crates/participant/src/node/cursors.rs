@@ -1,8 +1,8 @@
 //! Low-water marks for pruning: how far the clients that follow this node can have read.
 //!
-//! **Invariant.** History is counted back from the slowest stream that is making progress, and after a start
-//! from where the node had stopped, and not from the head of the log. So a client that keeps reading loses
-//! nothing because its node was away or its link is slow. That keeps at most [`MAX_HELD`] more.
+//! **Invariant.** History is counted back from the slowest stream that is making progress, and not from the
+//! head of the log. After a start it is counted from as far back as it may be. So a client that keeps reading
+//! loses nothing because its node was away or its link is slow, if that is no more than [`MAX_HELD`].
 //!
 //! A mark lasts for a number of sweeps and not for a time, since a pause of the node must not use it up.
 

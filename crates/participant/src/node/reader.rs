@@ -171,7 +171,8 @@ fn run_threads(
     }
     let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     let start = Start::After(core.position());
-    shared.cursors.hold(core.position().offset);
+    // The last run's marks are gone, and may have been anywhere before its position.
+    shared.cursors.hold(Offset::ZERO);
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
         Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
     })?;
