@@ -30,9 +30,8 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 
 **What is left.** A node that is starved for longer than a call may be held gets that call refused, and the test still fails then: 2 of 36 runs did, with three copies of the tests at once and a load average of up to 280.
 
-**Stalls that were not seen.** One flood in 18 still failed under `jitter.c`, and one while the machine's disk was stalling, each for one call that was held and then committed. The watcher knew only of a thread whose *average* wait was 100 ms.
-It now also counts a thread that waited 100 ms in all between two looks and ran for no more than a ninth of that, a small synced write of the test's own that is 100 ms late, and, under `jitter.c` alone, a thread that this has put to sleep for as long.
-The limit of five, and all that has no excuse, are unchanged. After that, 48 floods of 48 passed under `jitter.c` at a load average of about 110, with 8 calls excused. The second planted fault above still failed two floods of three.
+**More excuses were tried, and taken back.** Two floods of 36 still failed under `jitter.c`, whose pauses are sleeps that the kernel does not count as waiting, and one while the machine's disk was stalling. Each failed for one call that was held and then committed.
+`536ce1c` excused three more kinds of stall, after which 48 floods of 48 passed. A second reader found that less strict, since a node that floods the disk or the processors would supply its own excuse. So the watcher is as it was, and these tests can still fail on such a machine.
 
 **Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.
 A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.

@@ -24,7 +24,7 @@ A reader who wrote none of them judged these changes from their diffs, and did n
 
 - **The floods (`536ce1c`).** Three more measurements excuse a call that was held and then committed. The limit of five, the load and the ban on refusals are unchanged, and on a machine without stalls nothing is excused.
   But two of the three are not independent of the system under test. A node that floods the disk makes the test's own synced write late, and one that floods the processors makes a thread wait nine times as long as it runs.
-  The evidence may also come from any thread of any node, in the call or the second before it, so a busy machine nearly always has some. There the test demands only that at most five calls are held. The old excuses were not restored, as they fail by chance.
+  The evidence may also come from any thread of any node, in the call or the second before it, so a busy machine nearly always has some. There the test demands only that at most five calls are held. **The change has been taken back.**
 - **The twins' 60 trades in place of 20 (`536ce1c`).** This changes a fault test's workload, and its cause is called likely and was not shown. It only makes surer the pruning that the test is about, and the count of restores is still exact, so it stands.
 - **A replica with a twin may find only unvouched backups (`0c721d6`).** That failed the run at once, and now does only if the replica is not back after the calm. A wrong refusal of a backup goes unseen if a later backup ends the wait.
 - **The outage with a retired replica has right clocks (`0c721d6`).** A fault was taken out of a workload. The jump that it met is a documented limit, but only the expiries that it causes needed an excuse. That outage is no longer tried with wrong clocks at all.
