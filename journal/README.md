@@ -85,6 +85,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md) (open)
+- 134: [a follower whose machine was suspended takes itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md) (open)
+- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open)
+- 136: [one machine that is put back can halt the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md) (open)
+- 137: [a machine that is put back can end a second replica of five](137-a-snapshot-ends-a-second-replica.md) (open)
+- 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md) (open)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)

@@ -312,3 +312,30 @@ fn segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_v
     }
     assert!(sent.iter().any(|it| it.common == "vote"));
 }
+
+/// Bug 138. A leader deletes segments that every anchor covers, and dies before or after it has stored the marker.
+#[test]
+#[should_panic(expected = "known issue 138")]
+fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
+    let [with_marker, without] = [true, false].map(|has_marker| {
+        let mut world = World::new(3, SMALL, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        world.say(active, "backed up");
+        trade(&mut world, active, 5);
+        let (at, full) = (start_of_newest_segment(&world), stored_bytes(&world));
+        let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+        let anchors = backups.clone();
+        let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+        review_at(at, &mut world, pruning, None, full);
+        if !has_marker {
+            delete(&world, &names(&world, "pruned"));
+        }
+        // Member 3 is away, so it does not repeat its promise to the next leader.
+        let leader = world.leader();
+        world.lose_power(leader);
+        world.run_ms(5000);
+        alarm(&mut world, "ARCHIVE_GAP")
+    });
+    assert_eq!(with_marker, None);
+    assert_eq!(without, None, "known issue 138");
+}
