@@ -9,3 +9,6 @@
 **Which test shows it.** `a_leader_that_runs_on_from_a_snapshot_commits_nothing_with_a_follower_that_has_just_started`, in the sequencer's crate, failed before the fix.
 
 **What it cost.** A follower rejoins two round trips later. If the third replica is lost within that time, there is an election, which may need a witness.
+
+**The changed tests.** A second reader found that one had become weaker. In `a_leaders_word_commits_nothing_of_another_term` (`consensus/tests.rs`), the leader's word came before the readmission and was dropped, so the test passed with the check of the term taken out.
+The follower is now readmitted first, and the test was seen to fail without that check. The change to `snapshots.rs` is as strict: it restarts a replica that the storm may already have started, and every assertion stays.

@@ -105,11 +105,16 @@ impl Subject {
         }
     }
 
-    /// From replica 1, as the leader of `term`.
-    fn is_sent(&mut self, term: u64, id: LogId) {
+    /// Until then it heeds no leader.
+    fn is_readmitted(&mut self) {
         if let Some(nonce) = self.consensus.contact.lapse {
             self.hear(1, self.passes[1], Body::Readmitted(nonce));
         }
+    }
+
+    /// From replica 1, as the leader of `term`.
+    fn is_sent(&mut self, term: u64, id: LogId) {
+        self.is_readmitted();
         let entries = vec![Entry { id, data: Default::default() }];
         let call =
             Call::Append { after: LAST, digest: Default::default(), commit: LAST.index, entries };
@@ -213,6 +218,7 @@ fn a_leaders_word_commits_nothing_of_another_term() {
     // The entry is an earlier leader's, or has come from a later one.
     for (term, synced) in [(3, LogId { term: 3, index: 3 }), (4, NEXT)] {
         let mut subject = Subject::rejoined(1);
+        subject.is_readmitted();
         subject.hear(1, subject.passes[1], Body::Synced(synced));
         subject.is_sent(term, NEXT);
         assert_eq!(subject.committed_once_synced(), LAST);
