@@ -252,3 +252,66 @@ fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     world.run_ms(10_000);
     assert!(world.health(deposed).ready || !world.is_up(deposed), "known issue 133");
 }
+
+/// Old disks go on unnoticed beside a copy of the store, with one slow clock, so at offsets that the real ones have used.
+/// The real disks then come back to that store. Returns a commit that both branches have, and the offset that the order names.
+fn after_a_fork_with_a_slow_clock() -> (World, Timestamp, Timestamp) {
+    let (mut world, member) = running(3, SMALL);
+    let shared = world.paid_at(member);
+    fill_segments(&mut world, member);
+    let (copies, copy) = (copy_disks(&world), world.store.fork());
+    world.say(member, "real");
+    world.run_ms(10_000);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    (world.store, world.machines[0].clock_error_s) = (copy, -1000);
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, "forked");
+    world.say(latecomer, &"x".repeat(SMALL.segment_bytes));
+    world.run_ms(1500);
+    (world.members[latecomer].is_frozen, world.machines[0].clock_error_s) = (true, 0);
+    roll_back(&mut world, &real, 0..3);
+    stays_halted(&mut world);
+    let lost_after = world.resume_log();
+    (world, shared, lost_after)
+}
+
+/// Bug 139.
+#[test]
+#[should_panic(expected = "known issue 139")]
+fn an_order_after_a_fork_with_a_slow_clock_gives_up_nothing_that_both_branches_have() {
+    let (_, shared, lost_after) = after_a_fork_with_a_slow_clock();
+    assert!(lost_after >= shared, "known issue 139");
+}
+
+/// Bug 244.
+#[test]
+#[should_panic(expected = "known issue 244")]
+fn the_archive_works_again_after_a_fork_with_a_slow_clock() {
+    let (mut world, ..) = after_a_fork_with_a_slow_clock();
+    world.run_ms(60_000);
+    let leader = world.leader();
+    assert_eq!(world.health(leader).alarms.get("ARCHIVE_FAILING"), None, "known issue 244");
+}
+
+/// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
+#[test]
+#[should_panic(expected = "known issue 243")]
+fn old_disks_that_bring_a_retirement_back_end_no_replica() {
+    let (mut world, _) = running(5, Retention::default());
+    world.machines.iter_mut().for_each(|machine| machine.may_end = true);
+    world.set_retired(0, 4, true);
+    world.run_ms(2000);
+    let copies = copy_disks(&world);
+    world.set_retired(0, 4, false);
+    world.run_ms(100);
+    world.machines[4].is_cut_off = true;
+    roll_back(&mut world, &copies, 0..4);
+    world.run_ms(500);
+    world.machines[4].is_cut_off = false;
+    world.run_ms(5000);
+    let is_replaced =
+        |it: usize| world.machines[it].ended_with.as_deref() == Some("SEQUENCER_REPLACED");
+    assert!(!(0..5).any(is_replaced), "known issue 243");
+}
