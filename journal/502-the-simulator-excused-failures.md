@@ -15,8 +15,8 @@ of instructions. A ledger passed as wholly lost on the sequencers' own word. And
   the run is judged to the end.
 - A member that does not come back after a disaster fails the run.
 - The simulated node vouches for its backups as a real one does, and so does `new-keys`. An operator vouches only where [the guide](../docs/recovery.md#after-a-rotation) says that one must, and any other wait for one fails the run.
-  A replica may wait for its twin to vouch for a later backup, but no operator helps it.
-- Every run with instructions ends with one that nothing stands in the way of, and that must settle within 5 s. During [an outage that does not end](503-faults-that-were-never-drawn.md) five such must settle.
+  A replica may wait for its twin to vouch for a later backup only while no backup that reaches far enough has a voucher or the present keys, and no operator helps it.
+- Every run with instructions ends with one that nothing stands in the way of, and that must settle within 5 s. During [an outage that does not end](503-faults-that-were-never-drawn.md) five such must settle, unless wrong clocks make the log's time jump over their own.
 - A plain instruction that was told `REFUSED` must never settle. `ID_CONFLICT` is accepted of one only if its node shows, at that moment, that the party's other role stands for longer. The fix of
   [bug 219](219-smaller-wrong-answers.md) had accepted it whenever the party had merely planned a later time.
 - An instruction had counted as finished in any final state, and `TOO_LATE` and `CANCELLED` were accepted of any call. Now it may be cancelled only if a party asked for that, and out of time only once its time has passed.
@@ -32,6 +32,6 @@ The stricter rules found no bug in 2,800 disasters and 1,800 other runs. Two of 
 **What it cost.** Plain `simulate` runs other seeds than it did.
 
 **What the run still does for the product, and why.** It takes the steps that the guides give to an operator, and only where they give them. It labels an object store that was lost, puts back a damaged label, and puts back other damaged objects in runs that also lose
-members' disks. It orders the log to be resumed, empties a disk that has ended with `LOG_ABANDONED`, and waives legs that every other node has pruned. If the store has lost backups, a disaster waits until every member has a new
+members' disks. It orders the log to be resumed after a disaster, and in [the halt that bug 103 chose](103-old-sequencer-disks-spend-cash-twice.md), where it may give up nothing. It empties a disk that has ended with `LOG_ABANDONED`, and waives legs that every other node has pruned. If the store has lost backups, a disaster waits until every member has a new
 one within the archive, since a member that loses both is lost. An instruction with a short time that expires amid faults counts as finished, since nothing promises more. One whose id is also handed in by other ways need not settle, and may fail with any code. The streams of instructions' changes are
 not judged after a disaster, and the shells are still mirrored by hand.

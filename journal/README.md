@@ -110,6 +110,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
 - 170: [a late message started the log in the past](170-a-late-message-set-the-time-back.md)
 - 171: [a disk that was put back lost its last commits](171-a-disk-put-back-lost-its-last-commits.md)
+- 172: [a leader that limped passed the lead round](172-a-limping-leader-passed-the-lead-round.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
 - 180: [a waiver gave up legs that an honest node had](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)
 - 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
@@ -285,4 +286,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
 - 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
+- [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)

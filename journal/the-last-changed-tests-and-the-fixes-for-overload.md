@@ -27,7 +27,9 @@ A reader who wrote none of them judged these changes from their diffs, and did n
   The evidence may also come from any thread of any node, in the call or the second before it, so a busy machine nearly always has some. There the test demands only that at most five calls are held. **The change has been taken back.**
 - **The twins' 60 trades in place of 20 (`536ce1c`).** This changes a fault test's workload, and its cause is called likely and was not shown. It only makes surer the pruning that the test is about, and the count of restores is still exact, so it stands.
 - **A replica with a twin may find only unvouched backups (`0c721d6`).** That failed the run at once, and now does only if the replica is not back after the calm. A wrong refusal of a backup goes unseen if a later backup ends the wait.
+  *Since restored:* it fails the run at once again, unless the names in the object store show that no backup which reaches far enough has a voucher or the present keys. Nobody else has read that change.
 - **The outage with a retired replica has right clocks (`0c721d6`).** A fault was taken out of a workload. The jump that it met is a documented limit, but only the expiries that it causes needed an excuse. That outage is no longer tried with wrong clocks at all.
+  *Since restored:* the wrong clocks are back, and only an instruction whose time the log has jumped over is excused. Nobody else has read that change.
 - **The tests of bug 425 (`c9a50fd`).** They asked that reading stop at the quota for sending, which nothing promised and which would strand a restore. The new ones are rightly of a rate for reading, but the figure is far looser: tens of MiB in place of 50 kB.
   The member's half no longer runs on real processes, and the token's half sets the rate itself, so it does not show that the default binds.
 

@@ -110,6 +110,12 @@ impl Objects {
         (0..count).map(damage).collect()
     }
 
+    /// Whether any process can have failed to store something after `time`, or it has ever lost anything.
+    pub fn was_disturbed_after(&self, time: Duration) -> bool {
+        let ends = [self.away_until, self.full_until, self.replaced_until];
+        self.has_lost || ends.iter().chain(self.away_from.values()).any(|end| *end > time)
+    }
+
     pub fn has_been_full(&self) -> bool {
         !self.full_until.is_zero()
     }
@@ -167,7 +173,7 @@ pub struct Damaged {
 }
 
 impl Damaged {
-    /// As an operator does from a bucket's versions, unless a node has replaced or deleted it.
+    /// As an operator does from a bucket's versions, unless a node has replaced it or needs it no more.
     pub fn put_back(self) {
         let real = self.bucket.real();
         let found = block_on(async { real.get(&self.path).await?.bytes().await });
@@ -182,7 +188,9 @@ impl Damaged {
         };
         // A label that has only got a higher number passes for a new one, and raises no alarm.
         let passes = self.path.as_ref() == "label" && serial(&self.left) > serial(&self.sound);
-        if !passes && found.is_ok_and(|bytes| bytes == self.left) {
+        // A node deletes a damaged part before it stores that again, and may have lost its disk in between.
+        let is_part = self.path.extension() == Some("part");
+        if !passes && found.map_or(is_part, |bytes| bytes == self.left) {
             block_on(real.put(&self.path, self.sound.into())).expect("memory does not fail");
         }
     }

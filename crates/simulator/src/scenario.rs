@@ -551,17 +551,11 @@ impl Scenario {
     }
 
     /// The storm before it is short, and the sequencers have room for all that the store does not take.
-    fn end_with_an_outage(mut self, dice: &mut Dice) -> Self {
+    fn end_with_an_outage(self, dice: &mut Dice) -> Self {
         use Outage::*;
         let of_a_sequencer =
             [Sequencer, Retired, Mute, Deaf, NarrowLink, FullDisk, HungDisk, StoreAwayFromOne];
         let outage = dice.pick(&[&of_a_sequencer[..], &[Store, Member, Member, Member]].concat());
-        if outage == Retired {
-            // Every replica is then down at once, so wrong clocks would make the time jump past a settle-by time.
-            self.faults.retain(|fault| *fault != Fault::ClockJump);
-            self.faults.push(Fault::Kill);
-            self.clock_skew = Duration::ZERO;
-        }
         Self {
             outage: Some(outage),
             sequencers: if outage == Retired { 5 } else { self.sequencers },

@@ -9,7 +9,7 @@ use harbourline_simulator::{
     FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
     Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS,
     OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
-    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
+    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -342,6 +342,15 @@ fn nodes_get_their_legs_or_a_waiver_while_history_is_pruned() {
         (Group::Recovery, "steps that pruned history"),
     ];
     exercising(PRUNED_HIDING_SEEDS, 20, &named);
+}
+
+#[test]
+fn neither_a_deposed_leader_nor_an_order_that_was_cut_short_misleads_the_operator() {
+    let named = [
+        (Group::Faults, "leaders deposed just before a disaster"),
+        (Group::Faults, "disks lost with the order to resume"),
+    ];
+    exercising(TANGLED_DISASTER_SEEDS, 30, &named);
 }
 
 #[test]

@@ -524,7 +524,9 @@ impl Clients {
             require!(commit.is_none() || !plan.is_cancelled, "{id} settled, though cancelled");
             let shown = statuses(env, nodes, plan)?;
             require!(
-                commit.is_some() || !plan.must_settle,
+                commit.is_some()
+                    || !plan.must_settle
+                    || env.witness.log.has_jumped_over(plan.settle_by),
                 "{id} has not settled, though nothing stood in its way: {:?}",
                 Vec::from_iter(shown.iter().map(|(_, it)| (&it.party, it.state, &it.attempts)))
             );

@@ -34,9 +34,11 @@ fn pruned_through<T>(
 ) -> Checked<Option<Offset>> {
     let Err(Problem { earliest_offset: Some(earliest), .. }) = *answer else { return Ok(None) };
     let now = node.ask(|desk| Ok(desk.offset()))?.unwrap_or_default();
+    // A history that would begin among abandoned offsets begins at their end.
+    let pruned = env.witness.log.start_of_gap_before(earliest);
     require!(
         asked.is_some_and(|asked| asked < earliest)
-            && env.scenario.history.is_some_and(|history| earliest.plus(history) <= now),
+            && env.scenario.history.is_some_and(|history| pruned.plus(history) <= now),
         "at {now} a node will not read from {asked:?}, as its history begins at {earliest}"
     );
     Ok(Some(earliest))

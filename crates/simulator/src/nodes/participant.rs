@@ -137,6 +137,7 @@ pub struct ParticipantNode {
     pub disk_full_until: Duration,
     /// Whether it checks every part of a backup before it uses any, having met one that was damaged.
     distrusts_backups: bool,
+    backups: Bucket,
     vault: Vault,
     /// `None` while it is at work.
     holder: Option<Holder>,
@@ -168,6 +169,7 @@ impl ParticipantNode {
             disk: StoreDisk::default(),
             disk_full_until: Duration::ZERO,
             distrusts_backups: false,
+            backups: backups.clone(),
             vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
             holder: None,
             operator_vouches: false,
@@ -491,7 +493,10 @@ impl ParticipantNode {
                 self.wake_after(env, RETRY_RESTORE);
             }
             // No backup reaches far enough, but the log may have got its segments back.
-            (Done::Restore(Ok(_)), _) => self.open(env)?,
+            (Done::Restore(Ok(Restored { damage, .. })), _) => {
+                narrate!(env, "{} finds no backup: {damage:?}", self.name());
+                self.open(env)?;
+            }
             (Done::Restore(_), _) => self.wake_after(env, RETRY_RESTORE),
             (Done::Hold(holder), _) => {
                 self.holder = Some(holder);
@@ -535,11 +540,36 @@ impl ParticipantNode {
         };
         let needs_one = voucher.is_none() || *was_old || env.objects.has_lost;
         require!(
-            needs_one || env.scenario.twins.get(self.node.participant.0 as usize) > Some(&1),
+            needs_one || self.waits_for_its_twin(env, voucher.as_deref(), key_epoch),
             "{} waits for its operator, though its new keys vouched for {voucher:?}",
             self.name()
         );
         Ok(needs_one)
+    }
+
+    /// Whether it has a twin, and no backup that reaches far enough is under the present keys or has
+    /// any voucher. It goes by names alone, so that a backup which is wrongly refused fails the run.
+    fn waits_for_its_twin(&self, env: &Environment, kept: Option<&str>, key_epoch: usize) -> bool {
+        let Phase::Restoring(at_least) = self.phase else { return false };
+        let folder = format!("{}/", member_of(self.node.participant));
+        let stored = self.backups.objects().into_iter().map(|(name, _)| name);
+        let stored = Vec::from_iter(stored.filter(|name| name.starts_with(&folder)));
+        let counts = |name: &str| {
+            let fields =
+                Vec::from_iter(name.rsplit('/').take(1).flat_map(|it| it.split(['-', '.'])));
+            let offset = match fields[..] {
+                [_, offset, ..] if name.contains("vouchers/") => offset,
+                [offset, _, epoch, .., "backup"] if epoch == key_epoch.to_string() => offset,
+                _ => return false,
+            };
+            offset.parse().is_ok_and(|offset| Timestamp(offset) >= at_least)
+        };
+        env.scenario.twins.get(self.node.participant.0 as usize) > Some(&1)
+            && !stored
+                .iter()
+                .map(String::as_str)
+                .chain(kept.unwrap_or_default().lines())
+                .any(counts)
     }
 
     fn work(&mut self, env: &mut Environment) -> Checked {

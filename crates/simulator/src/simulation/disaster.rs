@@ -10,13 +10,13 @@ use std::time::Duration;
 use stream::wire::{Reply, Resumption};
 use stream::{Position, Timestamp};
 
-use super::{LOOK_EVERY, Simulation};
+use super::{LOOK_EVERY, Simulation, TIME_TO_END};
 use crate::dice::millis;
 use crate::disk::Platter;
 use crate::environment::{Breach, Checked, narrate, require};
 use crate::faults::Event::Start;
 use crate::faults::pause;
-use crate::nodes::{EPOCH, Loss};
+use crate::nodes::{EPOCH, HostileNode, Loss, ParticipantNode, Process, SequencerNode};
 use crate::scenario::{Aftermath, SoleWitness};
 use crate::schedule::{Event, ProcessId};
 use crate::tally::Group;
@@ -29,6 +29,8 @@ const TIME_TO_NOTE: Duration = millis(2_500);
 const TIME_TO_REMEMBER: Duration = millis(1_500);
 /// From when a segment is due to be closed until the archive has it, on a slow disk and after an election.
 const TIME_TO_ARCHIVE: Duration = millis(2_000);
+/// The object store vouches for a log if its last note is no further than this from the end.
+const NOTES_VOUCH_FOR: Duration = millis(3_000);
 const TIME_TO_RECOVER: Duration = millis(40_000);
 
 /// What a disaster has taken.
@@ -45,6 +47,7 @@ impl Simulation<'_> {
     /// Ends when every node has recovered, and every trade has its outcome.
     pub(super) fn run_through_a_disaster(&mut self) -> Checked {
         self.run_until(self.env.scenario.calm_at)?;
+        self.resume_if_nobody_can_vouch()?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         let wreck = self.suffer_and_recover()?;
         match self.env.scenario.aftermath {
@@ -54,6 +57,59 @@ impl Simulation<'_> {
             Some(Aftermath::SecondDisaster) => self.suffer_and_recover().map(drop),
             Some(Aftermath::DisksPutBack) | None => Ok(()),
         }
+    }
+
+    /// Most replicas have restarted, the object store was away for the end of the log, and a participant
+    /// is hostile or has lost its disk, and does not vouch for it either. The log must then wait for governance, as the
+    /// guide says, and the order may give up nothing.
+    pub(super) fn resume_if_nobody_can_vouch(&mut self) -> Checked {
+        let (deadline, mut proposed) = (self.calm_at + TIME_TO_END, None);
+        let mut wreck = None;
+        while self.env.now() < deadline
+            && self.nodes.sequencers.iter().any(|it| it.health(&self.env).is_err())
+        {
+            let Self { env, nodes, .. } = self;
+            if let Some(mut wreck) =
+                wreck.take_if(|_| nodes.sequencers.iter().any(|it| it.has_halted(env)))
+            {
+                self.recover(&mut wreck, None)?;
+                let log = &mut self.env.witness.log;
+                require!(
+                    log.contains(wreck.head),
+                    "commits were given up, though no disk was lost"
+                );
+                log.end_the_disaster(self.env.schedule.now);
+                self.env.tally.count(Group::Recovery, "logs for which only governance could vouch");
+                self.calm_at = self.env.now();
+                return Ok(());
+            }
+            let is_blank = |it: &ParticipantNode| it.position() == Some(Position::default());
+            let noted_by =
+                env.witness.log.last_stamped_at().since(EPOCH).saturating_sub(NOTES_VOUCH_FOR);
+            let has_cause = |what: String| {
+                what.contains(&HostileNode::MEMBER.to_string())
+                    || nodes.participants.iter().any(is_blank)
+            };
+            let is_waiting = |it: &SequencerNode| it.missing_witnesses(env).is_some_and(has_cause);
+            if env.objects.was_disturbed_after(noted_by)
+                && let Some(leader) = nodes.sequencers.iter().position(is_waiting)
+            {
+                if proposed.is_some() && wreck.is_none() {
+                    narrate!(env, "nobody can vouch for the log, so governance resumes it");
+                    let head = env.witness.log.head();
+                    env.witness.log.disaster_ended_at = Duration::MAX;
+                    env.witness.log.expect_loss(Vec::new(), false, head);
+                    wreck = Some(Wreck { head, disks: Vec::new(), cuts_the_order_short: false });
+                }
+                if let Some(Reply::Resumption(Resumption::Proposed { lost_after, .. })) =
+                    nodes.sequencers[leader].order_to_resume(env, proposed)?
+                {
+                    proposed = Some(lost_after);
+                }
+            }
+            self.run_until(self.env.now() + LOOK_EVERY)?;
+        }
+        Ok(())
     }
 
     /// A lost disk is put back although the ledger has gone on without it. Nothing more may be lost.
@@ -469,7 +525,7 @@ impl Simulation<'_> {
     }
 
     fn is_all_lost(&self) -> bool {
-        let is_empty = |it: &crate::nodes::SequencerNode| it.has_no_log(&self.env);
+        let is_empty = |it: &SequencerNode| it.has_no_log(&self.env);
         self.env.witness.log.spared_through() == Timestamp::ZERO
             && self.nodes.archive.latest("ends").is_none()
             && self.nodes.sequencers.iter().all(is_empty)

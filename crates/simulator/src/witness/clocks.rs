@@ -40,6 +40,7 @@ impl Clocks {
         &self,
         (earlier, earlier_truth): (Timestamp, Timestamp),
         (time, truth): (Timestamp, Timestamp),
+        is_resumed: bool,
     ) -> Checked {
         let (ahead, behind) = (time.since(truth), truth.since(time));
         require!(
@@ -55,7 +56,8 @@ impl Clocks {
             "at {time} the log is {ahead:?} ahead of the true time, and no clock more than {furthest:?}"
         );
         // Of five replicas one may be retired, and is then not asked for the time.
-        let agreed = clocks[clocks.len() / 5];
+        // A log that an operator resumes goes on from the median.
+        let agreed = clocks[clocks.len() / if is_resumed { 2 } else { 5 }];
         let passed = truth.since(earlier_truth);
         // While a replica is away the members stand in for it, and agree if the jump brings the time nearer to theirs.
         let was_behind = truth.since(earlier.plus(passed));
@@ -81,8 +83,9 @@ mod tests {
     #[test]
     fn the_time_may_be_no_worse_than_the_clocks_and_jumps_only_where_they_agree() {
         let mut clocks = Clocks::new(3);
-        let holds =
-            |clocks: &Clocks, time| clocks.check((at(100), at(100)), (time, at(125))).is_ok();
+        let holds = |clocks: &Clocks, time| {
+            clocks.check((at(100), at(100)), (time, at(125)), false).is_ok()
+        };
         assert!(holds(&clocks, at(125)));
         assert!(!holds(&clocks, at(100)), "an outage has been left out");
         assert!(!holds(&clocks, at(126)));
@@ -91,7 +94,7 @@ mod tests {
         clocks.set(1, at(60), at(0));
         assert!(!holds(&clocks, at(185)), "one clock is right");
         clocks.behind = Duration::from_secs(10);
-        let from_behind = |time| clocks.check((at(90), at(100)), (time, at(125))).is_ok();
+        let from_behind = |time| clocks.check((at(90), at(100)), (time, at(125)), false).is_ok();
         assert!(from_behind(at(135)) && !from_behind(at(136)), "it may only come nearer");
         clocks.set(2, at(60), at(0));
         assert!(holds(&clocks, at(185)));

@@ -23,6 +23,8 @@ use crate::schedule::ProcessId;
 /// As many as a leader has in flight. A lone disk may not be able to tell that they were committed.
 const DOUBTFUL_ENTRIES: usize = 24;
 
+const LEAST_JUMP: Duration = Duration::from_secs(1);
+
 type Key = (Timestamp, [u8; 8]);
 
 fn key(position: Position) -> Key {
@@ -121,6 +123,25 @@ impl TrueLog {
 
     pub fn head(&self) -> Position {
         self.positions[self.positions.len() - 1]
+    }
+
+    /// The true time at which the last committed entry was made.
+    pub fn last_stamped_at(&self) -> Timestamp {
+        self.proposed.get(&key(self.head())).map_or(Timestamp::ZERO, |it| it.stamped_at)
+    }
+
+    /// If the log was resumed at `offset`, the last offset that it had kept. Otherwise `offset` itself.
+    pub fn start_of_gap_before(&self, offset: Timestamp) -> Timestamp {
+        let resumed = self.proposed.get(&key(self.head())).map(|it| it.stamp.resumed);
+        resumed.filter(|it| it.at == offset).map_or(offset, |it| it.kept_through)
+    }
+
+    /// Whether the log's time has jumped over `offset`, as it does if all replicas start with clocks that are ahead.
+    pub fn has_jumped_over(&self, offset: Timestamp) -> bool {
+        let next = self.positions.partition_point(|it| it.offset <= offset);
+        let Some(&[before, after]) = self.positions.get(next - 1..=next) else { return false };
+        let truth = |it| self.proposed.get(&key(it)).map_or(it.offset, |it| it.stamped_at);
+        after.offset.since(before.offset) > truth(after).since(truth(before)) + LEAST_JUMP
     }
 
     /// What every later head must reach.
@@ -418,8 +439,9 @@ impl TrueLog {
                 })
         });
         let holders = holders.count();
+        // What old disks have cut off had a majority once, and the archive alone may bring it back.
         require!(
-            2 * holders > self.disks.len(),
+            2 * holders > self.disks.len() || self.lost.contains(&key(position)),
             "sequencer-{replica} committed {}, which only {holders} disks have synced",
             position.offset
         );
@@ -430,7 +452,8 @@ impl TrueLog {
         let mut latest = self.head().offset;
         let times = |it: Position| Some((it.offset, self.proposed.get(&key(it))?.stamped_at));
         if let Some((earlier, this)) = times(self.head()).zip(times(position)) {
-            self.clocks.check(earlier, this)?;
+            let is_resumed = self.proposed[&key(position)].stamp.resumed.at == position.offset;
+            self.clocks.check(earlier, this, is_resumed)?;
         }
         // An entry may be lost to old disks, and count again once a real one is put back.
         for sequenced in self.proposed[&key(position)].submissions.clone() {
