@@ -1,5 +1,7 @@
 //! When the replicas must halt for lost entries, and when they must not.
 
+use std::time::Duration;
+
 use stream::wire::{Request, Resumption};
 use stream::{Class, Position, Start, StreamError, Timestamp};
 
@@ -546,4 +548,28 @@ fn a_resumed_log_that_ran_for_a_moment_does_not_outrank_the_disks_that_went_on_a
     assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
     world.restart(0, |disk, _| wipe(disk));
     assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+}
+
+/// Its last messages are three seconds on their way, and are all that the others hear of its clock.
+#[test]
+#[should_panic(expected = "known issue 173")]
+fn a_late_message_of_a_retired_replica_does_not_start_the_log_in_the_past() {
+    let (mut world, _) = running(5, SMALL);
+    world.machines[4].is_cut_off = true;
+    for _ in 0..20 {
+        (0..4).for_each(|replica| world.set_retired(replica, 4, true));
+        world.run_ms(50);
+    }
+    (0..4).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.machines[..4].iter_mut().for_each(|machine| machine.is_frozen = true);
+    (world.machines[4].is_cut_off, world.machines[4].late_ms) = (false, 3000);
+    world.run_ms(400);
+    world.lose_power(4);
+    world.run_ms(2600);
+    world.machines[..4].iter_mut().for_each(|machine| machine.is_frozen = false);
+    let leader = world.leader();
+    let before = world.health(leader).offset;
+    world.until("the log goes on", |world| world.health(leader).offset > before);
+    let behind = world.true_time().since(Timestamp(world.health(leader).offset));
+    assert!(behind < Duration::from_secs(1), "known issue 173: {behind:?} behind");
 }
