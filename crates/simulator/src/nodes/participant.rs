@@ -151,6 +151,8 @@ pub struct ParticipantNode {
     vouchers: Vec<(Option<String>, bool)>,
     /// Whether it has been given an old disk, and has taken no backup since.
     has_an_old_disk: bool,
+    /// The furthest backup that it has reported, with any disk.
+    backed_up_through: Timestamp,
     /// When its last restore ended, or the end of time while one is under way.
     pub restored_at: Duration,
     errands: Errands<Done>,
@@ -177,6 +179,7 @@ impl ParticipantNode {
             abandoned: Default::default(),
             vouchers: Vec::new(),
             has_an_old_disk: false,
+            backed_up_through: Timestamp::ZERO,
             restored_at: Duration::ZERO,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
@@ -510,7 +513,10 @@ impl ParticipantNode {
                     Turn::BackedUp { through, promise }
                     | Turn::Refused { through, promise, .. } => {
                         reading.reports.backed_up(env, through)?;
-                        self.has_an_old_disk &= !matches!(turn, Turn::BackedUp { .. });
+                        // An old disk also reports the backup that it had then.
+                        self.has_an_old_disk &= through <= self.backed_up_through
+                            || !matches!(turn, Turn::BackedUp { .. });
+                        self.backed_up_through = through.max(self.backed_up_through);
                         self.disk.note_report();
                         env.tally.add(
                             Group::Recovery,

@@ -387,7 +387,8 @@ impl Simulation<'_> {
         self.run_until(self.env.now() + span)?;
         self.env.tally.count(Group::Faults, "disks lost with the order to resume");
         self.env.witness.log.spare_nothing();
-        self.env.witness.log.strays.insert(chosen);
+        // Whichever disks come back, some hold the order, and the others what it gives up.
+        self.env.witness.log.strays.extend(wreck.disks.iter().map(|it| it.0).chain([chosen]));
         wreck.disks.retain(|(replica, _)| *replica != chosen);
         wreck.disks.push((chosen, self.nodes.sequencers[chosen].platter()));
         self.nodes.crash(&mut self.env, chosen, Loss::Everything);
