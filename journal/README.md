@@ -289,3 +289,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
 - [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
+- 551: [a disk that turns up ends another replica](551-a-disk-that-turns-up-ends-another-replica.md)
+- 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)

@@ -357,3 +357,18 @@ fn neither_a_deposed_leader_nor_an_order_that_was_cut_short_misleads_the_operato
 fn the_log_goes_on_after_a_leader_has_lost_entries_that_it_alone_had_synced() {
     exercising(LONE_LEADER_SEEDS, 30, &[(Group::Faults, Fault::LoneLeader.name())]);
 }
+
+/// These two stand for their runs only until the dice shift. Then find another seed of their kind.
+#[test]
+#[should_panic(expected = "known issue 551")]
+fn a_disk_that_turns_up_after_old_disks_have_gone_on_ends_no_other_replica() {
+    let failures = sweep(&[58_070_000_786], NonZeroUsize::MIN, |_| {}).failures;
+    assert!(failures.is_empty(), "known issue 551: {failures:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 552")]
+fn the_operator_is_not_asked_to_give_up_what_a_deposed_leaders_successor_has_on_its_disk() {
+    let failures = sweep(&[58_070_000_904], NonZeroUsize::MIN, |_| {}).failures;
+    assert!(failures.is_empty(), "known issue 552: {failures:?}");
+}
