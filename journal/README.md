@@ -163,6 +163,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 293: [a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
 - 294: [a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
 - 295: [a coordinator was told `REFUSED`, and then `ABORTED`](295-refused-and-then-aborted.md)
+- 296: [late instructions keep an overload alive](296-late-instructions-keep-an-overload-alive.md)
 - 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
 
 **An ordinary fault stopped the ledger or a member.**
