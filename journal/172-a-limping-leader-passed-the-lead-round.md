@@ -1,12 +1,12 @@
 # Bug 172: a leader that limped passed the lead round
 
-**This bug is open.**
-
 **How it showed.** In seed 9560002012 of the simulator, five sequencers ordered nothing for more than five seconds after the last fault, and went through an election every second.
 
 **What caused it.** Since the fix of [bug 121](121-a-snapshot-with-memory-votes-at-once.md), a replica that has been out of touch votes only after a pre-vote, or once it has heard a leader's heartbeat. After an outage, only a replica that limped had the
 whole log. It was elected, and handed over within 2 ms, before its first heartbeat. An invited successor holds no pre-vote, so it got too few votes, and the one that limped was elected again. That lasted as long as it was taken to limp.
 
-**Why it is not fixed.** A fix was ready only after the nodes' code had been frozen for its last check. In `HandOver::tick`, a new leader waits 200 ms before it hands over. With that, all of the sequencer's tests and the simulator's seeds passed.
+**How it was fixed.** A new leader leads for 200 ms before it hands over.
 
-**Which test shows it.** `a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_round`, in `sequencer/src/tests/limping.rs`. It is expected to fail: a member waits up to 5.5 s, and waited 0.2 s with that fix.
+**Which test shows it.** `a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_round`, in `sequencer/src/tests/limping.rs`. A member waited up to 5.5 s without the fix, and waits 0.2 s with it.
+
+**What it cost.** A replica that limps, or that is asked to stop just as it is elected, leads for up to 200 ms longer.

@@ -8,6 +8,8 @@ use std::time::Duration;
 /// Long enough to drain what is in flight over a slow link. The log stands still meanwhile.
 const PATIENCE: Duration = Duration::from_millis(800);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// Voters that have been [out of touch](super::contact) refuse a successor until they have had heartbeats.
+const LEADS_AT_LEAST: Duration = Duration::from_millis(200);
 const INVITE_EVERY: Duration = Duration::from_millis(20);
 
 struct Attempt {
@@ -20,6 +22,8 @@ struct Attempt {
 pub struct HandOver {
     attempt: Option<Attempt>,
     next_attempt_at: Duration,
+    /// The last term in which this replica has led.
+    term: u64,
     invite_at: Duration,
 }
 
@@ -36,6 +40,10 @@ impl HandOver {
             |it: &mut Attempt| now >= it.until || leading.is_some_and(|term| term != it.term);
         if self.attempt.take_if(is_over).is_some_and(|it| leading == Some(it.term)) {
             self.next_attempt_at = now + REST_AFTER_FAILURE;
+        }
+        if let Some(term) = leading.filter(|term| *term != self.term) {
+            self.term = term;
+            self.next_attempt_at = self.next_attempt_at.max(now + LEADS_AT_LEAST);
         }
         if self.attempt.is_none() && now >= self.next_attempt_at {
             let attempt = |(term, successor)| Attempt { term, successor, until: now + PATIENCE };

@@ -289,7 +289,6 @@ fn a_leader_that_is_stopped_or_killed_is_replaced_without_a_timeout() {
 
 /// Bug 172. Its voters have been out of touch, and refuse an invited candidate until they have heard a heartbeat.
 #[test]
-#[should_panic(expected = "known issue 172")]
 fn a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_round() {
     for phase_ms in (0..50).step_by(7) {
         let mut world = running(5);
@@ -304,6 +303,6 @@ fn a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_ro
         world.run_ms(2000 + phase_ms);
         world.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
         let wait = round_trip(&mut world);
-        assert!(wait < Duration::from_millis(600), "known issue 172: {wait:?} at phase {phase_ms}");
+        assert!(wait < Duration::from_millis(600), "{wait:?} at phase {phase_ms}");
     }
 }
