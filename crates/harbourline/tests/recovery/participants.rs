@@ -91,7 +91,7 @@ async fn a_disk_older_than_the_log_comes_back_the_same(objects: Objects) {
     copy(&disk, &old);
     business.test.bring_up(NODE).await;
 
-    let (at, books) = until_pruned(&business).await;
+    let (at, books) = until_pruned_at_the_sequencers_too(&business).await;
     business.test.nodes.kill(NODE).unwrap();
     wipe(&disk);
     copy(&old, &disk);
