@@ -22,3 +22,6 @@ The whole cluster got about two of them, and could not keep up. After less than 
 The same command with `--scale 0.2` ran to its end, at a load of 90 to 340, with 30 participants, 10 million contracts and 800 trades a second. Every guarantee held, over 961,578 trades. The archive stayed between 139 and 152 MiB, and no sequencer raised an alarm.
 The cash issuer's only replica was wiped after 17 minutes, and a new trade with it committed 1.8 s after its start. All was normal after 3 s. The 168 fundable trades that failed timed out, and were due within the two seconds around the wipe.
 Its store had only about 110 MiB, so the restore was too short to fill `spare_bytes`, and this run does not show the fix. The script 302 does: 815 trades committed during the 56 s that the rest of a restore took.
+
+The full command has since run to its end twice, with release builds of `2809736` and `02b9f3e`, both times on a machine that other work had starved, and the second time with a disk that stalled.
+Every guarantee held in both, over 4,801,640 trades each, and a new trade with the cash issuer committed 2.0 s and 10.5 s after its start. But goodput was only 1,513 and 274 a second, so **neither shows the peak**, and the run has still to be made on a quiet machine.

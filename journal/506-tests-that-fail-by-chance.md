@@ -35,6 +35,7 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 
 **Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.
 A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.
+The test of a disk that is older than the log failed once in the same way, and now waits in the same way. What both tests assert is unchanged.
 
 ## The alarm, and peers that are as slow
 
