@@ -10,3 +10,5 @@ whole log. It was elected, and handed over within 2 ms, before its first heartbe
 **Which test shows it.** `a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_round`, in `sequencer/src/tests/limping.rs`. A member waited up to 5.5 s without the fix, and waits 0.2 s with it.
 
 **What it cost.** A replica that limps, or that is asked to stop just as it is elected, leads for up to 200 ms longer.
+
+A second reader tried to break the fix by reading, and could not. A leader that is stopped just as it is elected has only 300 ms left in which to hand over.

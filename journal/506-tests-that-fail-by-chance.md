@@ -36,6 +36,7 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 **Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.
 A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.
 The test of a disk that is older than the log failed once in the same way, and now waits in the same way. What both tests assert is unchanged.
+A second reader confirmed from the code that a sequencer keeps up to three segments in memory and serves them before the archive, so the old tests did not make sure of their premise. The tests of a mediator that is left behind and of a replica's longer history rest on the same premise, and have not been seen to fail.
 
 ## The alarm, and peers that are as slow
 

@@ -49,7 +49,7 @@ async fn until_pruned(business: &Business) -> (Offset, Books) {
     (at, books)
 }
 
-/// A sequencer serves the last three segments or so from its own disk, even once the archive is pruned.
+/// A sequencer serves the last three segments or so from memory, even once the archive is pruned.
 async fn until_pruned_at_the_sequencers_too(business: &Business) -> (Offset, Books) {
     business.pruned_past(business.more_commits(40).await).await;
     until_pruned(business).await
