@@ -46,3 +46,11 @@ They were attacked by reading. Two bugs came of it, [295](295-refused-and-then-a
 | 390 | A line that starves others | Nothing |
 | 470 | A count that goes below zero | Nothing |
 | 392 | A wait for a quota that hides an overload for good | Nothing |
+
+## Three allowances of the simulator
+
+A second reader found three allowances of `9d98aba` and `817e765` looser than they need be. A jump of the log's time excused any instruction that had to settle, in any scenario and however long it had waited.
+An entry that a disaster had cut off could be committed again without a majority, whether or not the archive had it. And a replica whose disk had been wrecked could end once with `LOG_ABANDONED` at any later time.
+Now a jump excuses only in the outage with a retired replica, and only if it starts from an entry made in the first half of the instruction's time. The entry's MAC must be in an object of the archive. The leave to end with `LOG_ABANDONED` lapses when the disaster ends.
+The dice fall as before, and the simulator's tests of seeds pass. No new seeds were swept, no fault was planted to see the narrower checks fail, and nobody else has read them.
+Three things are still looser than they might be. An instruction may wait for up to six seconds before the jump. Nothing shows that the replica took the entry from the archive. While a disaster lasts, each wrecked replica may still end once with `LOG_ABANDONED`, whatever its disk holds.

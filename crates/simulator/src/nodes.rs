@@ -66,6 +66,7 @@ impl Nodes {
     pub fn found(env: &mut Environment) -> Checked<Self> {
         let (scenario, world) = (env.scenario, &env.consortium.world);
         let (archive, backups) = (env.objects.bucket(), env.objects.bucket());
+        env.witness.log.archive = Some(archive.clone());
         let mut processes = 0..;
         let sequencers = processes.by_ref().take(scenario.sequencers);
         let sequencers = sequencers.map(|it| SequencerNode::found(env, it, archive.clone()));

@@ -18,6 +18,7 @@ use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Pre
 use super::clocks::Clocks;
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
+use crate::objects::Bucket;
 use crate::schedule::ProcessId;
 
 /// As many as a leader has in flight. A lone disk may not be able to tell that they were committed.
@@ -58,6 +59,7 @@ struct Disaster {
 
 pub struct TrueLog {
     pub disks: Vec<SimulatedDisk>,
+    pub archive: Option<Bucket>,
     pub clocks: Clocks,
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
@@ -97,6 +99,7 @@ impl TrueLog {
     pub fn new(replica_count: usize, governance: PublicKeys) -> Self {
         Self {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
+            archive: None,
             clocks: Clocks::new(replica_count),
             damaged: None,
             seat_contested_until: Duration::ZERO,
@@ -136,12 +139,14 @@ impl TrueLog {
         resumed.filter(|it| it.at == offset).map_or(offset, |it| it.kept_through)
     }
 
-    /// Whether the log's time has jumped over `offset`, as it does if all replicas start with clocks that are ahead.
-    pub fn has_jumped_over(&self, offset: Timestamp) -> bool {
+    /// Whether the log's time has jumped over `offset`, as it does if all replicas start with clocks that are ahead,
+    /// from an entry that was made before the true time `by`.
+    pub fn has_jumped_over(&self, offset: Timestamp, by: Timestamp) -> bool {
         let next = self.positions.partition_point(|it| it.offset <= offset);
         let Some(&[before, after]) = self.positions.get(next - 1..=next) else { return false };
         let truth = |it| self.proposed.get(&key(it)).map_or(it.offset, |it| it.stamped_at);
-        after.offset.since(before.offset) > truth(after).since(truth(before)) + LEAST_JUMP
+        truth(before) < by
+            && after.offset.since(before.offset) > truth(after).since(truth(before)) + LEAST_JUMP
     }
 
     /// What every later head must reach.
@@ -255,6 +260,7 @@ impl TrueLog {
     /// Every node has recovered. What the log has lost by now must never count again.
     pub fn end_the_disaster(&mut self, now: Duration) {
         self.disaster_ended_at = now;
+        self.strays.clear();
         let lost = std::mem::take(&mut self.lost).into_iter();
         let lost =
             Vec::from_iter(lost.filter(|it| !self.contains(self.proposed[it].stamp.position)));
@@ -441,11 +447,17 @@ impl TrueLog {
         let holders = holders.count();
         // What old disks have cut off had a majority once, and the archive alone may bring it back.
         require!(
-            2 * holders > self.disks.len() || self.lost.contains(&key(position)),
+            2 * holders > self.disks.len()
+                || self.lost.contains(&key(position)) && self.is_archived(position),
             "sequencer-{replica} committed {}, which only {holders} disks have synced",
             position.offset
         );
         new.into_iter().rev().try_for_each(|position| self.extend(position))
+    }
+
+    fn is_archived(&self, position: Position) -> bool {
+        let mut objects = self.archive.iter().flat_map(Bucket::objects);
+        objects.any(|(_, bytes)| memchr::memmem::find(&bytes, &position.mac).is_some())
     }
 
     fn extend(&mut self, position: Position) -> Checked {
