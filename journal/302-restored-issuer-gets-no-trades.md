@@ -16,7 +16,7 @@ The client of such a submission is answered as before, when it expires.
 
 **What it cost.** A node syncs its store once more in each interval that a backup or a restore outlasts. There is one more alarm.
 
-**The long case was not shown at full size.** `bench --seed 27 --seconds 1200 --history 120 --fault 1020000:wipe:p001:1000` was tried with a release build of `e71ba06`, on 32 cores that other work had loaded to 260 to 320.
+**The long case at full size.** `bench --seed 27 --seconds 1200 --history 120 --fault 1020000:wipe:p001:1000` was tried with a release build of `e71ba06`, on 32 cores that other work had loaded to 260 to 320.
 The whole cluster got about two of them, and could not keep up. After less than three minutes the lead had changed some thirty times and 128 nodes were behind or waiting, so the run was stopped, long before its fault.
 
 The same command with `--scale 0.2` ran to its end, at a load of 90 to 340, with 30 participants, 10 million contracts and 800 trades a second. Every guarantee held, over 961,578 trades. The archive stayed between 139 and 152 MiB, and no sequencer raised an alarm.
@@ -24,4 +24,8 @@ The cash issuer's only replica was wiped after 17 minutes, and a new trade with 
 Its store had only about 110 MiB, so the restore was too short to fill `spare_bytes`, and this run does not show the fix. The script 302 does: 815 trades committed during the 56 s that the rest of a restore took.
 
 The full command has since run to its end twice, with release builds of `2809736` and `02b9f3e`, both times on a machine that other work had starved, and the second time with a disk that stalled.
-Every guarantee held in both, over 4,801,640 trades each, and a new trade with the cash issuer committed 2.0 s and 10.5 s after its start. But goodput was only 1,513 and 274 a second, so **neither shows the peak**, and the run has still to be made on a quiet machine.
+Every guarantee held in both, over 4,801,640 trades each, and a new trade with the cash issuer committed 2.0 s and 10.5 s after its start. But goodput was only 1,513 and 274 a second, so neither shows the peak.
+
+On a quiet machine, with the nodes' data on its disk, a release build of `ac11f11` ran it with seed 2731 at 3,913 trades a second and a p99 of 25 ms. Every guarantee held, over 4,796,969 trades.
+A new trade with the cash issuer committed 1.3 s after its start, all was normal after 2.9 s, and every trade of a bystander committed. Of the fundable trades, 145 timed out.
+The size of the archive was not recorded in that run.
