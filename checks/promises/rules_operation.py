@@ -135,11 +135,14 @@ def halts(books):
 
 
 def _hung_up_on(books, entry):
-    """The sequencers hang up on a member whose keys are rotated. If it cannot dial again, it must say that instead."""
+    """The sequencers hang up on a member whose keys are rotated. If it cannot dial again, it must say that instead.
+
+    The command then waits for that member, so it is the rotation's offset that tells when it was made."""
     began = max(fault["at"] for fault in books.events["fault"] if fault["at"] < entry["at"])
-    changes = [change["words"][:2] for change in books.events["governed"] if began < change["at"] < entry["at"]]
-    rotated = entry["words"] == "leader" and ["rotate-keys", MEMBER.get(entry["node"])] in changes
-    return rotated and (entry["health"] or {}).get("waiting_for") == "a sequencer"
+    health, rotation = entry["health"] or {}, ["rotate-keys", MEMBER.get(entry["node"])]
+    changes = [change for change in books.events["governed"] if change["words"][:2] == rotation and began < change["at"]]
+    rotated = any(health.get("offset", 0) <= int(change["offset"] or 0) < entry["at"] * 1e6 for change in changes)
+    return entry["words"] == "leader" and rotated and health.get("waiting_for") == "a sequencer"
 
 
 def _asked_for_an_operator(books, entry):

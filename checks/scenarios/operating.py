@@ -135,7 +135,8 @@ def metrics_count_truly():
     must(not (missing := {name for name in used if not {name, name + "_bucket"} & served}), "no node serves", missing)
 
     c.kill(*MEDIATORS)
-    must(until(lambda: metrics(c, "bank-a")['alarm{code="NO_MEDIATOR"}'] == 1, 20), "NO_MEDIATOR is not in the metrics")
+    is_raised = lambda: all(metrics(c, node)['alarm{code="NO_MEDIATOR"}'] == 1 for node in ("bank-a", "bank-b"))
+    must(until(is_raised, 20), "NO_MEDIATOR is not in the metrics")
     c.up(*MEDIATORS), c.kill(old := leader(c))
     others = [node for node in SEQUENCERS if node != old]
     must(until(lambda: sum(rise(node, "sequencer_elections_won_total") for node in others) >= 1 and sum(metrics(c, node)["leader"] for node in others) == 1, 20), "the election")
