@@ -20,8 +20,7 @@ use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
 use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
-use crate::nodes::{EPOCH, Nodes, ParticipantNode};
-use crate::scenario::Outage;
+use crate::nodes::{Nodes, ParticipantNode};
 use crate::schedule::ProcessId;
 use crate::tally::Group;
 
@@ -44,8 +43,6 @@ struct Plan {
     settle_by: Offset,
     /// Whether nothing stands in its way, so that it may neither expire nor fail.
     must_settle: bool,
-    /// The true time at which it has had half of its time. A later jump of the log's time is no excuse.
-    half_time: Offset,
     /// Whether any party means to cancel it.
     may_be_cancelled: bool,
     /// Whether that party has been told that it has settled or failed already.
@@ -95,7 +92,6 @@ impl Plan {
             parties,
             settle_by,
             must_settle: false,
-            half_time: Offset::ZERO,
             may_be_cancelled: false,
             was_too_late: false,
             is_cancelled: false,
@@ -214,12 +210,9 @@ impl Clients {
         narrate!(env, "{} is planned, and must settle by {settle_by}: {trade:?}", trade.id);
         let parties = tasks.iter().map(|(party, _)| *party).collect();
         let (deal, plan) = (self.add_deal(&key, trade, false), self.back_offices.plans.len());
-        let half_time = EPOCH.plus(env.now() + within / 2);
-        self.back_offices.plans.push(Plan {
-            must_settle: true,
-            half_time,
-            ..Plan::new(deal, key, parties, settle_by)
-        });
+        self.back_offices
+            .plans
+            .push(Plan { must_settle: true, ..Plan::new(deal, key, parties, settle_by) });
         for (party, task) in tasks {
             Event::Chore(self.back_offices.chores.len()).after(env, Duration::ZERO);
             self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
@@ -533,8 +526,7 @@ impl Clients {
             require!(
                 commit.is_some()
                     || !plan.must_settle
-                    || env.scenario.outage == Some(Outage::Retired)
-                        && env.witness.log.has_jumped_over(plan.settle_by, plan.half_time),
+                    || env.witness.log.has_jumped_over(plan.settle_by),
                 "{id} has not settled, though nothing stood in its way: {:?}",
                 Vec::from_iter(shown.iter().map(|(_, it)| (&it.party, it.state, &it.attempts)))
             );

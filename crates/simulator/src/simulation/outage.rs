@@ -11,7 +11,7 @@ use super::Simulation;
 use crate::dice::millis;
 use crate::environment::{Checked, narrate};
 use crate::faults::{self, Event, crash, pause};
-use crate::nodes::Loss;
+use crate::nodes::{EPOCH, Loss};
 use crate::scenario::Outage;
 use crate::schedule::{self, ProcessId};
 use crate::tally::Group;
@@ -106,6 +106,7 @@ impl Simulation<'_> {
         self.wait_until(deadline, |it| {
             (!it.nodes.retirements.has_retired_one()).then(|| "a retirement".to_owned())
         })?;
+        self.env.witness.log.cold_start_at = Some(EPOCH.plus(self.env.now()));
         for other in (0..self.nodes.sequencers.len()).filter(|other| *other != gone) {
             self.nodes.crash(&mut self.env, other, Loss::Unsynced);
             let delay = self.env.dice.up_to(millis(300));

@@ -61,6 +61,8 @@ pub struct TrueLog {
     pub disks: Vec<SimulatedDisk>,
     pub archive: Option<Bucket>,
     pub clocks: Clocks,
+    /// The true time at which all replicas lost power while an instruction had to settle, if they have.
+    pub cold_start_at: Option<Timestamp>,
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
     /// Until then an old machine may take that replica's seat, so that its disk is not yet repaired.
@@ -101,6 +103,7 @@ impl TrueLog {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             archive: None,
             clocks: Clocks::new(replica_count),
+            cold_start_at: None,
             damaged: None,
             seat_contested_until: Duration::ZERO,
             left_behind: Vec::new(),
@@ -139,13 +142,12 @@ impl TrueLog {
         resumed.filter(|it| it.at == offset).map_or(offset, |it| it.kept_through)
     }
 
-    /// Whether the log's time has jumped over `offset`, as it does if all replicas start with clocks that are ahead,
-    /// from an entry that was made before the true time `by`.
-    pub fn has_jumped_over(&self, offset: Timestamp, by: Timestamp) -> bool {
+    /// Whether the log's time jumped over `offset` at the cold start, as it does if all clocks are ahead.
+    pub fn has_jumped_over(&self, offset: Timestamp) -> bool {
         let next = self.positions.partition_point(|it| it.offset <= offset);
         let Some(&[before, after]) = self.positions.get(next - 1..=next) else { return false };
         let truth = |it| self.proposed.get(&key(it)).map_or(it.offset, |it| it.stamped_at);
-        truth(before) < by
+        self.cold_start_at.is_some_and(|at| truth(before) <= at && at < truth(after))
             && after.offset.since(before.offset) > truth(after).since(truth(before)) + LEAST_JUMP
     }
 
@@ -274,8 +276,25 @@ impl TrueLog {
 
     /// Whether the log has lost `position`, and an operator has been told so.
     pub fn was_given_up(&self, position: Position) -> bool {
-        let after = self.disaster.as_ref().and_then(|disaster| disaster.given_up_after);
-        !self.contains(position) && after.is_some_and(|after| after < position.offset)
+        !self.contains(position) && self.given_up_after().is_some_and(|it| it < position.offset)
+    }
+
+    fn given_up_after(&self) -> Option<Timestamp> {
+        self.disaster.as_ref()?.given_up_after
+    }
+
+    /// Whether a replica may end for what its disk holds: an entry that the true log lacks, or that an
+    /// order is about to cut off. It may do so once, and only if that disk was missing for some order.
+    pub fn turns_away(&mut self, replica: ProcessId) -> bool {
+        let is_given_up = |entry: &&Proposed| {
+            let position = entry.stamp.position;
+            !self.contains(position)
+                || entry.predates_the_disaster
+                    && self.given_up_after().is_some_and(|it| it < position.offset)
+        };
+        let mut given_up = self.proposed.values().filter(is_given_up);
+        given_up.any(|it| self.disks[replica].0.borrow().has_synced(&it.stamp.position.mac))
+            && self.strays.remove(&replica)
     }
 
     pub fn has_had_a_disaster(&self) -> bool {
@@ -445,19 +464,23 @@ impl TrueLog {
                 })
         });
         let holders = holders.count();
-        // What old disks have cut off had a majority once, and the archive alone may bring it back.
+        // What old disks have cut off had a majority once, and an order may bring it back from the archive alone.
         require!(
             2 * holders > self.disks.len()
-                || self.lost.contains(&key(position)) && self.is_archived(position),
+                || self.lost.contains(&key(position)) && self.is_resumed_from_the_archive(position),
             "sequencer-{replica} committed {}, which only {holders} disks have synced",
             position.offset
         );
         new.into_iter().rev().try_for_each(|position| self.extend(position))
     }
 
-    fn is_archived(&self, position: Position) -> bool {
+    /// A note of the head holds a position too, but none of the entries before it.
+    fn is_resumed_from_the_archive(&self, position: Position) -> bool {
         let mut objects = self.archive.iter().flat_map(Bucket::objects);
-        objects.any(|(_, bytes)| memchr::memmem::find(&bytes, &position.mac).is_some())
+        self.given_up_after().is_some()
+            && objects.any(|(name, bytes)| {
+                name.starts_with("ends/") && memchr::memmem::find(&bytes, &position.mac).is_some()
+            })
     }
 
     fn extend(&mut self, position: Position) -> Checked {
@@ -574,6 +597,29 @@ mod tests {
             log.give_up_after(Timestamp(told));
             assert_eq!(log.lose_after(at(10, 1)), is_allowed, "after {told}");
         }
+    }
+
+    #[test]
+    fn only_the_jump_of_a_cold_start_excuses_an_instruction() {
+        let (mut log, later) = (forked(), at(5_000_000, 3));
+        log.positions.push(later);
+        let (stamp, stamped_at) = (Stamp { position: later, ..Stamp::default() }, Timestamp(50));
+        let entry = log.proposed.remove(&key(at(40, 2))).expect("it was proposed");
+        log.proposed.insert(key(later), Proposed { stamp, stamped_at, ..entry });
+        for (cold_start_at, excuses) in
+            [(None, false), (Some(19), false), (Some(20), true), (Some(50), false)]
+        {
+            log.cold_start_at = cold_start_at.map(Timestamp);
+            assert_eq!(log.has_jumped_over(Timestamp(1_000)), excuses, "{cold_start_at:?}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_holds_nothing_which_was_given_up_may_not_be_turned_away() {
+        let mut log = forked();
+        log.strays.insert(0);
+        log.give_up_after(Timestamp(10));
+        assert!(!log.turns_away(0));
     }
 
     #[test]
