@@ -34,7 +34,7 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 `536ce1c` excused three more kinds of stall, after which 48 floods of 48 passed. A second reader found that less strict, since a node that floods the disk or the processors would supply its own excuse. So the watcher is as it was, and these tests can still fail on such a machine.
 The flood of votes then failed once in the whole suite, while the whole outside check ran beside it, for a call that was held and then committed.
 
-**Seeds.** Of 30,072 new seeds at `31616da`, 15 failed. Two are bugs 551 and 552. The other 13 pass on a later simulator, whose dice fall otherwise. Several were the simulator's own faults and one was bug 173, but others, among them 2070000872, 9070000898 and 52070000927, were not diagnosed.
+**Seeds.** Of 30,072 new seeds at `31616da`, 15 failed. [Each has been diagnosed](the-seeds-that-failed.md).
 
 **Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.
 A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.

@@ -54,3 +54,13 @@ An entry that a disaster had cut off could be committed again without a majority
 Now a jump excuses only in the outage with a retired replica, and only if it starts from an entry made in the first half of the instruction's time. The entry's MAC must be in an object of the archive. The leave to end with `LOG_ABANDONED` lapses when the disaster ends.
 The dice fall as before, and the simulator's tests of seeds pass. No new seeds were swept, no fault was planted to see the narrower checks fail, and nobody else has read them.
 Three things are still looser than they might be. An instruction may wait for up to six seconds before the jump. Nothing shows that the replica took the entry from the archive. While a disaster lasts, each wrecked replica may still end once with `LOG_ABANDONED`, whatever its disk holds.
+
+Another reader then found each of the three wider than its reason, and narrowed it again. The dice fall as before.
+
+| allowance | what it could still hide | what it needs now |
+| --- | --- | --- |
+| A jump of the log's time excuses an instruction | An instruction that was stuck for six seconds, and then met any jump | The jump is from the last entry before the four replicas lost power, to the first after that |
+| An entry that was cut off counts again without a majority | A replica that brings it back by itself, since a note of the head holds the same MAC | The operator has given an order, and the entry is in the archive's checkpoint |
+| A replica ends with `LOG_ABANDONED` | A sound disk that is turned away, which its operator would then empty | The disk has an entry that the true log lacks, or one from before the disaster that the order gives up |
+
+Tests in `simulator/src/witness/log.rs` show the first and the third refusing what they had allowed. The second has no test of its own.
