@@ -68,9 +68,9 @@ pub struct Vault {
     pub(crate) other_keys: Vec<SymmetricKey>,
     /// Of `key`.
     pub(crate) key_epoch: u32,
-    /// For the vouchers of the announced keys, and for those of keys that may be announced next.
+    /// For the vouchers of the announced keys.
     voucher_key: SymmetricKey,
-    next_voucher_keys: Vec<SymmetricKey>,
+    next_keys: Arc<dyn Fn() -> Vec<SecretKeys> + Send + Sync>,
     /// Those that are kept with the keys, and not in the object store.
     kept_vouchers: Vec<Voucher>,
     /// The backup that this replica made last, by a record that is kept with the keys.
@@ -99,7 +99,7 @@ impl Vault {
             other_keys: Vec::new(),
             key_epoch: 0,
             voucher_key: keys.own_key(VOUCHER_KEY),
-            next_voucher_keys: Vec::new(),
+            next_keys: Arc::new(Vec::new),
             kept_vouchers: Vec::new(),
             last_made: None,
             is_vouched_for: Arc::new(|_| false),
@@ -128,10 +128,13 @@ impl Vault {
         Self { key: announced.own_key(KEY), other_keys, key_epoch, voucher_key, ..self }
     }
 
-    /// A writer then vouches for its backups with these keys, which have yet to be announced. Newest first.
-    pub fn with_next_keys<'a>(self, next: impl IntoIterator<Item = &'a SecretKeys>) -> Self {
-        let keys = next.into_iter().take(MOST_NEXT_KEYS).map(|it| it.own_key(VOUCHER_KEY));
-        Self { next_voucher_keys: keys.collect(), ..self }
+    /// A writer then vouches for its backups with the keys that have yet to be announced, which `next` gives newest first.
+    /// It asks only once the store's label names the backup. Whoever adds keys later reads that label, and vouches for it.
+    pub fn with_next_keys(
+        self,
+        next: impl Fn() -> Vec<SecretKeys> + Send + Sync + 'static,
+    ) -> Self {
+        Self { next_keys: Arc::new(next), ..self }
     }
 
     /// A restore then also counts these `lines`, each of which [`voucher_for_last_backup`] has made.
@@ -146,7 +149,8 @@ impl Vault {
     }
 
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
-        self.next_voucher_keys.iter().map(|key| voucher(key, tip)).collect()
+        let keys = (self.next_keys)().into_iter().take(MOST_NEXT_KEYS);
+        keys.map(|it| voucher(&it.own_key(VOUCHER_KEY), tip)).collect()
     }
 
     /// From the announced keys.

@@ -8,6 +8,7 @@ use futures::executor::block_on;
 use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
 use object_store::path::Path;
 use shell::objects::Label;
+use store::LsmStore;
 use stream::Timestamp;
 
 use crate::node::{LIMITS, Node, keys};
@@ -412,13 +413,29 @@ fn a_replica_learns_of_a_twins_new_period_however_many_backups_it_has_taken_sinc
     }
 }
 
+/// Bug 680. The seed is added at the last moment at which the disk names only the first backup.
+#[test]
+fn a_backup_that_is_under_way_as_new_keys_are_made_is_vouched_for_before_it_is_promised() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let (disk, before) = (replica.node.disk.clone(), replica.node.store.label());
+    replica.node.vault = replica.node.vault.clone().with_next_keys(move || {
+        let is_added = LsmStore::label_on(disk.clone()).unwrap() != before;
+        Vec::from_iter(is_added.then(|| keys(1)))
+    });
+    assert_eq!(replica.work(3), Ok(6));
+    let mut restored = Node::new(&objects, 0);
+    restored.rotate();
+    assert_eq!(restored.restorable(), Some(6));
+}
+
 #[test]
 fn a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup() {
     let (objects, mut replica, _) = twins();
     replica.work(3).unwrap();
     objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
     objects.is_jammed.store(true, Relaxed);
-    replica.node.vault = replica.node.vault.clone().with_next_keys([&keys(99)]);
+    replica.node.vault = replica.node.vault.clone().with_next_keys(|| vec![keys(99)]);
     for _ in 0..3 {
         assert!(replica.work(0).unwrap_err().contains("full"));
         assert_eq!(replica.told, 3);

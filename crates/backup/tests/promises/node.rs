@@ -67,7 +67,7 @@ impl Node {
 
     /// It has been given the keys of that seed, which have yet to be announced.
     pub fn prepare_to_rotate(&mut self, seed: u64) {
-        self.vault = self.vault.clone().with_next_keys([&keys(seed)]);
+        self.vault = self.vault.clone().with_next_keys(move || vec![keys(seed)]);
     }
 
     pub fn restart_on(&mut self, disk: Arc<MemoryDisk>) {

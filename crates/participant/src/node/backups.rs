@@ -7,8 +7,8 @@ use std::convert::Infallible;
 use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::num::NonZero;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
@@ -91,11 +91,21 @@ fn record_last_backup(config: &Config, record: &str) -> io::Result<()> {
     file.write_all(format!("{record:<127}\n").as_bytes()).and_then(|()| file.sync_data())
 }
 
-/// Newest first. Every member's first keys are announced, though the node may not have read that yet.
-fn unannounced<'a>(keys: &'a Keychain, keyring: &Keyring) -> Vec<&'a SecretKeys> {
-    let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
-    let later = keys.iter().skip(1).rev();
-    later.filter(|it| !announced.contains(&&it.public())).collect()
+/// Keys are added to it while the node runs.
+struct SeedFile {
+    path: PathBuf,
+    last_read: Mutex<Option<Keychain>>,
+}
+
+impl SeedFile {
+    /// Newest first. Every member's first keys are announced, though the node may not have read that yet.
+    fn unannounced(&self, keyring: &Keyring) -> Vec<SecretKeys> {
+        let mut last_read = self.last_read.lock().expect("a panic ends the node");
+        *last_read = commit::read_keys(&self.path).ok().or(last_read.take());
+        let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
+        let later = last_read.as_ref().unwrap_or(keyring.keychain()).iter().skip(1).rev();
+        later.filter(|it| !announced.contains(&&it.public())).cloned().collect()
+    }
 }
 
 /// For the objects whose names say it all, which need none of the announced keys.
@@ -178,7 +188,8 @@ async fn back_up(
     let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut spread = interval.mul_f64(rand::random());
-    let (mut decided_through, mut seed_file, mut recorded) = (Timestamp::ZERO, None, String::new());
+    let (mut decided_through, mut recorded) = (Timestamp::ZERO, String::new());
+    let seed_file = Arc::new(SeedFile { path: config.seed.clone(), last_read: Mutex::default() });
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
@@ -188,8 +199,6 @@ async fn back_up(
         // It is read before the flush, so that the backup is at least as late as it is.
         let Context { keyring, abandoned, .. } = serving.state.context();
         if !keeper.is_midway() {
-            // Keys are added to the file while the node runs.
-            seed_file = commit::read_keys(&config.seed).ok().or(seed_file);
             decided_through = reports.send()?;
         }
         keeper.follow_log(serving.link.archived_through());
@@ -197,7 +206,8 @@ async fn back_up(
             if vault.is_err() {
                 vault = open_vault(config, keyring.keychain()).await;
             }
-            let next_keys = unannounced(seed_file.as_ref().unwrap_or(keyring.keychain()), &keyring);
+            let (seed_file, announced) = (seed_file.clone(), keyring.clone());
+            let next_keys = move || seed_file.unannounced(&announced);
             vault = (vault.clone())
                 .map(|it| with_keys(it, &keyring).with_next_keys(next_keys).without(&abandoned));
             let opened = vault.as_ref().map_err(Clone::clone);

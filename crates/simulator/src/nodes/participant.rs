@@ -1,7 +1,7 @@
 //! One process of a participant, with its store and its backups.
 
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use backup::{
@@ -9,6 +9,7 @@ use backup::{
     Turn, Vault,
 };
 use commit::Keyring;
+use envelope::SecretKeys;
 use ledger::{Code, Problem};
 use participant::{Context, Desk, DeskError, Fault, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
@@ -149,6 +150,8 @@ pub struct ParticipantNode {
     /// For each seed after its first, the line that `new-keys` added to the file of vouchers, if any, and
     /// whether the disk was an old one then.
     vouchers: Vec<(Option<String>, bool)>,
+    /// The keys of those seeds, which a backup that is under way can read.
+    added_keys: Arc<Mutex<Vec<SecretKeys>>>,
     /// Whether it has been given an old disk, and has taken no backup since.
     has_an_old_disk: bool,
     /// The furthest backup that it has reported, with any disk.
@@ -178,6 +181,7 @@ impl ParticipantNode {
             phase: Phase::Down,
             abandoned: Default::default(),
             vouchers: Vec::new(),
+            added_keys: Arc::default(),
             has_an_old_disk: false,
             backed_up_through: Timestamp::ZERO,
             restored_at: Duration::ZERO,
@@ -237,6 +241,7 @@ impl ParticipantNode {
         for next in keys.iter().skip(1 + self.vouchers.len()) {
             let label = self.disk.files.clone().and_then(|files| LsmStore::label_on(files).ok());
             let voucher = label.and_then(|it| backup::voucher_for_last_backup(&it, next));
+            self.added_keys.lock().expect("a panic ends the run").push(next.clone());
             self.vouchers.push((voucher, self.has_an_old_disk));
         }
     }
@@ -432,9 +437,13 @@ impl ParticipantNode {
                 keeper.follow_log(reading.link.archived_through());
                 let (store, now) = (reading.store.clone(), env.now());
                 let Context { keyring, abandoned, .. } = reading.core.context();
-                let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
-                let later = env.seed_files[&keyring.me()].iter().skip(1).rev();
-                let next_keys = later.filter(|it| !announced.contains(&&it.public()));
+                let (added, keyring) = (self.added_keys.clone(), keyring.clone());
+                let next_keys = move || {
+                    let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
+                    let added = added.lock().expect("a panic ends the run");
+                    let later = added.iter().rev();
+                    later.filter(|it| !announced.contains(&&it.public())).cloned().collect()
+                };
                 let vault = vault.with_next_keys(next_keys).without(abandoned);
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
