@@ -165,6 +165,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 295: [a coordinator was told `REFUSED`, and then `ABORTED`](295-refused-and-then-aborted.md)
 - 296: [late instructions keep an overload alive](296-late-instructions-keep-an-overload-alive.md)
 - 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
+- 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
+- 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
 
 **An ordinary fault stopped the ledger or a member.**
 

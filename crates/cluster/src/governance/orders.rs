@@ -10,7 +10,7 @@ use shell::tls::Tls;
 use stream::wire::{Reply, Request, Resumption};
 use stream::{Addresses, Approval, Charter, Order, Submission, ask_once};
 
-use super::proposal::not_approved;
+use super::proposal::{not_approved, wall_clock};
 use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
 use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
@@ -88,7 +88,8 @@ pub(super) async fn give(
                 && !replicas.lost.is_empty()
             {
                 // The log has been resumed, whatever becomes of the note.
-                let _ = changes::note_resumed(folder, lost_after, offset.plus(REPLAYED_WITHIN));
+                let through = offset.unwrap_or_else(wall_clock).plus(REPLAYED_WITHIN);
+                let _ = changes::note_resumed(folder, lost_after, through);
                 // One of them may have removed this very governor, which then cannot tell.
                 let restoring = async {
                     Governance::open(cluster.clone(), folder).await?.restore(&replicas.lost).await
@@ -190,9 +191,10 @@ async fn pause(deadline: Instant, awaited: u8, reply: Option<Reply>) -> Result<(
 pub enum Resumed {
     /// Nothing has been given up. The log would go on from `source`, which is a node or the archive.
     NotYet { lost_after: Offset, source: String },
-    /// A leader has been elected on a log that goes on at this offset.
+    /// A leader has been elected on the resumed log, and the archive has recorded the order.
     At {
-        offset: Offset,
+        /// Where the log goes on. `None` if this command did not see the order taken, as when it is run again.
+        offset: Option<Offset>,
         lost_after: Offset,
         /// How many lost changes to the registry were handed in again.
         changes: usize,
@@ -218,19 +220,20 @@ async fn resume_log(
     let mut obstacles = BTreeMap::new();
     loop {
         let (asked, reply) = (replica, replicas.ask(replica, &request, approval).await);
-        let obstacle = match (reply, begun_at) {
-            (Some(Reply::Resumption(Resumption::NotHalted)), Some(offset)) => {
+        let obstacle = match reply {
+            // To an order, a replica says this only if its log was last resumed after that very offset.
+            Some(Reply::Resumption(Resumption::NotHalted)) if lost_after.is_some() => {
                 return Ok(Resumed::At {
-                    offset,
+                    offset: begun_at,
                     lost_after: lost_after.unwrap_or_default(),
                     changes: 0,
                     are_restored: true,
                 });
             }
-            (Some(Reply::NotApproved { threshold: Some(threshold), .. }), _) => {
+            Some(Reply::NotApproved { threshold: Some(threshold), .. }) => {
                 return Err(not_approved(threshold, None));
             }
-            (Some(Reply::Resumption(Resumption::NotHalted | Resumption::NotResumed)), _) => {
+            Some(Reply::Resumption(Resumption::NotHalted | Resumption::NotResumed)) => {
                 (replica, not_halted) = ((replica + 1) % count, not_halted + 1);
                 if not_halted == count {
                     let message = match begun_at {
@@ -247,7 +250,7 @@ async fn resume_log(
                 }
                 continue;
             }
-            (Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })), _) => {
+            Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })) => {
                 let source = if from_archive {
                     "the archive".into()
                 } else {
@@ -255,15 +258,15 @@ async fn resume_log(
                 };
                 return Ok(Resumed::NotYet { lost_after, source });
             }
-            (Some(Reply::Resumption(Resumption::Begun { at })), _) => {
+            Some(Reply::Resumption(Resumption::Begun { at })) => {
                 begun_at = Some(at);
                 "the others to elect it".to_owned()
             }
-            (Some(Reply::Redirect(best)), _) => {
+            Some(Reply::Redirect(best)) => {
                 replica = best;
                 "the others to say which has the best log".to_owned()
             }
-            (reply, _) => {
+            reply => {
                 // This one may have been retired, and then the others go on without it.
                 if begun_at.is_none() {
                     replica = (replica + 1) % count;

@@ -98,8 +98,7 @@ impl Proposal {
 
     /// Unsigned so far.
     pub fn of_order(cluster: &Cluster, order: Order, valid_for: Duration) -> Self {
-        let now = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Self::new(cluster, now.plus(valid_for), Business::Order(order))
+        Self::new(cluster, wall_clock().plus(valid_for), Business::Order(order))
     }
 
     fn new(cluster: &Cluster, valid_until: Timestamp, business: Business) -> Self {
@@ -267,6 +266,10 @@ pub(super) fn check_quorum(
         count if count < council.threshold => Err(not_approved(council.threshold, Some(count))),
         _ => Ok(()),
     }
+}
+
+pub(super) fn wall_clock() -> Timestamp {
+    Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 pub(super) fn not_approved(threshold: usize, count: Option<usize>) -> ClusterError {

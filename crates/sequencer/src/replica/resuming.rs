@@ -54,20 +54,23 @@ impl Replica {
         if self.consensus.has_work() {
             return waiting("its own disk");
         }
+        let last = self.consensus.last_stamp().resumed;
+        let has_order = last != Resumed::default() && confirmed == Some(last.lost_after);
         if let Some(at) = self.consensus.chosen_at() {
-            return Reply::Resumption(Resumption::Begun { at });
+            return match has_order {
+                true => Reply::Resumption(Resumption::Begun { at }),
+                false => waiting(&format!("the others to go on from offset {}", last.lost_after)),
+            };
         }
         self.audit.note_halt(now.monotonic, self.consensus.halt().is_some());
         let Some(survey) = self.consensus.halt() else {
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
-                None if self.is_yet_to_archive(now, confirmed) => {
+                None if has_order && self.is_yet_to_archive(now, last.at) => {
                     waiting("the archive to record it")
                 }
                 None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
-                None if confirmed
-                    .is_some_and(|it| it != self.consensus.last_stamp().resumed.lost_after) =>
-                {
+                None if confirmed.is_some() && !has_order => {
                     Reply::Resumption(Resumption::NotResumed)
                 }
                 None => Reply::Resumption(Resumption::NotHalted),
@@ -132,13 +135,10 @@ impl Replica {
         }
     }
 
-    /// Whether the order has been obeyed, but only disks know of it. Were those lost too, a disk of
+    /// Whether only disks know of the order that resumed the log `at` that offset. Were those lost too, a disk of
     /// the history that it gave up would pass for the best.
-    fn is_yet_to_archive(&mut self, now: Now, confirmed: Option<Timestamp>) -> bool {
-        let Resumed { at, lost_after, .. } = self.consensus.last_stamp().resumed;
-        if confirmed != Some(lost_after) {
-            return false;
-        } else if self.consensus.fresh_leader().is_none() {
+    fn is_yet_to_archive(&mut self, now: Now, at: Timestamp) -> bool {
+        if self.consensus.fresh_leader().is_none() {
             return self.archiving.is_storing(at);
         }
         // The lead has moved since, and a follower archives nothing, so it looks for itself.

@@ -315,3 +315,19 @@ fn old_disks_that_bring_a_retirement_back_end_no_replica() {
         |it: usize| world.machines[it].ended_with.as_deref() == Some("SEQUENCER_REPLACED");
     assert!(!(0..5).any(is_replaced), "known issue 243");
 }
+
+/// Bug 722. Whoever is told that it has begun goes on to report success, with the offset that it had named.
+#[test]
+fn only_the_order_that_was_taken_is_said_to_have_begun() {
+    let (mut world, _) = running(3, Retention::default());
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    let taken = world.resume_log();
+    world.lose_power(0);
+    world.run_ms(1000);
+    for lost_after in [None, Some(Timestamp(taken.0 + 1)), Some(taken)] {
+        world.order(2, Request::Resume { lost_after });
+        world.run_ms(10);
+        let has_begun = matches!(world.told_operator.take().unwrap(), Resumption::Begun { .. });
+        assert_eq!(has_begun, lost_after == Some(taken), "{lost_after:?}");
+    }
+}

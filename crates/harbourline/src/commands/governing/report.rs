@@ -115,8 +115,12 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
                     "Of {changes} lost changes to the registry, not all were seen to come back."
                 ),
             };
+            let outcome = match offset {
+                Some(offset) => format!("The log goes on at offset {offset}."),
+                None => "This order has already been obeyed.".to_owned(),
+            };
             let text = format!(
-                "The log goes on at offset {offset}. Tell every member that commits after offset \
+                "{outcome} Tell every member that commits after offset \
                  {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED.\n{registry} \
                  Look at `harbourline registry`, and make again at once any change that it lacks."
             );
