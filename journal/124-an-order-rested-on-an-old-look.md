@@ -9,3 +9,5 @@
 **Which test shows it.** `no_order_rests_on_what_the_archive_held_before_the_halt`, in `sequencer/src/tests/resumption.rs`, failed before the fix.
 
 **What it cost.** Just after a halt, the command waits for one answer from the store.
+
+**A second reading** followed each way in which a replica halts or starts again, and found none that keeps an earlier look. A store that hangs after the first look of a halt leaves that one standing, but the archive then gains only what some disk has.

@@ -17,3 +17,5 @@ an election. The next leader could commit nothing, and an audit needs a commit.
 The storm in `survivors.rs` kills a minority for good amid ordinary faults. It halted in 1 of 600 seeds before the fix, and in none of 3,200 after it.
 
 **What it cost.** A leader's messages are eight bytes longer during an audit.
+
+**A second reading** found nothing. A storm of ordinary faults with one disaster, on 1,600 seeds, left no leader in an audit that could not end while a witness was there.

@@ -9,3 +9,5 @@
 **Which test shows it.** `copies_from_just_after_an_order_do_not_vouch_for_themselves`, in `sequencer/src/tests/resumption.rs`, failed before the fix.
 
 **What it cost.** If the store goes away in the second after an order, the log waits for it or for every participant. The command waits for the store anyway.
+
+**A second reading** found nothing. Copies from the first 3 s after an order still pass beside a store that has no note, which is the documented case of a witness that is wrong.

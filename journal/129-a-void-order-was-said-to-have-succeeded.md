@@ -9,3 +9,5 @@
 **Which test shows it.** `an_order_that_has_become_void_is_not_said_to_have_succeeded`, in `sequencer/src/tests/resumption.rs`, failed before the fix. It checks the replicas' answer. No test takes the command itself through this case.
 
 **What it cost.** The answer to an order has one more form.
+
+**A second reading** found two more untrue answers, [720](720-a-repeated-order-was-told-of-nothing.md) and [722](722-a-preview-reported-success.md).

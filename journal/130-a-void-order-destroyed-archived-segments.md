@@ -12,3 +12,5 @@ And a replica sets aside whatever its own resumption has given up.
 The storm is `aftershocks.rs`.
 
 **What it cost.** The job that archives a resumption makes one more listing and one more read.
+
+**A second reading** of both rules, and of the way from an order to its checkpoint, found nothing. It was not run.

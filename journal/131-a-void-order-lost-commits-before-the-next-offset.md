@@ -10,3 +10,5 @@
 **Which test shows it.** `a_void_order_gives_up_nothing_before_the_offset_of_the_next`, in `sequencer/src/tests/resumption.rs`, failed before the fix.
 
 **What it cost.** If a log ran for a while after such an order, its commits are kept although they are after the offset, as with any fork. A store that has just been replaced knows of no orders, so this rule does not apply until it has a checkpoint.
+
+**A second reading** found no lost commit. By reading, a store that is put back to before an order that did succeed, and accepted, makes that order look untold until the next checkpoint. A second disaster in that time would name the earlier offset.

@@ -12,3 +12,5 @@ They called it an older copy, and asked for the other one, which would have hidd
 **Which test shows it.** `a_real_store_that_is_refused_as_an_older_copy_still_bears_witness`, in `sequencer/src/tests/resumption.rs`, failed before the fix. It also resumes the log, once that store has been accepted.
 
 **What it cost.** While an older copy is in place, each replica lists and reads its notes once a second.
+
+**A second reading** looked for a false halt from the notes of a true older copy, and found none: a note counts only against a head that a majority has confirmed since. It was not run.

@@ -12,3 +12,5 @@ read from it was told `LOG_PRUNED` once the object store had been lost.
 **What it cost.** Nothing.
 
 **A second reading**, of the code alone, found nothing. A replica whose room stays full never looks, and would have nowhere to put what it found.
+
+Later the fix was taken out again. That test then failed with `LOG_PRUNED`, as described above.

@@ -10,3 +10,5 @@ Two entries that were stamped at the very same microsecond still cannot be told 
 **Which test shows it.** `a_leader_that_has_stamped_a_span_of_time_twice_is_not_elected_for_it`, in the sequencer's crate, failed in both of its cases before the fix.
 
 **What it cost.** Those messages are some ten bytes longer.
+
+**A second reading** looked for a way in which ordinary faults, a resumed log or a member's position could end a sound replica with `LOG_FORKED`, and found none. Nor did 1,600 storms of ordinary faults with one disaster.

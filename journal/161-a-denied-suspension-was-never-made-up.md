@@ -11,3 +11,5 @@ Most of those that are up are not enough then, or the few who are left in a part
 **Which test shows it.** `lost_time_is_made_up_once_the_members_that_denied_it_have_set_their_clocks`, in `sequencer/src/tests/ordering.rs`, which failed before the fix.
 
 **What it cost.** One small message a second from each node.
+
+**A second reading** found nothing. A denial is not replicated, so after an election the members that are up decide afresh.

@@ -10,3 +10,5 @@ Every disk was whole, and the object store was there, but ordering halted until 
 **Which test shows it.** `time_that_was_made_up_does_not_make_the_stores_last_note_too_old_to_vouch`, in `sequencer/src/tests/old_disks.rs`, which failed before the fix.
 
 **What it cost.** Members dial the leader again after such a jump, as they do after an election.
+
+**A second reading** found nothing that rests on one epoch to a term. By reading, a leader that keeps its followers but stamps nothing for over 3 s, as when all disks hang, has the same gap until its next note, a second later. A loss of power just then needs the participants or governance to vouch.

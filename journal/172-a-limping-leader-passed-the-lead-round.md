@@ -12,3 +12,5 @@ whole log. It was elected, and handed over within 2 ms, before its first heartbe
 **What it cost.** A replica that limps, or that is asked to stop just as it is elected, leads for up to 200 ms longer.
 
 A second reader tried to break the fix by reading, and could not. A leader that is stopped just as it is elected has only 300 ms left in which to hand over.
+
+A third reading found nothing either.

@@ -53,3 +53,6 @@ If a hiccup of three members or more is followed at once by the loss of the lead
 
 **With the fix taken out.** The test of an attempt that times out passes even if a side that is not ready always counts as the cause, since its side is held up too early.
 `nor_is_it_if_a_side_is_held_up_just_before_its_next_release` was added beside it, and fails then.
+
+**Marks for members that are down.** A reader suspected that those of a new leader can hold pruning. They can, like any other envelope: the archive keeps what follows for half an hour by default, and `PRUNING_HELD` names the member until it has a backup.
+It loses nothing, and pruning goes on without it. `a_new_leaders_marks_for_a_member_that_is_down_hold_pruning_no_longer_than_other_envelopes`, in the sequencer's crate, shows that.

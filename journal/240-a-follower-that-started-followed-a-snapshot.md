@@ -12,3 +12,5 @@
 
 **The changed tests.** A second reader found that one had become weaker. In `a_leaders_word_commits_nothing_of_another_term` (`consensus/tests.rs`), the leader's word came before the readmission and was dropped, so the test passed with the check of the term taken out.
 The follower is now readmitted first, and the test was seen to fail without that check. The change to `snapshots.rs` is as strict: it restarts a replica that the storm may already have started, and every assertion stays.
+
+**A second reading** of the fix found nothing. In 1,600 storms with restarts amid ordinary faults, every follower was readmitted in the end.

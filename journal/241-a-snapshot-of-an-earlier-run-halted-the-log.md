@@ -10,3 +10,5 @@ That one then learns that it is not heard, and ends with `SEQUENCER_REPLACED`. O
 **Which test shows it.** `a_machine_that_is_put_back_to_an_earlier_run_ends_though_its_peers_are_starting`, in the sequencer's crate, failed before the fix.
 
 **What it cost.** Nothing that we know of.
+
+**A second reading** found nothing. Only a run that has never joined claims its seat again, so one that has been replaced cannot take it back in this way.

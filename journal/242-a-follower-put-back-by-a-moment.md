@@ -11,3 +11,5 @@ A second reader's sweep of the storm with snapshots found it.
 **Which test shows it.** `a_follower_that_is_put_back_by_a_moment_is_repaired_under_the_same_leader`, in the sequencer's crate, failed before the fix.
 
 **What it cost.** Nothing.
+
+**A second reading** looked for a heartbeat that would send a sound follower through the rule, and found none. A leader names only what that run has acknowledged, and a follower acknowledges only what it has synced.

@@ -10,3 +10,5 @@
 **Which test shows it.** `a_replica_that_starts_on_a_full_disk_waits_for_room`, in the sequencer's crate, failed before the fix.
 
 **What it cost.** Nothing.
+
+**A second reading** followed a crash at each step, with the file half made, and found nothing. It was not run.

@@ -7,11 +7,12 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
 use object_store::path::Path;
-use stream::{Class, MemberId, Promise, Start, Timestamp};
+use stream::{Class, MemberId, Policy, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
 use super::damage::{names, review, review_at, with_a_stopped_member};
 use super::disk::FakeDisk;
+use super::old_disks::admit;
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
 use crate::archive::{Backups, Job, Local, Outcome, Pruning, Session, Stretch, Task};
@@ -78,6 +79,35 @@ fn a_backup_beyond_the_archives_end_lets_nothing_be_lost_that_its_anchor_lacks()
     assert!(pruned_through(&world) > through);
     lose_all_disks_and_resume(&mut world);
     reads_from_the_beginning(&mut world, 3, "missed");
+}
+
+/// A new leader cannot know who is down, so for a while its marks of overload go to every participant.
+#[test]
+fn a_new_leaders_marks_for_a_member_that_is_down_hold_pruning_no_longer_than_other_envelopes() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, down] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    admit(&mut world, active, Policy::default());
+    world.members[down].is_frozen = true;
+    trade(&mut world, active, 35);
+    let leader = world.leader();
+    world.restart(leader, |_, _| {});
+    world.leader();
+    let elected_at = world.true_time();
+    world.members[active].outbox.set_saturated(true);
+    trade(&mut world, active, 1);
+    world.members[active].outbox.set_saturated(false);
+    trade(&mut world, active, 20);
+    assert!(pruned_through(&world) < elected_at.plus(Duration::from_secs(1)));
+    assert!(alarm(&mut world, "PRUNING_HELD").unwrap().ends_with("by member-3"));
+
+    trade(&mut world, active, 110);
+    assert!(world.true_time().since(pruned_through(&world)) < Duration::from_secs(5));
+    world.members[down].is_frozen = false;
+    trade(&mut world, down, 5);
+    let position = world.members[down].position;
+    world.members[active].outbox.backed_up(position.offset);
+    world.run_ms(3000);
+    assert_eq!(alarm(&mut world, "PRUNING_HELD"), None);
 }
 
 #[test]
