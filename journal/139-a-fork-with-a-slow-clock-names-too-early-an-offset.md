@@ -1,11 +1,17 @@
-# Bug 139: after a fork with a slow clock, `resume-log` names far too early an offset (open)
+# Bug 139: after a fork with a slow clock, `resume-log` named far too early an offset
 
-**How it showed.** The storm in `sequencer/src/tests/aftershocks.rs` gives no replica a wrong clock where old disks may go on unnoticed, because its author had seen this there. It was then built by hand on the cores.
+**How it showed.** The storm in `sequencer/src/tests/aftershocks.rs` gave no replica a wrong clock where old disks may go on unnoticed, because its author had seen this there. It was then built by hand on the cores.
 Old disks went on beside a copy of the object store, and one slow clock kept the log's time from jumping, so they used offsets that the real disks had used. When the two branches met, `resume-log` named an offset from before commits that both had.
-In a like case whose log was read afterwards, the offset was the founding of the ledger, and the log still had every commit up to the fork. So the order says that more is lost than is. What members make of that offset has not been run.
 
-**What causes it.** If a position's whole epoch is missing from the log that is kept, `lineage::place` goes by the time alone, and names the start of the epoch that covers it. The kept branch has begun no epoch at the fork, so that may be any time earlier.
+**What caused it.** If a position's whole epoch is missing from the log that is kept, `lineage::place` goes by the time alone, and names the start of the epoch that covers it. The kept branch has begun no epoch at the fork, so that may be any time earlier.
 
-**What is left to try.** No fix has been tried. The archive's checkpoint lists the other branch's epochs, which show where the two part. Meanwhile, set every sequencer's clock before starting it on an old disk.
+**How it was fixed.** The archive's checkpoint lists the other branch's epochs, and so does the replica's own log if the archive is what is kept. `lineage::fork` holds the two lists against each other, and the order names the offset at which they part.
+If the other branch has left only a note, the order names the end of the archive, which that branch must have had, and for which every member keeps a backup.
+That offset may now lie within an epoch. So a position of an unknown epoch, at an offset that the kept branch has used too, counts as abandoned if it lies between an order's offset and its time, and otherwise proves a loss.
+Before, it passed for abandoned if the epoch that covered it had begun with any earlier order.
 
-**Which test shows it.** `an_order_after_a_fork_with_a_slow_clock_gives_up_nothing_that_both_branches_have`, in `sequencer/src/tests/resumption.rs`, which is expected to fail. The same steps show [244](244-a-fork-leaves-a-foreign-segment.md).
+**Which tests show it.** `an_order_after_a_fork_with_a_slow_clock_gives_up_nothing_that_both_branches_have` and the tests that follow it, in `sequencer/src/tests/resumption.rs`. The same steps show [244](244-a-fork-leaves-a-foreign-segment.md).
+
+**What it cost.** A replica archives nothing while a note lies within the part of its log that it has yet to apply.
+
+**What is left.** If a member's position is all that is left of the other branch, nothing says where that began, and the order names the start of the epoch.

@@ -1,10 +1,12 @@
-# Bug 244: a fork with a slow clock leaves a segment that stops the archive (open)
+# Bug 244: a fork with a slow clock left a segment that stopped the archive
 
 **How it showed.** In the steps of [139](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md), on the cores. The object store had a segment of the branch that was given up. A minute after the order, the leader still raised `ARCHIVE_FAILING`,
-and said that this segment belongs to another log. By reading, nothing ends that, the order is never said to have succeeded, and new trades stop once the backlog is full.
+and said that this segment belongs to another log. Nothing ended that, so the order was never said to have succeeded.
 
-**What causes it.** By reading, `set_aside_abandoned` (`archive/ends.rs`) clears only the stretch of the segment in which the log was resumed. The kept branch ran for longer than the other, so they part in an earlier segment, whose name both have used.
+**What caused it.** `set_aside_abandoned` (`archive/ends.rs`) cleared only the stretch of a segment that begins a gap in the log's time. It took for granted that the other branch had used only offsets in such a gap.
 
-**What is left to try.** No fix has been tried. An upload could set aside any segment in its way whose epoch the resumed log has given up. No remedy for an operator has been run.
+**How it was fixed.** It clears the stretch of every segment between an order's offset and its time. It also takes away a marker of pruning that the other branch has left further on, by which the kept segments would have passed for needless.
 
-**Which test shows it.** `the_archive_works_again_after_a_fork_with_a_slow_clock`, in `sequencer/src/tests/resumption.rs`, which is expected to fail.
+**Which test shows it.** `the_archive_works_again_after_a_fork_with_a_slow_clock`, in `sequencer/src/tests/resumption.rs`, failed before the fix.
+
+**What it cost.** After a fork, each of those segments costs three more listings of the archive, once.

@@ -90,7 +90,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 136: [one machine that is put back can halt the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md) (open)
 - 137: [a machine that is put back can end a second replica of five](137-a-snapshot-ends-a-second-replica.md) (open)
 - 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md) (open)
-- 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md) (open)
+- 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
 - 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)
@@ -143,7 +143,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 241: [a snapshot of an earlier run halted the log](241-a-snapshot-of-an-earlier-run-halted-the-log.md)
 - 242: [a follower that was put back by a moment stayed behind](242-a-follower-put-back-by-a-moment.md)
 - 243: [old disks that bring a retirement back end sound replicas](243-a-retirement-that-comes-back-ends-replicas.md) (open)
-- 244: [a fork with a slow clock leaves a segment that stops the archive](244-a-fork-leaves-a-foreign-segment.md) (open), and [what else the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md)
+- 244: [a fork with a slow clock leaves a segment that stops the archive](244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md)
 - 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)

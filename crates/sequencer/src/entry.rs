@@ -59,6 +59,13 @@ pub struct Resumed {
     pub kept_through: Timestamp,
 }
 
+impl Resumed {
+    /// Whether the order has given up what any other branch of the log has at `offset`.
+    pub fn spans(&self, offset: Timestamp) -> bool {
+        self.lost_after < offset && offset < self.at
+    }
+}
+
 /// The changes to the registry that an order to resume the log has come with.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LostChanges {

@@ -4,6 +4,7 @@
 //! ended by its offset. It holds because an epoch has a random id and one author, whose entries are
 //! one unbroken run. The list is kept for ever, so the answer does not depend on what has been pruned.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,11 @@ impl Lineage {
             && !other.has_resumption(resumed)
     }
 
+    /// Whether a history that has been given up may have had a segment that begins in `span`.
+    pub fn may_have_given_up(&self, span: &Range<Timestamp>) -> bool {
+        resumptions(&self.epochs).iter().any(|it| it.lost_after < span.end && span.start < it.at)
+    }
+
     /// Whether the log has passed `timestamp`, and by another way than through this epoch.
     pub fn has_given_up(&self, epoch: [u8; 8], timestamp: Timestamp) -> bool {
         !self.epochs.is_empty()
@@ -116,7 +122,17 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
         }
         // The whole epoch is missing, so only the time says where it branched off.
         None if position.offset > head.position.offset => None,
-        None => epochs.iter().rfind(|epoch| epoch.after < position.offset),
+        None => match covering(epochs, position.offset) {
+            // A slow clock has had both branches use this offset, so they may have parted anywhere before it.
+            Some(&Epoch { after, first, .. }) if first <= position.offset => {
+                let order = resumptions(epochs).into_iter().find(|it| it.spans(position.offset));
+                let before = Timestamp(position.offset.0.saturating_add(1));
+                return order.map_or(Placement::Missing { after }, |order| {
+                    Placement::Abandoned(Abandoned { after: order.lost_after, before })
+                });
+            }
+            after_gap => after_gap,
+        },
     };
     match successor {
         Some(&Epoch { after, first, follows_loss: true, .. }) => {
@@ -125,6 +141,36 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
         }
         _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
     }
+}
+
+/// The epoch that was running at `offset`, or else the next to begin.
+fn covering(epochs: &[Epoch], offset: Timestamp) -> Option<&Epoch> {
+    epochs.iter().rfind(|epoch| epoch.after < offset)
+}
+
+/// Whether that log lacks the position's whole epoch, so that [`place`] goes by the time alone.
+pub fn lacks_epoch(epochs: &[Epoch], position: Position) -> bool {
+    epochs.iter().all(|epoch| epoch.id != position.epoch)
+}
+
+/// Whether a leader of that log was stamping at `offset`.
+pub fn was_running_at(epochs: &[Epoch], head: &Stamp, offset: Timestamp) -> bool {
+    offset <= head.position.offset && covering(epochs, offset).is_some_and(|it| it.first <= offset)
+}
+
+/// After which offset that log lacks the commits of another, which is made of `others`. `None` if it
+/// has the last of those epochs, or an order has given up what it lacks.
+pub fn fork(epochs: &[Epoch], head: &Stamp, others: &[Epoch]) -> Option<Timestamp> {
+    let shared = epochs.iter().zip(others).take_while(|(own, other)| own.id == other.id).count();
+    let (other, end) = (others.get(shared)?, head.position.offset);
+    let shared_through = epochs.get(shared).map_or(end, |next| next.after);
+    let after = if other.after > shared_through || was_running_at(epochs, head, other.first) {
+        other.after.min(shared_through)
+    } else {
+        covering(epochs, other.first).filter(|_| other.first <= end).map_or(end, |it| it.after)
+    };
+    let is_given_up = resumptions(epochs).iter().any(|it| it.spans(Timestamp(after.0 + 1)));
+    (!is_given_up).then_some(after)
 }
 
 /// Whether that log has the envelope. If not, that proves no loss, as it may never have been committed.

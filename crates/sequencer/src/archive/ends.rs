@@ -19,7 +19,7 @@ use super::layout::Directory;
 use super::pruning::PRUNED;
 use super::records::if_found;
 use super::{Archive, Error, SEGMENTS, path};
-use crate::entry::{Base, RegistryChange, Stamp};
+use crate::entry::{Base, Boundary, RegistryChange, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
@@ -45,6 +45,29 @@ impl End {
     /// Every one of these was committed.
     pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
         self.heads.iter().copied().chain([self.position])
+    }
+
+    /// After which offset a log lacks commits that are known here, if that can be told better than by their times.
+    pub(crate) fn fork_from(&self, epochs: &[Epoch], head: &Stamp) -> Option<Timestamp> {
+        let Base { checkpoint, epochs: others, .. } = self.base.as_ref()?;
+        match lineage::place(epochs, head, checkpoint.stamp.position) {
+            Placement::Missing { .. } => return lineage::fork(epochs, head, others),
+            Placement::OnLog => {}
+            Placement::Foreign | Placement::Abandoned(_) => return None,
+        }
+        // A leader leaves a note only if its log has all of the archive, and no other log adds to that afterwards.
+        let forks =
+            self.heads.iter().filter_map(|note| match lineage::place(epochs, head, *note) {
+                Placement::Missing { after }
+                    if note.offset > head.resumed.at
+                        && lineage::lacks_epoch(epochs, *note)
+                        && lineage::was_running_at(epochs, head, note.offset) =>
+                {
+                    Some(after.max(checkpoint.offset()))
+                }
+                _ => None,
+            });
+        forks.min()
     }
 }
 
@@ -168,7 +191,7 @@ impl Archive<'_> {
         end: &Base,
     ) -> Result<(), Error> {
         let span = segment.after().offset()..segment.through().offset;
-        if !lineage::abandoned(&end.epochs).iter().any(|range| span.contains(&range.after)) {
+        if !self.lineage.may_have_given_up(&span) {
             return Ok(());
         }
         // It is then this replica's order that was void, and the archive holds the true log.
@@ -196,8 +219,11 @@ impl Archive<'_> {
                 }
             }
         }
-        for time in self.list(PRUNED).await? {
-            if span.start < time && time < span.end {
+        for time in self.list(PRUNED).await?.into_iter().filter(|time| *time > span.start) {
+            // One that is further on would have this segment taken for needless.
+            let marker = if_found(self.get_value::<Boundary>(&path(PRUNED, time)).await)?.flatten();
+            if time < span.end || marker.is_some_and(|it| self.lineage.has_given_up(it.epoch, time))
+            {
                 self.put_boundary(PRUNED, segment.boundary()).await?;
                 self.delete(&path(PRUNED, time)).await?;
             }

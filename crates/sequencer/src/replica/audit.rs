@@ -228,7 +228,14 @@ impl Replica {
     /// A log that has forked must not be archived among the segments of the history that it lacks,
     /// until an operator has given that up. One that is merely behind may be, or it could not catch up.
     pub(super) fn may_archive(&self) -> bool {
-        let has_forked = |position| matches!(self.history.place(position), Placement::Missing { after } if after < self.history.offset());
+        // What it has yet to apply may show the fork.
+        let has_forked = |position: Position| match self.history.place(position) {
+            Placement::Missing { after } => {
+                after < self.history.offset()
+                    || position.offset <= self.consensus.last_stamp().position.offset
+            }
+            _ => false,
+        };
         match &self.audit.found {
             _ if self.audit.has_passed => true,
             Some(Ok(_)) if self.has_unchecked_resumption() => false,

@@ -226,7 +226,16 @@ impl Replica {
         let proofs = witnessed.into_iter().chain(own);
         let proofs = proofs.filter(|it| it.offset > head.resumed.at);
         let proofs = proofs.chain(survey.loss().and_then(|loss| loss.proof));
+        let fork = match archived {
+            Some(_) => own.and_then(|_| {
+                lineage::fork(epochs, head, own_epochs.get(..committed.epoch_count as usize)?)
+            }),
+            None => found.fork_from(epochs, head),
+        };
         let forks = proofs.filter_map(|proof| match lineage::place(epochs, head, proof) {
+            Placement::Missing { after } if lineage::lacks_epoch(epochs, proof) => {
+                Some(fork.filter(|fork| *fork < proof.offset).unwrap_or(after))
+            }
             Placement::Missing { after } => Some(after),
             _ => None,
         });

@@ -590,9 +590,10 @@ fn a_replica_that_is_slow_to_set_an_abandoned_segment_aside_never_deletes_its_su
     let mut epochs = Vec::new();
     lineage::extend(&mut epochs, &Default::default(), &fork.stamp);
     lineage::extend(&mut epochs, &fork.stamp, &checkpoint.stamp);
-    let job = |segments, end, may_upload| {
+    let job = |segments, end: Base, may_upload| {
+        let lineage = lineage::Lineage::new(&end.epochs, end.checkpoint.stamp);
         let task = Task::Store { serial: 0, segments, end: Box::new(end), may_upload };
-        Job { local: Default::default(), task }
+        Job { local: Local { lineage, ..Local::default() }.into(), task }
     };
     let end = Base { checkpoint, epochs, ..Base::default() };
     let [looking, uploading] =

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::lost_disks::stays_halted;
 use super::old_disks::{copy_disks, roll_back, running_with_two_members};
+use super::world::World;
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
 #[test]

@@ -4,7 +4,7 @@ use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
 use stream::wire::{Request, Resumption};
-use stream::{Class, Policy, Timestamp};
+use stream::{Class, Policy, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -253,46 +253,85 @@ fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     assert!(world.health(deposed).ready || !world.is_up(deposed), "known issue 133");
 }
 
-/// Old disks go on unnoticed beside a copy of the store, with one slow clock, so at offsets that the real ones have used.
-/// The real disks then come back to that store. Returns a commit that both branches have, and the offset that the order names.
-fn after_a_fork_with_a_slow_clock() -> (World, Timestamp, Timestamp) {
-    let (mut world, member) = running(3, SMALL);
-    let shared = world.paid_at(member);
-    fill_segments(&mut world, member);
-    let (copies, copy) = (copy_disks(&world), world.store.fork());
+/// What two branches of the log have left, of which the second has used the offsets of the first.
+struct Overlap {
+    /// The last commit that both have.
+    shared: Timestamp,
+    lost_after: Timestamp,
+    /// The member that has read the branch which is given up.
+    latecomer: usize,
+}
+
+/// Old disks go on unnoticed beside a copy of the store, with one slow clock, and fill so many `segments`.
+/// The real disks then come back to that store, and the log is resumed.
+fn fork_with_a_slow_clock(world: &mut World, member: usize, segments: usize) -> Overlap {
+    fill_segments(world, member);
+    world.say(member, &"y".repeat(SMALL.segment_bytes));
+    let shared = world.members[member].read.last().unwrap().timestamp;
+    world.run_ms(100);
+    let (copies, copy) = (copy_disks(world), world.store.fork());
     world.say(member, "real");
     world.run_ms(10_000);
     world.members[member].is_frozen = true;
-    let real = copy_disks(&world);
+    let real = copy_disks(world);
     (world.store, world.machines[0].clock_error_s) = (copy, -1000);
-    roll_back(&mut world, &copies, 0..3);
+    roll_back(world, &copies, 0..3);
     let latecomer = world.join_from_the_beginning(3, 0);
     world.say(latecomer, "forked");
-    world.say(latecomer, &"x".repeat(SMALL.segment_bytes));
+    for number in 0..segments {
+        world.say(latecomer, &format!("{number} {}", "z".repeat(SMALL.segment_bytes)));
+    }
     world.run_ms(1500);
     (world.members[latecomer].is_frozen, world.machines[0].clock_error_s) = (true, 0);
-    roll_back(&mut world, &real, 0..3);
-    stays_halted(&mut world);
-    let lost_after = world.resume_log();
-    (world, shared, lost_after)
+    roll_back(world, &real, 0..3);
+    stays_halted(world);
+    Overlap { shared, lost_after: world.resume_log(), latecomer }
 }
 
-/// Bug 139.
+/// Bug 139. Without a segment, the other branch has left only a note.
 #[test]
-#[should_panic(expected = "known issue 139")]
 fn an_order_after_a_fork_with_a_slow_clock_gives_up_nothing_that_both_branches_have() {
-    let (_, shared, lost_after) = after_a_fork_with_a_slow_clock();
-    assert!(lost_after >= shared, "known issue 139");
+    for segments in [1, 0] {
+        let (mut world, member) = running(3, SMALL);
+        let Overlap { shared, lost_after, latecomer } =
+            fork_with_a_slow_clock(&mut world, member, segments);
+        let forked = world.members[latecomer].read.iter().find(|it| it.common == "forked");
+        assert!((shared..forked.unwrap().timestamp).contains(&lost_after));
+
+        world.members[latecomer].is_frozen = false;
+        world.until("it is told", |world| world.members[latecomer].broken.is_some());
+        let told = world.members[latecomer].broken.take();
+        assert!(matches!(told, Some(StreamError::Abandoned(it)) if it.after == lost_after));
+        world.members[latecomer].is_frozen = true;
+        assert!(world.whole_log().contains(&"real".to_owned()));
+    }
+}
+
+/// Bug 139. The epoch in which the branches part has begun with an earlier order.
+#[test]
+fn an_earlier_order_does_not_cover_a_later_fork_with_a_slow_clock() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "resumed");
+    let Overlap { shared, lost_after, .. } = fork_with_a_slow_clock(&mut world, member, 1);
+    assert!(lost_after >= shared);
 }
 
 /// Bug 244.
 #[test]
-#[should_panic(expected = "known issue 244")]
 fn the_archive_works_again_after_a_fork_with_a_slow_clock() {
-    let (mut world, ..) = after_a_fork_with_a_slow_clock();
-    world.run_ms(60_000);
-    let leader = world.leader();
-    assert_eq!(world.health(leader).alarms.get("ARCHIVE_FAILING"), None, "known issue 244");
+    for segments in [1, 5] {
+        let (mut world, member) = running(3, SMALL);
+        fork_with_a_slow_clock(&mut world, member, segments);
+        world.run_ms(60_000);
+        let leader = world.leader();
+        assert_eq!(world.health(leader).alarms.get("ARCHIVE_FAILING"), None);
+        assert!(world.whole_log().contains(&"real".to_owned()));
+    }
 }
 
 /// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
