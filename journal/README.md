@@ -84,7 +84,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
-- 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md) (open)
+- 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
 - 134: [a follower whose machine was suspended takes itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md) (open)
 - 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open)
 - 136: [one machine that is put back can halt the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md) (open)

@@ -240,6 +240,16 @@ impl Checkpoint {
     pub fn offset(&self) -> Timestamp {
         self.stamp.position.offset
     }
+
+    /// The same point of the log, under the `id` that an order to go on from the archive has given it. No
+    /// entry has closed a segment under that id, which is what tells it from any other checkpoint.
+    pub fn renumbered(self, id: LogId) -> Self {
+        Self { id, stamp: Stamp { closes_segment: false, ..self.stamp } }
+    }
+
+    pub fn is_renumbered(&self) -> bool {
+        self.stamp.epoch_count > 0 && !self.stamp.closes_segment
+    }
 }
 
 /// For each member, the time of its last envelope up to some point of the log. It tells a reader that

@@ -25,7 +25,7 @@ use super::message::{Body, PeerMessage};
 use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
-use crate::entry::{Base, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::{Now, Output, Write};
 
 impl Consensus {
@@ -56,7 +56,31 @@ impl Consensus {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.unsynced.is_empty() && !self.node.has_ready() && self.must_rewind_to().is_none()
+        self.unsynced.is_empty()
+            && !self.node.has_ready()
+            && self.must_rewind_to().is_none()
+            && !self.has_half_an_order()
+    }
+
+    /// Whether Raft has stopped with the archive's checkpoint, and without the entry that resumes the log from there.
+    fn has_half_an_order(&self) -> bool {
+        let Entries { base: id, base_stamp: stamp, entries, .. } = self.node.store();
+        self.restart.waiting_for().is_some()
+            && entries.is_empty()
+            && Checkpoint { id: *id, stamp: *stamp }.is_renumbered()
+    }
+
+    /// That checkpoint's id would outrank every log, and Raft would never replace it, though the order may be
+    /// void. The archive has all of it, so the replica goes on with an empty log, and returns the base of that.
+    /// Its disk stays as it is until there is something to write, since it may only have failed to read the entry.
+    pub(super) fn forget_half_an_order(&mut self) -> Option<Base> {
+        if !self.has_half_an_order() || !self.unsynced.is_empty() {
+            return None;
+        }
+        self.node.mut_store().restart_at(Checkpoint::default());
+        (self.synced, self.must_empty_disk) = (LogId::default(), true);
+        self.rewind(0);
+        Some(Base::default())
     }
 
     /// Old disks may have elected a leader, and committed its entry where the true log has another.
@@ -446,7 +470,8 @@ impl Consensus {
             // Under an id that no replica has, so that each is sent it whole. Indices must not go
             // back, or Raft would take an older copy of a lost disk for one that is ahead.
             let unused = LogId { term, index: last_index.max(base.checkpoint.id.index) + 1 };
-            (base.checkpoint.id, after, previous) = (unused, unused, base.checkpoint.stamp);
+            base.checkpoint = base.checkpoint.renumbered(unused);
+            (after, previous) = (unused, base.checkpoint.stamp);
             let mut snapshot = Snapshot::default();
             let metadata = snapshot.mut_metadata();
             LogId { term: metadata.term, index: metadata.index } = unused;

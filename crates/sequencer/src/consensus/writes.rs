@@ -73,6 +73,9 @@ impl Consensus {
             self.mark_at = now.monotonic + MARK_EVERY;
         }
         let intact_through = is_mark_due.then(|| self.mark());
+        let replaces_all = (snapshot.is_some() || !entries.is_empty())
+            && std::mem::take(&mut self.must_empty_disk);
+        let snapshot = snapshot.or_else(|| replaces_all.then(Base::default));
         let store = self.node.mut_store();
         snapshot.iter().for_each(|base| store.restart_at(base.checkpoint));
         store.append(&entries);

@@ -218,7 +218,6 @@ fn a_real_store_that_is_refused_as_an_older_copy_still_bears_witness() {
 
 /// Bug 133. An order to go on from the archive writes that under a new index, and then the entry that resumes it.
 #[test]
-#[should_panic(expected = "known issue 133")]
 fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     let (mut world, member) = running(3, SMALL);
     let deposed = world.leader();
@@ -238,10 +237,7 @@ fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     }
     world.resume_log();
     world.run_ms(5);
-    let mut half = world.machines[deposed].disk.copy();
-    for name in half.list().unwrap().into_iter().filter(|name| name.ends_with(".log")) {
-        half.remove(&name).unwrap();
-    }
+    let half = without_entries(&world.machines[deposed].disk);
 
     // All are emptied, and the order is given again. That disk then turns up.
     (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
@@ -250,7 +246,54 @@ fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     world.machines[deposed].may_end = true;
     world.restart(deposed, |disk, _| *disk = half);
     world.run_ms(10_000);
-    assert!(world.health(deposed).ready || !world.is_up(deposed), "known issue 133");
+    assert!(world.health(deposed).ready);
+    world.whole_log();
+}
+
+/// Bug 133. The real disks have more than the archive, and are put back beside the one with half of the order.
+#[test]
+fn a_disk_with_half_of_an_order_is_not_preferred_to_the_real_ones() {
+    let (mut world, member) = running(3, SMALL);
+    world.say(member, &"x".repeat(SMALL.segment_bytes));
+    world.run_ms(20);
+    let paid = world.paid_at(member);
+    world.run_ms(20);
+    world.members[member].is_frozen = true;
+    let mut disks = copy_disks(&world);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    assert!(world.resume_log() < paid);
+    world.run_ms(5);
+    disks[0] = without_entries(&world.machines[0].disk);
+    roll_back(&mut world, &disks, 0..3);
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid, "a commit is given up that two disks have");
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}
+
+/// Bug 133. Followers are sent the checkpoint before the entry, and all lose power in between.
+#[test]
+fn followers_with_half_of_an_order_need_no_second_one() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 20);
+    let has_base = |disk: &FakeDisk| disk.copy().list().unwrap().contains(&"base".to_owned());
+    world.until("all have it", |world| world.machines.iter().all(|it| has_base(&it.disk)));
+    let mut disks = copy_disks(&world);
+    (1..3).for_each(|follower| disks[follower] = without_entries(&disks[follower]));
+    roll_back(&mut world, &disks, 0..3);
+    world.all_ready();
+    assert!(world.whole_log().len() > 10);
+}
+
+fn without_entries(disk: &FakeDisk) -> FakeDisk {
+    let mut disk = disk.copy();
+    for name in disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")) {
+        disk.remove(&name).unwrap();
+    }
+    disk
 }
 
 /// What two branches of the log have left, of which the second has used the offsets of the first.
