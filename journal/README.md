@@ -142,7 +142,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 240: [a follower that had just started followed a leader that was put back](240-a-follower-that-started-followed-a-snapshot.md)
 - 241: [a snapshot of an earlier run halted the log](241-a-snapshot-of-an-earlier-run-halted-the-log.md)
 - 242: [a follower that was put back by a moment stayed behind](242-a-follower-put-back-by-a-moment.md)
-- 243: [old disks that bring a retirement back end sound replicas](243-a-retirement-that-comes-back-ends-replicas.md) (open)
+- 243: [old disks that bring a retirement back end sound replicas](243-a-retirement-that-comes-back-ends-replicas.md)
 - 244: [a fork with a slow clock leaves a segment that stops the archive](244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md)
 - 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)

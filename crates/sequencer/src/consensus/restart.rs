@@ -33,6 +33,7 @@
 //! - A replica that has started knows no runs. It takes those that answer its first round, if its
 //!   second shows that every other replica hears the same ones.
 //! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
+//! - A replica that was skipped as retired forgets the runs that it knows, as if it had started.
 //!
 //! A machine that runs on from a snapshot of its memory has not started. It goes through the rule once
 //! a peer shows it [its mark](super::marks). Until then no majority is made with a replica that has been
@@ -89,6 +90,8 @@ struct Line {
     run: Option<u64>,
     /// The run that answered the first round.
     met: Option<u64>,
+    /// The order under which this run joined without claiming its seat there, until that peer hears it.
+    skipped_under: Option<Retirement>,
 }
 
 /// A round is complete.
@@ -209,6 +212,11 @@ impl Restart {
         let since = unbroken.map_or(now, |(since, _)| since);
         self.unheard = Some((since, now));
         !may_try_again && now >= since + UNHEARD_FOR
+    }
+
+    /// The order under which this run joined without asking `peer`, unless that peer has since heard it.
+    pub fn skipped_under(&mut self, peer: u8) -> &mut Option<Retirement> {
+        &mut self.lines[usize::from(peer)].skipped_under
     }
 
     /// Goes through both rounds as if it had started, but takes the seat from nobody. Its memory is a copy's, so with the same seed it
@@ -390,6 +398,9 @@ impl Restart {
         let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
         (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
         self.issue_passes();
+        if let Some(retired) = self.retirement.retired().filter(|_| self.claim == Claim::Always) {
+            self.lines[usize::from(retired)].skipped_under = Some(self.retirement);
+        }
         (self.has_joined, self.claim) = (true, self.claim.min(Claim::IfVacant));
         Some(Answered::GoOn { adopt })
     }

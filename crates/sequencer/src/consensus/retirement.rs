@@ -110,10 +110,32 @@ impl Consensus {
             Some(self.submit(now, Write { retirement: Some(new), ..Write::default() }));
     }
 
+    /// Old disks may bring back a retirement that has ended. This run has then not claimed its seat at `peer`,
+    /// which still hears an earlier one. It must not claim it now, as it may be the old process of a replica that
+    /// was moved. So it greets that peer under the order that it joined under.
+    pub(super) fn explain_skipping(&mut self, now: Now, peer: u8) {
+        let Some(retirement) = *self.restart.skipped_under(peer) else { return };
+        let mut greeting = self.addressed(now, peer, Body::Greeting);
+        if let Output::Peer { message, .. } = &mut greeting {
+            message.retirement = retirement;
+        }
+        self.outputs.push(greeting);
+    }
+
+    /// On such a greeting, it takes the runs that all the others hear, as after any start.
+    pub(super) fn start_over_if_skipped(&mut self, from: u8, message: &PeerMessage) {
+        if message.retirement.retired() == Some(self.seat.replica)
+            && self.restart.hears(from, message.run) == Some(false)
+        {
+            self.restart.set_retirement(self.restart.retirement(), true);
+            self.step_down();
+        }
+    }
+
     /// A message may have waited for the disk since before the last order.
     pub(super) fn may_leave(&self, output: &Output) -> bool {
         let Output::Peer { to, message } = output else { return true };
-        message.retirement == self.restart.retirement()
-            && (self.retired() != Some(*to) || message.body == Body::Greeting)
+        message.body == Body::Greeting
+            || (message.retirement == self.restart.retirement() && self.retired() != Some(*to))
     }
 }

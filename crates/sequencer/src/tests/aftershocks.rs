@@ -208,8 +208,6 @@ impl Storm {
                         "LOG_ABANDONED" | "LOG_FORKED" => {
                             self.world.restart(replica, |disk, _| *disk = FakeDisk::default());
                         }
-                        // Old disks have brought a retirement back, so it has started without asking that replica.
-                        "SEQUENCER_REPLACED" if self.count == 5 => self.world.start(replica),
                         _ => panic!("{code}"),
                     }
                 }

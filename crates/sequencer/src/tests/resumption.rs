@@ -379,7 +379,6 @@ fn the_archive_works_again_after_a_fork_with_a_slow_clock() {
 
 /// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
 #[test]
-#[should_panic(expected = "known issue 243")]
 fn old_disks_that_bring_a_retirement_back_end_no_replica() {
     let (mut world, _) = running(5, Retention::default());
     world.machines.iter_mut().for_each(|machine| machine.may_end = true);
@@ -395,7 +394,7 @@ fn old_disks_that_bring_a_retirement_back_end_no_replica() {
     world.run_ms(5000);
     let is_replaced =
         |it: usize| world.machines[it].ended_with.as_deref() == Some("SEQUENCER_REPLACED");
-    assert!(!(0..5).any(is_replaced), "known issue 243");
+    assert!(!(0..5).any(is_replaced));
 }
 
 /// Bug 722. Whoever is told that it has begun goes on to report success, with the offset that it had named.
