@@ -367,8 +367,6 @@ fn a_disk_that_turns_up_after_old_disks_have_gone_on_ends_no_other_replica() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 552")]
 fn the_operator_is_not_asked_to_give_up_what_a_deposed_leaders_successor_has_on_its_disk() {
-    let failures = sweep(&[58_070_000_904], NonZeroUsize::MIN, |_| {}).failures;
-    assert!(failures.is_empty(), "known issue 552: {failures:?}");
+    passing([58_070_000_904], 1);
 }

@@ -87,7 +87,11 @@ impl Contact {
     }
 
     fn hears(&self, now: Duration, peer: u8) -> bool {
-        self.peer_heard_at[usize::from(peer)].is_some_and(|at| now < at + LAPSES_AFTER)
+        self.has_heard_within(now, peer, LAPSES_AFTER)
+    }
+
+    pub fn has_heard_within(&self, now: Duration, peer: u8, span: Duration) -> bool {
+        self.peer_heard_at[usize::from(peer)].is_some_and(|at| now < at + span)
     }
 }
 

@@ -28,6 +28,9 @@ use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::{Now, Output, Write};
 
+/// In a peer's silence. One that has halted asks three times as often.
+const ANSWER_LASTS: Duration = Duration::from_millis(300);
+
 impl Consensus {
     fn report(&self, now: Duration) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
@@ -363,11 +366,15 @@ impl Consensus {
         (self.restart.survey_count, self.restart.survey().map(Survey::end).unwrap_or_default())
     }
 
-    /// Whether a peer has started since it answered the last round, and so may have another disk.
-    pub fn is_survey_stale(&self) -> bool {
-        let reports = self.restart.survey().into_iter().flat_map(|survey| (0..).zip(&survey.0));
-        let mut runs = reports.filter_map(|(peer, it)| Some((peer, it.runs[usize::from(peer)]?)));
-        runs.any(|(peer, run)| self.restart.hears(peer, run) == Some(false))
+    /// A peer that has started or fallen silent since it answered the last round, and so may have another disk.
+    pub fn outdated_answer(&self, now: Duration) -> Option<u8> {
+        let survey = self.restart.survey()?;
+        self.seat.others().find(|peer| {
+            survey.0[usize::from(*peer)].runs[usize::from(*peer)].is_some_and(|run| {
+                self.restart.hears(*peer, run) == Some(false)
+                    || !self.contact.has_heard_within(now, *peer, ANSWER_LASTS)
+            })
+        })
     }
 
     /// The round for which this replica has halted, if it has.

@@ -76,8 +76,8 @@ impl Replica {
                 None => Reply::Resumption(Resumption::NotHalted),
             };
         };
-        if self.consensus.is_survey_stale() {
-            return waiting("a replica that has just started to answer");
+        if let Some(peer) = self.consensus.outdated_answer(now.monotonic) {
+            return waiting(&format!("sequencer-{peer} to answer again"));
         }
         if survey.best() != self.consensus.seat().replica {
             return Reply::Redirect(survey.best());

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use stream::wire::{Request, Resumption};
+
 use super::lost_disks::stays_halted;
 use super::old_disks::{copy_disks, roll_back, running_with_two_members};
 use super::world::World;
@@ -73,4 +75,33 @@ fn a_follower_with_uncommitted_entries_does_not_keep_a_leader_from_ending_its_au
         world.store_is_away = false;
         world.say(member, "end");
     }
+}
+
+/// Bug 552. The others have last heard of the copy that it was running on.
+#[test]
+fn no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back() {
+    let (mut world, member) = running_with_two_members();
+    let copies = copy_disks(&world);
+    let paid = world.paid_at(member);
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    roll_back(&mut world, &copies, 0..3);
+    stays_halted(&mut world);
+    let ask = |world: &mut World, lost_after| {
+        world.order(0, Request::Resume { lost_after });
+        world.run_ms(1);
+        world.told_operator.take()
+    };
+    let Some(Resumption::Proposed { lost_after, .. }) = ask(&mut world, None) else { panic!() };
+    assert!(lost_after < paid);
+
+    world.lose_power(1);
+    world.run_ms(500);
+    for lost_after in [None, Some(lost_after)] {
+        let told = ask(&mut world, lost_after);
+        assert_eq!(told, Some(Resumption::Waiting("sequencer-1 to answer again".to_owned())));
+    }
+    roll_back(&mut world, &real, 1..2);
+    assert!(world.resume_log() >= paid);
 }
