@@ -1,15 +1,17 @@
 # What the storm of disasters leaves out
 
-The storm in `sequencer/src/tests/aftershocks.rs` avoids or excuses three things that its author had seen go wrong. A second reader lifted each, and then built the cases by hand.
+The storm in `sequencer/src/tests/aftershocks.rs` avoided or excused three things that its author had seen go wrong. A second reader lifted each, and then built the cases by hand.
 
 - **A wrong clock where old disks go on unnoticed.** That is bugs [139](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md) and [244](244-a-fork-leaves-a-foreign-segment.md). Some 2,500 seeds with such clocks did not show them.
-- **`SEQUENCER_REPLACED` among five.** That is bug [243](243-a-retirement-that-comes-back-ends-replicas.md).
+- **`SEQUENCER_REPLACED` among five.** That is bug [243](243-a-retirement-that-comes-back-ends-replicas.md), which is fixed, and the storm no longer excuses it.
 - **An object store that is swapped in the middle of an order.** The author saw `ARCHIVE_FAILING` stay for good. That has not been reproduced, so it has no test and no number, and it may still be there or have been 244.
   It did not show in some 600 seeds with swaps, nor in some 190 cases built by hand, except in two ways that have a remedy. A store that has missed writes is refused as an older copy until it is labelled.
   And a replica that has halted again keeps the alarm of its last upload until the next order.
 
-The storm's judge also raises false alarms.
+The storm's judge also raised false alarms.
 
 - Ten of those 600 seeds reported a commit as lost unannounced. In each, an order had named an offset before that commit, and the judge had taken the order for void, as in the next case. In the four whose traces were read, both members were told of the loss.
-- Seed 263 of the unchanged storm fails with "lost at last". By its trace the judge is wrong: the commit is after the offset that the last order named, and that order succeeded. The judge had taken it for void, because the branch that it kept
-  has commits after the offset, as it may after a fork. The judge has not been changed. One more seed, with frequent wrong clocks, failed with the same words and was not traced.
+- Seed 263 of the unchanged storm failed with "lost at last". By its trace the judge was wrong: the commit is after the offset that the last order named, and that order succeeded. The judge had taken it for void, because the branch that it kept
+  has commits after the offset, as it may after a fork. One more seed, with frequent wrong clocks, failed with the same words and was not traced.
+
+The judge now takes an order for void only if the log that a member reads does not list it among what has been given up. Seeds 0 to 1,599 pass with that, 263 among them.

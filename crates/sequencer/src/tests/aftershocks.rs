@@ -235,7 +235,9 @@ impl Storm {
             order.is_void |= !order.has_succeeded
                 && first.is_some_and(|it| it.timestamp < end)
                 && member.read.last().is_some_and(|it| it.timestamp > end)
-                && !order.names_an_earlier_loss;
+                && !order.names_an_earlier_loss
+                // After a fork, the branch that it keeps has commits after its offset.
+                && member.abandoned.iter().all(|it| it.before != end);
         }
         if has_read && !self.has_absent_members {
             self.check_nothing_is_missing(index);
