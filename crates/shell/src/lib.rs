@@ -14,6 +14,7 @@ pub mod metrics;
 mod net;
 pub mod objects;
 mod pacing;
+mod pins;
 mod reception;
 mod seats;
 pub mod secret;

@@ -1,7 +1,7 @@
 //! Mutual TLS 1.3 between members and sequencer replicas.
 //!
 //! The authority's word is not enough to be anybody. A node pins the sequencers' certificates in its
-//! own files, and a replica holds each member's [pin](pin_of) against the registry.
+//! own files, and a replica holds each member's [pin](Connection::pin) against the registry.
 //!
 //! Both ends agree on the format version in the handshake, by ALPN, so it costs no round trip. Each
 //! offers `harbourline/N` and then plain `harbourline`. Ends that have only the second in common
@@ -14,7 +14,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
@@ -25,16 +24,15 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 
+use crate::knock::Knocker;
+pub use crate::pins::Connection;
+use crate::pins::{Pins, read_authority};
 use crate::version::Version;
-use crate::{Fingerprint, Identity, NodeError, knock};
+use crate::{Fingerprint, Identity, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
-
-pub type Connection = tokio_rustls::TlsStream<TcpStream>;
-
-type Pins = Vec<(Identity, Fingerprint)>;
 
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +51,8 @@ pub struct TlsFiles {
 pub struct Tls {
     identity: Identity,
     version: Version,
-    /// The file of the sequencers' pins, and what it last had.
-    sequencers: Arc<(PathBuf, Mutex<Pins>)>,
+    sequencers: Arc<Pins>,
+    knocker: Option<Arc<Knocker>>,
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
@@ -76,8 +74,7 @@ impl Tls {
     pub fn load_as(files: &TlsFiles, version: Version) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();
-        let (root, pins) = read_authority(authority)?;
-        let sequencers = Arc::new((authority.clone(), pins.into()));
+        let (root, pinned) = read_authority(authority)?;
         roots.add(root).map_err(unusable(authority))?;
         let roots = Arc::new(roots);
         let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
@@ -92,15 +89,14 @@ impl Tls {
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(unusable(authority))?;
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
                 let builder = builder.with_root_certificates(roots);
                 builder.with_client_auth_cert(vec![own.clone()], secret.clone_key())
             })
             .map_err(unusable(key))?;
-        let signer = provider.key_provider.load_private_key(secret.clone_key());
-        let knock = signer.and_then(|it| knock::make(&own, &*it)).map_err(unusable(key))?;
+        let knocker = Knocker::new(&own, &secret).filter(|_| version != Version::UNMARKED);
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
@@ -112,13 +108,12 @@ impl Tls {
         // Without resumption, every connection proves its certificate afresh.
         server.send_tls13_tickets = 0;
         if version != Version::UNMARKED {
-            client.alpn_protocols =
+            server.alpn_protocols =
                 vec![format!("{ANY_VERSION}/{}", version.0).into(), ANY_VERSION.into()];
-            server.alpn_protocols = client.alpn_protocols.clone();
-            client.alpn_protocols.extend(knock);
         }
         let (connector, server) = (Arc::new(client).into(), Arc::new(server));
-        Ok(Self { identity, version, sequencers, connector, server, verifier })
+        let (sequencers, knocker) = (Pins::watch(authority, pinned)?, knocker.map(Arc::new));
+        Ok(Self { identity, version, sequencers, knocker, connector, server, verifier })
     }
 
     pub fn identity(&self) -> Identity {
@@ -129,7 +124,11 @@ impl Tls {
     pub async fn connect(&self, address: &str, peer: Identity) -> io::Result<Connection> {
         let socket = crate::net::connect(address).await?;
         let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
-        self.agree(peer, self.connector.connect(name, socket).await?.into()).await
+        let knock = self.knocker.as_ref().zip(self.sequencers.certificate_of(peer));
+        let knock = knock.and_then(|(knocker, replica)| knocker.make(&replica));
+        let protocols = [self.server.alpn_protocols.clone(), knock.unwrap_or_default()].concat();
+        let stream = self.connector.with_alpn(protocols).connect(name, socket).await?;
+        self.agree(peer, stream.into()).await
     }
 
     /// Fails unless the caller proves an identity that the authority issued, and has this version.
@@ -141,8 +140,8 @@ impl Tls {
     pub async fn hear(&self, socket: TcpStream) -> io::Result<Hello> {
         socket.set_nodelay(true)?;
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        let certificate =
-            handshake.client_hello().alpn().and_then(|it| knock::check(it, &*self.verifier));
+        let knock = self.knocker.as_ref().zip(handshake.client_hello().alpn());
+        let certificate = knock.and_then(|(knocker, it)| knocker.check(it, &*self.verifier));
         Ok(Hello { knock: certificate.as_ref().and_then(pin_in), handshake })
     }
 
@@ -154,25 +153,13 @@ impl Tls {
         Ok((identity, self.agree(identity, connection.into()).await?))
     }
 
-    /// It reads the file afresh, so that a replica's key can be replaced while its readers run. A file
-    /// that is being copied may have lost its pins for a moment, and then those that it last had stand.
-    fn pins(&self, replica: Identity, pin: Fingerprint) -> bool {
-        let (file, last_read) = &*self.sequencers;
-        let read = read_authority(file).map(|(_, pins)| pins).unwrap_or_default();
-        let mut pins = last_read.lock();
-        if read.len() >= pins.len() {
-            *pins = read;
-        }
-        pins.is_empty() || pins.contains(&(replica, pin))
-    }
-
     /// It comes after the certificates, so that no stranger can raise the alarm.
-    async fn agree(&self, peer: Identity, mut connection: Connection) -> io::Result<Connection> {
-        if matches!(peer, Identity::Sequencer(_)) && !self.pins(peer, pin_of(&connection)) {
-            let message = format!("this is not the certificate that is pinned for {peer}");
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    async fn agree(&self, peer: Identity, stream: TlsStream<TcpStream>) -> io::Result<Connection> {
+        if matches!(peer, Identity::Sequencer(_)) {
+            self.sequencers.read_again();
         }
-        let theirs = match connection.get_ref().1.alpn_protocol() {
+        let mut connection = Connection::new(stream, peer, self.sequencers.clone())?;
+        let theirs = match connection.protocol() {
             None => Version::UNMARKED,
             Some(protocol) if protocol != ANY_VERSION.as_bytes() => return Ok(connection),
             Some(_) => {
@@ -192,24 +179,10 @@ impl Tls {
 
 /// What a file of the kind of [`TlsFiles::authority`] pins for that replica.
 pub fn pinned_in(file: &Path, replica: Identity) -> Result<Option<Fingerprint>, NodeError> {
-    Ok(read_authority(file)?.1.into_iter().find(|it| it.0 == replica).map(|it| it.1))
+    Ok(read_authority(file)?.1.into_iter().find(|it| it.replica == replica).map(|it| it.pin))
 }
 
-fn read_authority(file: &Path) -> Result<(CertificateDer<'static>, Pins), NodeError> {
-    let listed = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
-    let mut listed = Vec::into_iter(listed.map_err(unusable(file))?);
-    let root = listed.next().ok_or("it has no certificate").map_err(unusable(file))?;
-    let pins: Option<_> = listed.map(|it| identity_in(&it).zip(pin_in(&it))).collect();
-    Ok((root, pins.ok_or("it pins no node").map_err(unusable(file))?))
-}
-
-/// The pin of the certificate that the other end has shown.
-pub fn pin_of(connection: &Connection) -> Fingerprint {
-    let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(pin_in).expect("the handshake has verified a certificate")
-}
-
-fn pin_in(certificate: &CertificateDer<'_>) -> Option<Fingerprint> {
+pub(crate) fn pin_in(certificate: &CertificateDer<'_>) -> Option<Fingerprint> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     Some(crate::authority::pin(&certificate.subject_public_key_info()))
 }
@@ -219,7 +192,7 @@ pub(crate) fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> 
     certificate.valid_dns_names().find_map(Identity::from_dns_name)
 }
 
-fn unusable<E: Display>(path: &Path) -> impl FnOnce(E) -> NodeError {
+pub(crate) fn unusable<E: Display>(path: &Path) -> impl FnOnce(E) -> NodeError {
     move |error| {
         let path = path.display();
         let message = format!("cannot use {path} ({error}); give the PEM file made for this node");
@@ -263,20 +236,91 @@ mod tests {
     #[test]
     fn a_knock_takes_a_certificate_of_the_authority_and_its_key() {
         let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
-        let server = node(&ours, &ours, Identity::Sequencer(0));
+        let folder = tempfile::tempdir().unwrap();
+        let files = ours.issue_files(Identity::Sequencer(0), folder.path()).unwrap();
+        let server = Tls::load(&files).unwrap();
+        let pinned = CertificateDer::from_pem_file(&files.certificate).unwrap();
         let [member, stranger] = [&ours, &theirs].map(|signer| {
             let directory = tempfile::tempdir().unwrap();
             let files = signer.issue_files(Identity::Member(7), directory.path()).unwrap();
             let key = PrivateKeyDer::from_pem_file(&files.key).unwrap();
-            let key = rustls::crypto::aws_lc_rs::sign::any_supported_type(&key).unwrap();
             (CertificateDer::from_pem_file(&files.certificate).unwrap(), key)
         });
         let knocks = [(&member, &member), (&member, &stranger), (&stranger, &stranger)];
         let heard = knocks.map(|((certificate, _), (_, key))| {
-            let protocols = knock::make(certificate, &**key).unwrap();
-            knock::check(protocols.iter().map(Vec::as_slice), &*server.verifier).is_some()
+            let protocols = Knocker::new(certificate, key).unwrap().make(&pinned).unwrap();
+            let protocols = protocols.iter().map(Vec::as_slice);
+            server.knocker.as_ref().unwrap().check(protocols, &*server.verifier).is_some()
         });
         assert_eq!(heard, [true, false, false]);
+    }
+
+    /// The files of a replica, and of two members that pin it.
+    fn pinned(authority: &mut Authority, folder: &Path) -> [TlsFiles; 3] {
+        [Identity::Sequencer(0), Identity::Member(7), Identity::Member(1000)].map(|identity| {
+            let files =
+                authority.issue_files(identity, &folder.join(identity.to_string())).unwrap();
+            if identity == Identity::Sequencer(0) {
+                authority.pin_sequencer(&std::fs::read_to_string(&files.certificate).unwrap());
+            }
+            files
+        })
+    }
+
+    /// Bug 740. The thief is the one who answers, and has the connection from before the replacement.
+    #[tokio::test]
+    async fn a_connection_ends_once_its_replicas_key_has_been_replaced() {
+        let (mut authority, folder) =
+            (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let [stolen, member, _] = pinned(&mut authority, folder.path());
+        let [thief, caller] = [&stolen, &member].map(|files| Tls::load(files).unwrap());
+        let listener = crate::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { thief.accept(listener.accept().await?.0).await };
+        let (accepted, dialled) = tokio::join!(accept, caller.connect(&address, thief.identity()));
+        let (mut thiefs, mut callers) = (accepted.unwrap().1, dialled.unwrap());
+        drop(caller);
+        let mut is_heard = async || {
+            thiefs.write_u8(1).await.and(thiefs.flush().await).unwrap();
+            callers.read_u8().await.is_ok()
+        };
+        assert!(is_heard().await);
+
+        authority.pin_sequencer(&authority.issue(thief.identity()).unwrap().certificate);
+        std::fs::write(&member.authority, authority.certificate()).unwrap();
+        let began = std::time::Instant::now();
+        while is_heard().await {
+            assert!(began.elapsed().as_secs() < 30, "the thief is still heard");
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        assert!(callers.write_u8(1).await.is_err());
+    }
+
+    /// Bug 742. Two knocks of one node have no more in common than two of different nodes.
+    #[tokio::test]
+    async fn a_first_message_does_not_show_who_is_calling() {
+        let (mut authority, folder) =
+            (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let [replica, short, long] =
+            pinned(&mut authority, folder.path()).map(|files| Tls::load(&files).unwrap());
+        let listener = crate::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mut offers = Vec::new();
+        for caller in [&short, &short, &long] {
+            let hear = async {
+                let hello = replica.hear(listener.accept().await.unwrap().0).await.unwrap();
+                assert!(hello.knock.is_some());
+                Vec::from_iter(hello.handshake.client_hello().alpn().unwrap().map(<[u8]>::to_vec))
+            };
+            offers.push(tokio::join!(hear, caller.connect(&address, replica.identity())).0);
+        }
+        let lengths = |offer: &[Vec<u8>]| Vec::from_iter(offer.iter().map(Vec::len));
+        let shares_a_stretch =
+            |a: &[u8], b: &[u8]| a.windows(24).any(|it| b.windows(24).any(|other| it == other));
+        for other in &offers[1..] {
+            assert!(!offers[0].iter().any(|a| other.iter().any(|b| shares_a_stretch(a, b))));
+            assert_eq!(lengths(&offers[0]), lengths(other));
+        }
     }
 
     #[test]

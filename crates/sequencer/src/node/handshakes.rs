@@ -132,10 +132,15 @@ mod tests {
     /// Bug 417. The flood comes while the replica's answer is on its way to the member.
     #[tokio::test]
     async fn so_does_a_flood_from_as_many_addresses_as_there_are_places_or_from_the_members_own() {
-        let (authority, replica) = (shell::Authority::generate().unwrap(), Identity::Sequencer(0));
+        let (mut authority, replica) =
+            (shell::Authority::generate().unwrap(), Identity::Sequencer(0));
         let [server, client] = [replica, Identity::Member(7)].map(|identity| {
             let folder = tempfile::tempdir().unwrap();
-            Tls::load(&authority.issue_files(identity, folder.path()).unwrap()).unwrap()
+            let files = authority.issue_files(identity, folder.path()).unwrap();
+            if identity == replica {
+                authority.pin_sequencer(&std::fs::read_to_string(&files.certificate).unwrap());
+            }
+            Tls::load(&files).unwrap()
         });
         let [port, relay] = [(); 2].map(|()| shell::listen("127.0.0.1:0").unwrap());
         let address = relay.local_addr().unwrap().to_string();

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use shell::tls::{Connection, pin_of};
+use shell::tls::Connection;
 use shell::{Fingerprint, frame};
 use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
@@ -56,7 +56,7 @@ pub async fn serve(
     let tell = async |input| inputs.send(input).await.map_err(|_| io::Error::other("stopping"));
     let ((replies, mut to_write), (_open, closed)) =
         (mpsc::unbounded_channel(), oneshot::channel());
-    let (certificate, replies) = (pin_of(&socket), ToMember { replies, _open });
+    let (certificate, replies) = (socket.pin(), ToMember { replies, _open });
     tell(FromMember::Connected { connection, member, certificate, replies }).await?;
 
     let (reader, mut writer) = tokio::io::split(socket);

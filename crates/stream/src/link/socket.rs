@@ -50,7 +50,7 @@ impl Socket {
     /// From now on the current runtime watches it. One that is not open yet, or cannot move, is closed.
     pub fn move_here(&mut self) {
         if let Self::Open(open) = self {
-            let socket = open.replies.source().get_mut().0;
+            let socket = open.replies.source().socket();
             let twin = SockRef::from(&*socket).try_clone();
             if let Ok(moved) = twin.and_then(|twin| TcpStream::from_std(twin.into())) {
                 *socket = moved;
@@ -73,7 +73,7 @@ impl Open {
                 return Poll::Ready(Ok(reply));
             }
             if self.is_drained {
-                ready!(self.replies.source().get_ref().0.poll_read_ready(context))?;
+                ready!(self.replies.source().socket().poll_read_ready(context))?;
             }
             let filled = pin!(self.replies.fill()).poll(context);
             self.is_drained = filled.is_pending();

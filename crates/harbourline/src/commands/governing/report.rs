@@ -72,7 +72,7 @@ pub fn rekeying(
     let text = format!(
         "{node} has a new certificate, {}. Its old key counts at no node that has {}.\n\
          On other machines, put the first in that replica's keys folder, and the second in every node's and every governor's.\n\
-         Then restart {node}, and after it every other node in turn, to end any connection that a thief has open.",
+         A node ends its connections with the old key within a second of that. Then restart {node}.",
         certificate.display(),
         pins.display()
     );
