@@ -4,8 +4,9 @@
 //! [`Quota`] allows and one submission, besides votes that are covered by credit. The buckets are a
 //! function of the log, so neither a restart nor a new leader empties them.
 //!
-//! Urgent submissions may go beyond that by the quota's [overdraft](Quota::overdraft), which has a bucket
-//! of its own. They count against the quota too, so the member repays them before it sends anything else.
+//! The last of a burst is the [overdraft](Quota::overdraft), which only urgent submissions may use, and which has
+//! a bucket of its own. They count against the quota too, so the member repays them before it sends anything else.
+//! Only under a burst that is too small to hold the overdraft can they go beyond the quota, by that much at most.
 //! Half of the overdraft is kept for those that it sends to itself alone, which no other member can prompt.
 //!
 //! The sequencer cannot tell a vote from anything else that goes to the mediator alone. So each request
@@ -88,7 +89,7 @@ impl Quotas {
     /// `None` for a member that has no quota.
     pub fn usage(&self, now: Timestamp, member: MemberId, policy: &Policy) -> Option<QuotaUsage> {
         let quota = policy.quota(member)?;
-        Some(self.account(member).bucket_under(quota).usage(now, quota))
+        Some(self.account(member).bucket_under(quota).usage(now, quota.less_overdraft()))
     }
 
     fn credit_left_after(&self, charge: &Charge<impl AsRef<[u8]>>) -> Option<u64> {
@@ -105,11 +106,8 @@ impl Quotas {
     fn may_overdraw(&self, charge: &Charge<impl AsRef<[u8]>>, quota: Quota) -> bool {
         let limit = quota.overdraft();
         let usage = self.account(charge.sender).overdraft.usage(charge.timestamp, limit);
-        charge.class == Class::Urgent
-            && match charge.is_for_sender_alone() {
-                true => usage.wait().is_none(),
-                false => usage.plus(charge.quota_bytes()).used_bytes <= limit.burst_bytes.get() / 2,
-            }
+        let room_bytes = limit.burst_bytes.get() / if charge.is_for_sender_alone() { 1 } else { 2 };
+        charge.class == Class::Urgent && usage.plus(charge.quota_bytes()).used_bytes <= room_bytes
     }
 
     /// For each submission that the log takes, in order.
@@ -123,7 +121,8 @@ impl Quotas {
         }
         let (bytes, account) = (charge.quota_bytes(), self.account_mut(sender));
         (account.bucket, account.quota) = (account.bucket_under(quota), quota);
-        if class == Class::Urgent && account.bucket.usage(timestamp, quota).wait().is_some() {
+        let usage = account.bucket.usage(timestamp, quota.less_overdraft());
+        if class == Class::Urgent && usage.wait().is_some() {
             account.overdraft.add(timestamp, quota.overdraft(), bytes);
         }
         account.bucket.add(timestamp, quota, bytes);
@@ -139,5 +138,58 @@ impl Quotas {
         let is_low = |usage: QuotaUsage| usage.used_bytes > usage.quota.burst_bytes.get() / 2;
         let members = policy.terms.keys().copied();
         members.filter(|member| self.usage(now, *member, policy).is_some_and(is_low)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stream::Terms;
+
+    use super::*;
+
+    /// Sends to itself all that is allowed, in each second of a day. Returns the bytes of each class.
+    fn flood(quota: Quota) -> [u64; 2] {
+        let member = MemberId::FIRST_PARTICIPANT;
+        let terms = [(member, Terms { quota, ..Terms::default() })].into();
+        let (policy, mut quotas) = (Policy { terms, ..Policy::default() }, Quotas::default());
+        let (bytes, mut sent) = (vec![0; 1 << 20], [0; 2]);
+        for second in 1..=DAY_S {
+            let mut timestamp = Timestamp::ZERO.plus(Duration::from_secs(second));
+            let kinds = [(Class::Starts, 1000), (Class::Urgent, 1 << 20), (Class::Urgent, 1000)];
+            for (class, length) in kinds {
+                let parts = &[(member, &bytes[..length])];
+                while let charge = (Charge { timestamp, sender: member, class, common: &[], parts })
+                    && quotas.allows(&charge, &policy)
+                {
+                    quotas.count(&charge, &policy);
+                    sent[usize::from(class == Class::Urgent)] += charge.quota_bytes();
+                    timestamp.0 += 1;
+                }
+            }
+        }
+        sent
+    }
+
+    const DAY_S: u64 = 86_400;
+    const ONE_SUBMISSION_BYTES: u64 = 1_100;
+
+    /// Bug 743.
+    #[test]
+    fn what_is_urgent_keeps_within_the_quota_and_has_room_there() {
+        for burst_bytes in [8 << 20, 100 << 20] {
+            let [ordinary, urgent] = flood(Quota::new(10, burst_bytes));
+            assert!(ordinary + urgent <= burst_bytes + 10 * DAY_S + ONE_SUBMISSION_BYTES);
+            assert!(urgent >= 4 << 20 && ordinary >= burst_bytes - (4 << 20));
+        }
+    }
+
+    /// Bug 743.
+    #[test]
+    fn a_smaller_quota_is_exceeded_by_one_overdraft_however_long_the_flood() {
+        let [ordinary, urgent] = flood(Quota::new(10, 10_000));
+        assert!(ordinary + urgent <= 10_000 + (4 << 20) + 10 * DAY_S + ONE_SUBMISSION_BYTES);
+        assert!(urgent >= 4 << 20 && ordinary >= 10_000);
     }
 }

@@ -16,7 +16,6 @@ pub const LEAST_ENVELOPE_BYTES: u64 = 512;
 
 /// Some 8,000 cancellations that a member sends to itself alone.
 const OVERDRAFT_BYTES: u64 = 4 << 20;
-const LEAST_OVERDRAFT_BYTES_PER_S: u64 = 1 << 10;
 
 const MICROS_PER_S: u128 = 1_000_000;
 
@@ -44,9 +43,17 @@ impl Quota {
         Self { bytes_per_s, burst_bytes }
     }
 
-    /// How far [urgent](crate::Class::Urgent) submissions may go beyond this quota once it is used up.
+    /// What any submission may use. The rest of the burst is kept for the [overdraft](Self::overdraft),
+    /// as far as that leaves at least as much again.
+    pub fn less_overdraft(self) -> Self {
+        let burst_bytes = self.burst_bytes.get();
+        let kept_bytes = burst_bytes.saturating_sub(OVERDRAFT_BYTES).min(OVERDRAFT_BYTES);
+        Self::new(self.bytes_per_s.get(), burst_bytes - kept_bytes)
+    }
+
+    /// How much further [urgent](crate::Class::Urgent) submissions may go once that is used up.
     pub fn overdraft(self) -> Self {
-        Self::new(self.bytes_per_s.get().max(LEAST_OVERDRAFT_BYTES_PER_S), OVERDRAFT_BYTES)
+        Self::new(self.bytes_per_s.get(), OVERDRAFT_BYTES)
     }
 }
 
