@@ -6,6 +6,7 @@
 //! What a token has left open counts against all that allow the same, and only closing its connection
 //! frees answers that are never read. So that is done once the token holds no longer.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -102,6 +103,8 @@ impl TokenUse {
 
 /// Call it at regular intervals.
 pub(crate) fn close_those_of_stale_tokens(accounts: &Accounts) {
+    // A connection counts only for its last caller, so nothing else bounds how many keep another's headers.
+    let mut headers_by_caller = HashMap::<_, usize>::new();
     for visit in accounts.visits() {
         let mut notes = visit.notes.lock();
         let last = notes.get().map(|LastCaller(it)| Arc::as_ptr(it));
@@ -112,10 +115,14 @@ pub(crate) fn close_those_of_stale_tokens(accounts: &Accounts) {
             let (claims, headers) = (&token_use.claims, token_use.held_headers());
             let has_calls = holders > headers + usize::from(is_last);
             let is_in_the_way = token_use.is_in_the_way();
-            headers_in_the_way += if is_in_the_way { headers } else { 0 };
+            let headers = if is_in_the_way { headers } else { 0 };
+            let of_caller = headers_by_caller.entry(token_use.account.id()).or_default();
+            (headers_in_the_way, *of_caller) = (headers_in_the_way + headers, *of_caller + headers);
             let is_stale = claims.is_revoked() && (is_last || has_calls)
                 || has_calls && (claims.is_withdrawn() || is_in_the_way)
-                || is_in_the_way && headers_in_the_way > HEADERS_KEPT;
+                || is_in_the_way && headers_in_the_way > HEADERS_KEPT
+                || headers > 0
+                    && of_caller.div_ceil(HEADERS_KEPT) > token_use.account.max_connections();
             if token_use.was_stale.swap(is_stale, Relaxed) && is_stale {
                 visit.dismiss();
             }
@@ -162,5 +169,45 @@ mod tests {
             (0..2).for_each(|_| close_those_of_stale_tokens(&accounts));
             assert_eq!(visit.take_turn(Duration::ZERO).await.is_err(), is_closed);
         }
+    }
+
+    /// Bug 747. Each connection has as few as HTTP/2 keeps, and counts for another of the thief's own callers.
+    #[tokio::test]
+    async fn nor_do_a_few_on_each_of_many_connections() {
+        const CONNECTIONS: usize = 8;
+        let listener = shell::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut reception = shell::Reception::new(listener, 100);
+        let [unsent_bytes, connections] =
+            [CONNECTIONS * HEADERS_KEPT * (4 << 10), 2].map(|it| (it as u64).try_into().unwrap());
+        let quota = TokenQuota { unsent_bytes, connections, ..Default::default() };
+        let (accounts, revocations) = (Accounts::new(quota, None), Revocations::default());
+        let token = |name: &str| {
+            let parties = Parties::from_iter([name.parse().unwrap()]);
+            let claims = Claims::new(parties.clone(), parties, Duration::from_secs(3600));
+            Arc::new(revocations.watch(name, claims))
+        };
+        let (stolen, mut open) = (token("stolen"), Vec::new());
+        for number in 0..CONNECTIONS {
+            let far_end = std::net::TcpStream::connect(address).unwrap();
+            let connection = reception.accept().await;
+            let visit = connection.visit();
+            let refuse = |_| {
+                let (account, token_use) = caller(&visit, &accounts, &stolen);
+                let refusal = Response::builder().header("grpc-status", "3").body(Body::empty());
+                let unsent = Unsent::of_call(account, token_use, false);
+                unsent.count(refusal.unwrap(), visit.clone()).into_parts().0
+            };
+            let waiting = Vec::from_iter((0..HEADERS_KEPT).map(refuse));
+            caller(&visit, &accounts, &token(&format!("own-{number}")));
+            open.push((visit, far_end, connection, waiting));
+        }
+        revocations.add_listed(&id_of("stolen").to_string()).unwrap();
+        (0..2).for_each(|_| close_those_of_stale_tokens(&accounts));
+        let mut still_open = 0;
+        for (visit, ..) in &open {
+            still_open += usize::from(visit.take_turn(Duration::ZERO).await.is_ok());
+        }
+        assert_eq!(still_open, 2);
     }
 }

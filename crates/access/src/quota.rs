@@ -181,6 +181,15 @@ impl Account {
         }
     }
 
+    /// The same for all of one caller's calls.
+    pub(crate) fn id(&self) -> Option<usize> {
+        self.0.as_ref().map(|usage| Arc::as_ptr(usage).addr())
+    }
+
+    pub(crate) fn max_connections(&self) -> usize {
+        self.0.as_ref().map_or(usize::MAX, |it| it.quota.connections.get() as usize)
+    }
+
     /// Whether more than half of either of its budgets of memory is taken.
     pub(crate) fn is_crowded(&self) -> bool {
         self.0.as_ref().is_some_and(|it| {
@@ -223,16 +232,18 @@ impl Account {
         }
     }
 
-    /// Counts the answer to a read, whether or not it is then sent.
-    pub fn count_read(&self, bytes: usize) {
-        if let Some(usage) = &self.0 {
-            let (now, quotas) = usage.terms();
-            usage.buckets.lock()[2].add(now, quotas[2], bytes as u64);
-        }
+    /// Counts the answer to a read, whether or not it is then sent. Returns how long it must wait for
+    /// those that were counted before it, since any number of reads may have begun at once.
+    pub fn count_read(&self, bytes: usize) -> Option<Duration> {
+        let usage = self.0.as_ref()?;
+        let ((now, quotas), mut buckets) = (usage.terms(), usage.buckets.lock());
+        let wait = buckets[2].usage(now, quotas[2]).wait();
+        buckets[2].add(now, quotas[2], bytes as u64);
+        wait
     }
 
-    /// How long a read must wait for what the caller has read so far. It need not ask again after that, so
-    /// a stream that is catching up starves none of the caller's other reads.
+    /// How long a read must wait before it begins, for what the caller has read so far. It need not ask again
+    /// after that, so a stream that is catching up starves none of the caller's other reads.
     pub fn wait_to_read(&self) -> Option<Duration> {
         let usage = self.0.as_ref()?;
         let (now, quotas) = usage.terms();
@@ -306,6 +317,18 @@ fn exceeded(setting: &str, wait: Duration) -> Problem {
 mod tests {
     use super::*;
     use crate::Unsent;
+
+    /// Bug 425. The burst is 60 s at the default rate.
+    #[test]
+    fn by_default_a_token_that_names_its_parties_reads_16_mib_a_second() {
+        let parties = Parties::from_iter(["bank".parse().unwrap()]);
+        let claims = Claims::new(parties.clone(), parties, Duration::from_secs(60));
+        let (began, account) =
+            (Instant::now(), Accounts::new(Default::default(), None).of(&claims));
+        assert_eq!(account.count_read((60 + 1000) * (16 << 20)), None);
+        let wait = account.wait_to_read().unwrap();
+        assert!(wait.as_secs() <= 1000 && (wait + began.elapsed()).as_secs_f64() > 999.99);
+    }
 
     #[test]
     fn a_token_for_all_parties_has_no_rate_but_cannot_fill_the_memory() {

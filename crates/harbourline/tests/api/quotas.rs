@@ -147,3 +147,26 @@ async fn a_token_answers_for_what_it_reads() {
         }
     }
 }
+
+/// Bug 744. Reads that had waited together were all answered when that wait ended.
+#[tokio::test]
+async fn and_for_what_it_reads_in_many_calls_at_once() {
+    const BYTES_PER_S: usize = 5_000;
+    let (read_bytes_per_s, burst_seconds) = (figure(BYTES_PER_S as u64), figure(1));
+    let test =
+        market_with(TokenQuota { read_bytes_per_s, burst_seconds, ..Default::default() }).await;
+    let greedy = Raw::connect(test.profile("pension-fund")).await;
+    let ask = async |_| greedy.stub().get_registry(greedy.request(Default::default())).await;
+    eventually("the node answers", async || ask(0).await.ok()).await;
+    let (began, mut bytes) = (std::time::Instant::now(), 0);
+    let mut answers = stream::iter(0..).map(ask).buffer_unordered(200);
+    while bytes < 5 * BYTES_PER_S {
+        let answer = in_time(answers.next()).await.unwrap();
+        let allowed = BYTES_PER_S as f64 * (1.0 + began.elapsed().as_secs_f64());
+        assert!(bytes as f64 <= allowed, "it has been sent {bytes} bytes, of {allowed}");
+        match answer {
+            Ok(answer) => bytes += prost::Message::encoded_len(answer.get_ref()),
+            Err(status) => assert_ne!(status.code(), tonic::Code::ResourceExhausted),
+        }
+    }
+}

@@ -64,18 +64,23 @@ impl Caller {
 
     /// Holds a read back while the caller is beyond its `read_bytes_per_s`.
     async fn pace(&self) -> Result<(), Problem> {
-        let Some(wait) = self.account.wait_to_read() else { return Ok(()) };
+        self.wait(self.account.wait_to_read()).await
+    }
+
+    /// Counts the answer to a read, and holds it back until those before it are within `read_bytes_per_s`.
+    async fn admit_read(&self, bytes: usize) -> Result<(), Problem> {
+        let wait = self.account.count_read(bytes);
+        self.unsent.admit(bytes)?;
+        self.wait(wait).await
+    }
+
+    async fn wait(&self, wait: Option<Duration>) -> Result<(), Problem> {
+        let Some(wait) = wait else { return Ok(()) };
         Box::pin(self.while_live(async {
             tokio::time::sleep(wait).await;
             Ok(())
         }))
         .await
-    }
-
-    fn admit_read(&self, answer: &impl Message) -> Result<(), Problem> {
-        let bytes = answer.encoded_len();
-        self.account.count_read(bytes);
-        self.unsent.admit(bytes)
     }
 
     /// For whatever waits for an offset that the caller has named. A token must not reach a moment
@@ -152,9 +157,10 @@ impl Service {
     ) -> Reply<M> {
         let paced = |shared, caller: Caller, body| async move {
             caller.pace().await?;
-            handle(shared, caller, body).await
+            let answer: M = handle(shared, caller.clone(), body).await?.into();
+            caller.admit_read(answer.encoded_len()).await.map(|()| answer)
         };
-        self.serve(request, paced, |caller, answer: &M| caller.admit_read(answer)).await
+        self.serve(request, paced, |_, _: &M| Ok(())).await
     }
 
     async fn change<

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use api::{convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
 use ledger::{InstructionState, Offset, Party, Problem};
+use prost::Message;
 use stream::Abandoned;
 use tonic::Status;
 
@@ -83,7 +84,7 @@ impl Follower {
             allegements: convert_all(news.allegements),
             instructions: convert_all(news.instructions),
         };
-        self.caller.admit_read(&batch)?;
+        self.caller.admit_read(batch.encoded_len()).await?;
         Ok(batch)
     }
 }
