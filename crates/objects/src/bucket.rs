@@ -13,7 +13,7 @@ use s3s::dto::{
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
-use shell::objects::{LABEL, deletes_as_of};
+use shell::objects::{LABEL, made_as_of};
 use tokio::sync::RwLock;
 use tokio::time::timeout;
 
@@ -100,11 +100,13 @@ impl S3 for Bucket {
         let content = content.map_err(|_| s3_error!(RequestTimeout))?;
         let content = content.map_err(|_| s3_error!(IncompleteBody))?;
         let (store, puts, room) = (self.store.clone(), self.puts.clone(), quota.clone());
+        let as_of = made_as_of(&request.headers);
         let storing = async move {
             let _in_memory = in_memory;
             // Only now, since a client that is still sending would not hear the refusal.
             room.admit(content.len(), path.parts().count()).await?;
-            let _not_being_deleted = room.lock_of(path.as_ref()).read().await;
+            let _alone = room.lock_of(path.as_ref()).lock().await;
+            check_not_newer(&*store, &path, as_of).await?;
             let _not_being_labelled = puts.read().await;
             let (began, bytes) = (Instant::now(), content.len() as u64);
             let put = store.put(&path, content.into()).await.map_err(failed)?;
@@ -185,13 +187,17 @@ impl S3 for Bucket {
         let keys = request.input.delete.objects.iter().map(|it| &it.key);
         let paths = keys.clone().map(|key| self.path(&request, key));
         let paths = paths.collect::<S3Result<Vec<_>>>()?;
-        let (store, as_of) = (self.store.clone(), deletes_as_of(&request.headers));
+        let (store, as_of) = (self.store.clone(), made_as_of(&request.headers));
         let quota = &self.quotas[self.folder_of(&request)?];
         let names = quota.clone();
         let deleting = async move {
             for path in paths {
-                let _not_being_put = names.lock_of(path.as_ref()).write().await;
-                delete(&*store, &path, as_of).await?;
+                let _alone = names.lock_of(path.as_ref()).lock().await;
+                check_not_newer(&*store, &path, as_of).await?;
+                match store.delete(&path).await {
+                    Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                    Err(error) => return Err(failed(error)),
+                }
             }
             Ok(())
         };
@@ -204,7 +210,11 @@ impl S3 for Bucket {
 }
 
 /// The refusal gives a node the present time, with which it asks again. Whoever only repeats its request cannot.
-async fn delete(store: &dyn ObjectStore, path: &Path, as_of: Option<SystemTime>) -> S3Result<()> {
+async fn check_not_newer(
+    store: &dyn ObjectStore,
+    path: &Path,
+    as_of: Option<SystemTime>,
+) -> S3Result<()> {
     // A time that is yet to come says only that the clock has been set back.
     if let Some(as_of) = as_of
         && let Ok(found) = store.head(path).await
@@ -214,8 +224,5 @@ async fn delete(store: &dyn ObjectStore, path: &Path, as_of: Option<SystemTime>)
     {
         return Err(s3_error!(ServiceUnavailable, "the object is newer than this request"));
     }
-    match store.delete(path).await {
-        Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-        Err(error) => Err(failed(error)),
-    }
+    Ok(())
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shell::{Seats, Visit};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, RwLock, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 /// Twice the largest segment of the log. A folder's uploads in progress share this much memory, and
 /// its answers as much again.
@@ -48,7 +48,7 @@ pub struct FolderQuota {
     /// The same for answers that have yet to be written.
     answers: Arc<Semaphore>,
     turns: Arc<Semaphore>,
-    names: Box<[RwLock<()>]>,
+    names: Box<[Mutex<()>]>,
     connections: Seats,
     count: Mutex<Count>,
     archive: Option<PathBuf>,
@@ -110,7 +110,7 @@ impl FolderQuota {
             memory,
             answers,
             turns,
-            names: (0..NAME_LOCKS).map(|_| RwLock::default()).collect(),
+            names: (0..NAME_LOCKS).map(|_| Mutex::default()).collect(),
             connections,
             count: Mutex::default(),
             archive: None,
@@ -129,8 +129,8 @@ impl FolderQuota {
         }
     }
 
-    /// Lock striping. A put holds it for reading, and a deletion for writing, so that it deletes what it has looked at.
-    pub fn lock_of(&self, name: &str) -> &RwLock<()> {
+    /// Lock striping. A put or a deletion holds it, so that it replaces or deletes what it has looked at.
+    pub fn lock_of(&self, name: &str) -> &Mutex<()> {
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
         &self.names[hash as usize % NAME_LOCKS]
     }

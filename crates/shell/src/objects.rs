@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::label::{Guard, LABEL, Label, WrongStore};
 use self::paced::Paced;
 use self::proof::Tenant;
-pub use self::proof::{AS_OF, Challenge, ProofKey, deletes_as_of};
+pub use self::proof::{AS_OF, Challenge, ProofKey, made_as_of};
 use self::timeouts::IdleTimeouts;
 use crate::NodeError;
 

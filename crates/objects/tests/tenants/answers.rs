@@ -149,3 +149,28 @@ async fn a_deletion_that_is_repeated_or_held_back_takes_no_later_object_of_that_
     store.delete(&"own/backup".into()).await.unwrap();
     read(&*server.2).await.unwrap_err();
 }
+
+/// Bug 745. A segment of the log takes the name of one that was given up, and a leader's note that of its last.
+#[tokio::test]
+async fn a_put_that_is_repeated_replaces_no_later_object_of_that_name() {
+    static SEEN: Mutex<String> = Mutex::new(String::new());
+    let server = start().await;
+    let record = |request: String| {
+        request.clone_into(&mut SEEN.lock().unwrap());
+        request
+    };
+    let store = client_behind(&server, record, |it| it).await;
+    store.put(&"own/backup".into(), "given up".into()).await.unwrap();
+    server.2.put(&"own/backup".into(), "ours".into()).await.unwrap();
+
+    let put = SEEN.lock().unwrap().clone();
+    let without_ours = put.split("\r\n").filter(|line| !line.starts_with("harbourline-"));
+    for request in [Vec::from_iter(without_ours).join("\r\n"), put] {
+        let mut connection = TcpStream::connect(&server.1).await.unwrap();
+        connection.write_all(request.as_bytes()).await.unwrap();
+        read_message(&mut connection).await.unwrap();
+        assert_eq!(read(&*server.2).await.unwrap(), b"ours");
+    }
+    store.put(&"own/backup".into(), "later".into()).await.unwrap();
+    assert_eq!(read(&*server.2).await.unwrap(), b"later");
+}

@@ -7,8 +7,8 @@
 //! its secret, and only for the very request that it made. Any other answer is a failure whoever
 //! sent it, and whoever is on the path can cause a failure anyway.
 //!
-//! **Why a deletion cannot be used again.** Each proof has the server's time, and a node signs the latest
-//! that it has been given into each deletion. The server deletes nothing that it has stored since then.
+//! **Why a deletion or a put cannot be used again.** Each proof has the server's time, and a node signs the latest
+//! that it has been given into each of those. The server deletes or replaces nothing that it has stored since then.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,8 +35,9 @@ use super::timeouts::IdleTimeouts;
 const CHALLENGE: HeaderName = HeaderName::from_static("harbourline-challenge");
 /// The length of the answer's body, its hash, the server's time, and the keyed hash, with a space between each two.
 const PROOF: HeaderName = HeaderName::from_static("harbourline-proof");
-/// In a deletion: a time that the server has given, in nanoseconds since the Unix epoch.
+/// In a deletion or a put: a time that the server has given, in nanoseconds since the Unix epoch.
 pub const AS_OF: HeaderName = HeaderName::from_static("harbourline-as-of");
+const BODY_DIGEST: HeaderName = HeaderName::from_static("x-amz-content-sha256");
 /// An object server takes any.
 const REGION: &str = "local";
 
@@ -102,7 +103,7 @@ struct Proved {
 }
 
 /// `None` if the request is from a plain client of S3.
-pub fn deletes_as_of(request: &HeaderMap) -> Option<SystemTime> {
+pub fn made_as_of(request: &HeaderMap) -> Option<SystemTime> {
     let time_ns = request.get(AS_OF)?.to_str().ok()?.parse().ok()?;
     SystemTime::UNIX_EPOCH.checked_add(Duration::from_nanos(time_ns))
 }
@@ -124,10 +125,11 @@ impl Tenant {
     }
 
     /// It signs the request again, so that nobody can take the time out.
-    fn date(&self, deletion: &mut HttpRequest) -> Result<(), HttpError> {
-        deletion.headers_mut().insert(AS_OF, self.server_time_ns.load(Relaxed).into());
-        let signed =
-            AwsAuthorizer::new(&self.credential, "s3", REGION).try_authorize(deletion, None);
+    fn date(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+        request.headers_mut().insert(AS_OF, self.server_time_ns.load(Relaxed).into());
+        let digest = request.headers().get(BODY_DIGEST).and_then(|it| hex::decode(it).ok());
+        let signer = AwsAuthorizer::new(&self.credential, "s3", REGION);
+        let signed = signer.try_authorize(request, digest.as_deref());
         signed.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))
     }
 }
@@ -154,7 +156,7 @@ struct Challenger {
 #[async_trait]
 impl HttpService for Challenger {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method() == Method::POST {
+        if [Method::POST, Method::PUT].contains(request.method()) {
             self.tenant.date(&mut request)?;
         }
         let mut nonce = [0; 16];
