@@ -49,7 +49,8 @@ pub async fn rekey_archive(
         .map(|suffix| path.with_file_name(format!("archive-{suffix}.key")));
     let kept = Secret::read(path)?;
     files::replace(&retired, &kept.to_file(), Readers::Owner)?;
-    if !next.exists() {
+    // The last replacement may have been cut short, or have lost power, just before it removed that file.
+    if !next.exists() || Key::load(&next, ledger)?.number() == present.number() {
         let secret = Secret { text: format!("{}\n", present.successor().to_file(ledger)), ..kept };
         files::replace(&next, &secret.to_file(), Readers::Owner)?;
     }

@@ -176,6 +176,69 @@ async fn a_replicas_stolen_key_opens_nothing_once_it_has_been_replaced() {
     success(harbourline().args(["govern", "set-timeout", "30s", "--dir"]).arg(market.dir()));
 }
 
+/// Bugs 740 and 741. The thief has told another replica twice that the robbed one has moved, and keeps
+/// both of those connections open. Only the robbed replica is restarted.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_what_a_thief_has_opened_or_said_before_that_outlast_it() {
+    let market = market().await;
+    let nowhere = [(); 2].map(|()| shell::listen("127.0.0.1:0").unwrap());
+    let (stolen, mut connections) = (credentials(&market, "sequencer-1"), Vec::new());
+    for listener in &nowhere {
+        let mut connection = dial(&market, &stolen, 0).await.unwrap();
+        let moved_to = Some(listener.local_addr().unwrap().to_string());
+        frame::flush(&mut connection, &mut framed(&moved_to)).await.unwrap();
+        timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
+        connections.push(connection);
+    }
+
+    let words = ["govern", "rekey-sequencer", "sequencer-1"];
+    success(harbourline().env("HARBOURLINE_DIR", market.dir()).args(words));
+    for mut connection in connections {
+        let pulses = async { while connection.read_u8().await.is_ok() {} };
+        timeout(PATIENCE, pulses).await.expect("the replica hangs up on the thief");
+    }
+    market.nodes.kill("sequencer-1").unwrap();
+    market.bring_up("sequencer-1").await;
+    market.nodes.kill("sequencer-2").unwrap();
+    pay(&market, "t1").await;
+}
+
+/// Bug 425. Its quota is less than the least that it may read again, which is 16 MiB and 1 MiB a second.
+/// A slow machine only makes it easier to keep to the rate.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_cannot_have_its_stream_sent_again_without_end() {
+    const MIB: usize = 1 << 20;
+    let market = market().await;
+    let words = "govern set-quota bank-a --bytes-per-s 1 --burst-bytes 10000 --dir";
+    success(harbourline().args(words.split(' ')).arg(market.dir()));
+    let (sender, _unread) = crate::flood::link(&market, "bank-c");
+    let parts = vec![(member(&market, "bank-a"), vec![0; MIB].into())];
+    let large = Submission { parts, ..note(Class::Starts, [MemberId::MEDIATOR; 2]) };
+    eventually("the link takes the note", async || sender.send(large.clone()).ok()).await;
+
+    let files = credentials(&market, "bank-a");
+    let subscribe = framed(&Request::Subscribe { after: Position::default(), recent: None });
+    let read_the_note = async || {
+        let mut connection = dial(&market, &files, 0).await.ok()?;
+        frame::flush(&mut connection, &mut subscribe.clone()).await.ok()?;
+        let mut replies = frame::Reader::new(connection, MAX_REPLY_BYTES);
+        loop {
+            if let Reply::Batch { batch, .. } = replies.next().await.ok()?
+                && batch.deliveries.iter().any(|it| it.part.len() == MIB)
+            {
+                return Some(());
+            }
+        }
+    };
+    eventually("it is sent for the first time", read_the_note).await;
+    let began = std::time::Instant::now();
+    for read_mib in 0..24 {
+        eventually("it is sent again", read_the_note).await;
+        let allowed_mib = 16.0 + began.elapsed().as_secs_f64();
+        assert!(f64::from(read_mib) <= allowed_mib, "{read_mib} MiB came before, of {allowed_mib}");
+    }
+}
+
 /// Bug 427.
 #[tokio::test]
 async fn a_robbed_replicas_key_to_the_archive_is_replaced_too() {
@@ -209,6 +272,21 @@ async fn a_robbed_replicas_key_to_the_archive_is_replaced_too() {
     futures::future::join_all(names.map(|name| market.bring_up(name))).await;
     archived(pay(&market, "t2").await.offset.0).await;
     assert!(names.iter().all(|name| !market.log(name).contains("another archive key")));
+}
+
+/// Bug 746. That is what a loss of power leaves just after a replacement.
+#[tokio::test]
+async fn nor_does_a_file_that_the_last_replacement_has_left_keep_that_key() {
+    let market = market().await;
+    market.nodes.kill_all();
+    let file = market.cluster().node_dir("sequencer-0").join("keys/archive.key");
+    let node_file = market.cluster().node_file("sequencer-0");
+    let rekey = || success(harbourline().arg("rekey-archive").arg(&node_file));
+    rekey();
+    let stolen = std::fs::read(&file).unwrap();
+    std::fs::copy(&file, file.with_file_name("archive-next.key")).unwrap();
+    rekey();
+    assert_ne!(std::fs::read(&file).unwrap(), stolen);
 }
 
 /// Bug 460.
