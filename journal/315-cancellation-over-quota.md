@@ -15,3 +15,5 @@ Grants and read barriers are still new work. But the outbox no longer sheds them
 
 **The cost.** A member can put 4 MiB more into the log than its quota allows, and repays that before it sends new work. A member whose quota is under 1 KiB a second can send urgent
 submissions at that rate. The simulator's witness of quotas allows as much, for urgent submissions alone.
+
+Since [bug 743](743-the-overdraft-went-beyond-the-quota.md) the overdraft is a part of the quota, and has no least rate.

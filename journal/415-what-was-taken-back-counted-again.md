@@ -57,6 +57,10 @@ At first only that call waited, which was [484](484-a-listing-showed-a-revocatio
 All that survives is then just what would survive if the party had revoked nothing, and its node had merely stopped. A node cannot act differently in the two cases, and in the second it must keep the mandate.
 Refusing to confirm a revocation while the store is away would not save it: it would only leave the party without an answer when it most needs one.
 
+A third reader tried to refute that, in two ways. A node could withdraw everything whenever its disk is lost along with the log. But in the run in which nothing was revoked, that destroys mandates and instructions that the ledger has confirmed and kept,
+as `a_revocation_holds_though_its_node_has_lost_its_disk_too` forbids. And a disk that was put back looks like one that was switched off, so every node that was down would have to do the same.
+Or the issuer's node could remember the notice. But a revocation [must not wait for another member](404-irrevocable-instructions.md), so the issuer may never have read it, and the issuer may be the grantee. The two runs then still leave the same behind, and one of them loses what was confirmed.
+
 ## A change of governance of which the resuming governor has no copy
 
 **How it showed.** Such a change was not played again, and neither was one whose proposal had lapsed, nor any that followed. And the replicas had the changes only in memory, so if all started afresh just after the order, members were served first.

@@ -24,7 +24,7 @@ These were found by reading.
 | One stranger could crowd out a sequencer's handshakes | The oldest handshake of the address that has most makes way, and finished ones no longer count | `a_flood_from_a_few_addresses_or_one_network_displaces_only_itself` in `sequencer/src/node/handshakes.rs` |
 | A stream outlived the identity provider's withdrawal of its key | A token's claims share a flag with their key, which the next fetch of the keys sets | `an_open_stream_ends_when_its_key_is_withdrawn_and_not_before` in `harbourline/tests/api/identity_provider.rs` |
 
-They cost one more command, one read of a small file for each handshake with a replica, and a pass over 2,048 places for each connection during a flood. A connection that a thief has open with a sequencer's old key lasts until that node restarts.
+They cost one more command, one read of a small file for each handshake with a replica, and a pass over 2,048 places for each connection during a flood. A connection that a thief had open with the old key lasted until that node restarted, which was [bug 740](740-a-thiefs-connection-outlasted-the-key.md).
 
 ## The directory's key
 
@@ -47,7 +47,7 @@ set of places, shared out by certificate. To remember the addresses of members w
 **Tests.** `so_does_a_flood_from_as_many_addresses_as_there_are_places_or_from_the_members_own` in `sequencer/src/node/handshakes.rs` floods during a real handshake, and failed without the second set.
 `a_knock_takes_a_certificate_of_the_authority_and_its_key` is in `shell/src/tls.rs`.
 
-**Cost.** Each handshake has two more signatures to check. The certificate travels in the clear, so whoever is on the path sees which node is calling. A connection is a stranger's until its first message has been read.
+**Cost.** Each handshake has two more signatures to check. At first the certificate travelled in the clear, which was [bug 742](742-a-first-message-named-its-node.md). A connection is a stranger's until its first message has been read.
 
 ## One request took hundreds of MB to decode
 

@@ -13,4 +13,4 @@ That refusal has the present time, so a node's own retry succeeds. To remember s
 **What it cost.** The proof has one more field, a deletion one more header and a second signature, and the server looks at each object first. The check is as fine as the times of the server's files, and
 misses what is stored while its clock is behind where it once stood. A repeated put can still bring back an object that was deleted, which is no more than a store that fails to delete does.
 
-**A second reader** got round it by [racing with the put](430-a-repeated-deletion-raced-with-a-put.md).
+**A second reader** got round it by [racing with the put](430-a-repeated-deletion-raced-with-a-put.md), and a third by [repeating a put](745-a-put-was-repeated.md).

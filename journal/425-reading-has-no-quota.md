@@ -15,3 +15,9 @@ Each failed with the pacing taken out. They replace two expected failures of the
 A token that names its parties reads 16 MiB a second by default, after its burst.
 
 **What is left.** The bounds are of bytes, and not of time. Each replica counts for itself, and forgets at a restart. The default burst of a member is 64 GiB, so lower it for those that need less.
+
+**A second reader** got round a token's rate with many reads at once, which is [bug 744](744-reads-that-waited-together-passed-together.md). A member has only sixteen connections to a replica, and each gets one batch for each wait, so that does not work there.
+
+The tests had become looser, and are now as strict as they can be. `a_member_cannot_have_its_stream_sent_again_without_end` is on real processes again, in `harbourline/tests/hostile/identity.rs`, with the old quota, and allows not one read beyond the documented rate.
+Its old figure of 50 kB cannot come back: that test asked for a hundred whole reads and for fewer bytes than those have, so no fix could have passed it. Both default rates are now shown, by
+`by_default_a_token_that_names_its_parties_reads_16_mib_a_second` and `a_member_reads_again_at_its_own_quota_which_by_default_is_8_mib_a_second`.

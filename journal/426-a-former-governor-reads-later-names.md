@@ -12,3 +12,5 @@ All who sign must draft the same bytes, so a proposal carries its proposer's sec
 `one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_flow` takes one through the command line.
 
 **What it cost.** The format of the directory's changes is another, and an appointment is now such a change too. After a removal, the log keeps one more sealed key for each participant and governor.
+
+**A second reader** found no way round it, by reading. That covered a change that appoints and removes at once, the removal of the governor who made the last secret, an offer whose proposal lapses, a name that returns with other keys, and a rotation between the removal and the next name.

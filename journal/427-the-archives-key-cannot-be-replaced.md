@@ -14,3 +14,5 @@ in `harbourline/tests/hostile/identity.rs` runs the command on real processes. A
 
 **What it cost.** Every sequencer is stopped while the archive is read and written once. A record's keyed hash has 192 bits, and had 256. Whoever can write to the store can stop the archive with one record of another number
 until that is deleted, as it could with one of another version. What was forged before the replacement is taken over with the rest.
+
+**A second reader** followed a crash at each step, and found [bug 746](746-a-leftover-file-kept-the-archives-key.md). By reading, no record that was moved or planted comes out authentic, and a replica that the command fails to notice only stores records that `--from` then takes over.

@@ -11,3 +11,5 @@ Before that it may lack a seed, and the catalog may be its own.
 **Which tests show it.** `a_catalog_that_was_planted_without_the_keys_does_not_stop_the_tidying` in `backup/tests/promises/keeping.rs` failed without the fix. The test after it shows that a real later backup stays.
 
 **What it cost.** One more read at each tidying while a later catalog is there. Objects of other names or versions are still left alone, so an operator must delete those.
+
+**A second reader** found no way round it, by reading. A real catalog that is copied to a later name does not open there. A name within an abandoned history holds the tidying up only until the next backup, since the sequencer lists those histories, and not the store.

@@ -10,3 +10,5 @@ and shows a token of its own last. Each refusal counts 4 KiB against the stolen 
 **Which test shows it.** `unread_headers_do_not_keep_a_revoked_tokens_share_of_the_quota` in `access/src/connection.rs` failed without the fix.
 
 **What it cost.** Two reference counts for each answer. A thief can still keep 16 KiB of the budget on each of its own connections, and up to half of it in all.
+
+**A second reader** found that a thief with several tokens of its own could keep all of the budget, which is [bug 747](747-few-headers-on-many-connections.md).

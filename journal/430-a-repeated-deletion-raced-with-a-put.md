@@ -9,3 +9,5 @@
 **Which test shows it.** `nor_does_a_deletion_that_races_with_the_put` in `objects/tests/tenants/answers.rs` failed without the fix.
 
 **What it cost.** Now and then a tenant's deletion waits for a put of another name that shares its lock, or the reverse.
+
+**A second reader** found no two names for one file, by which to get round the lock. But a put could be repeated as a deletion once could, which is [bug 745](745-a-put-was-repeated.md).

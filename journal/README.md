@@ -282,6 +282,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 484: [a listing showed a revocation before it had been kept](484-a-listing-showed-a-revocation-too-soon.md)
 - 488: [a token's connections were not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
+- 740: [a thief's open connection outlasted a sequencer's new key](740-a-thiefs-connection-outlasted-the-key.md)
+- 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
+- 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
+- 743: [the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
+- 744: [reads that had waited together were all answered together](744-reads-that-waited-together-passed-together.md)
+- 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
+- 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
+- 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
 
 **The tests could not see these.**
 

@@ -6,7 +6,10 @@ The advisories have not been checked again, though no package has changed since.
 A second reader compared what it says of the commit and of traffic with the protocol's description and the classes of messages, and each row on a thief's votes with `theft.rs`, `missing_legs.rs` and the tests that are named for it.
 The table of traffic lacked two things, which it now has: a notice's priority shows that it cancels or revokes, and the object store sees when a member does so. A large envelope for everybody was said to be unlimited, but the quota counts each copy.
 
-## Where it says less than it did
+A third reader compared each sentence on the commit, on traffic and on thieves with the mediator's and the participant's cores, the formats of requests, votes and verdicts, and the constants that the page quotes.
+The table of traffic lacked one thing that had been so from the start: the sequencer can tell [which envelopes one process has sealed](delivering-keys.md#the-price). The page's claims on stolen keys and on the object server led to bugs 740, 741 and 745.
+
+## Where it said less than it did
 
 | then | now | why |
 | --- | --- | --- |
@@ -17,8 +20,8 @@ The table of traffic lacked two things, which it now has: a notice's priority sh
 | A health port names no trade | An alarm has the offset of a request that a thief approved | The alarm had it then too. The sequencer knows every offset, and no id or party is shown |
 
 The second reader judged these five. In the second and the last, the code does no less than it did, and the old sentence was untrue or loose. The third adds a wait that governance can end alone, and is the price of losing no leg.
-The other two are real changes, and were kept. Without the overdraft a member over its quota could not revoke. To hide the certificate, a node would need a public key of the replica before its first message, and it has only a hash of that.
-The old page had promised nothing of the path, where a node's address mostly says as much.
+The other two were real changes, and have been undone. The certificate is [hidden again](742-a-first-message-named-its-node.md), and the overdraft is [a part of the quota](743-the-overdraft-went-beyond-the-quota.md), if the burst is 8 MiB or more.
+Under a smaller one no design can both keep to the quota and let a party revoke.
 
 ## The holes that it admits
 
