@@ -13,6 +13,7 @@ mod copies;
 mod credits;
 mod door;
 mod fail_slow;
+mod late_calls;
 mod link;
 mod log;
 mod mark;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use crate::credits::Credits;
 use crate::door::Door;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
+use crate::late_calls::LateCalls;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
@@ -36,9 +37,6 @@ const MAX_PREVIEWS: usize = 64;
 const REPEAT_REPORT_AFTER: Duration = Duration::from_millis(175);
 /// While overload makes it turn work away, a member tells the leader so this often.
 const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
-/// For this long after the leader has marked the whole ledger as overloaded, a call that comes after its
-/// settle-by time counts as that overload's backlog.
-const BACKLOG_WITHIN: Duration = Duration::from_secs(4);
 /// The leader is told the wall clock whenever that has moved this far, by running or by a step.
 const TELL_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// For this long after it has turned work away, a member says so to each replica that it dials.
@@ -122,8 +120,7 @@ pub struct Outbox {
     queues: [Queue; 3],
     shedding: bool,
     refusal_told_at: Option<Duration>,
-    /// See [`BACKLOG_WITHIN`].
-    backlog_until: Timestamp,
+    late_calls: LateCalls,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     /// The last change of the registry that has been read. It may have changed the quota.
@@ -167,7 +164,7 @@ impl Outbox {
             queues: Default::default(),
             shedding: false,
             refusal_told_at: None,
-            backlog_until: Timestamp::ZERO,
+            late_calls: LateCalls::default(),
             usage: None,
             governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
@@ -306,7 +303,7 @@ impl Outbox {
             })
         };
         if let Some(mark) = batch.deliveries.iter().rfind(is_widespread) {
-            self.backlog_until = mark.timestamp.plus(BACKLOG_WITHIN);
+            self.late_calls.note_mark(mark.timestamp);
         }
         self.unreported_deliveries += batch.deliveries.len();
         self.is_report_due()
@@ -348,12 +345,12 @@ impl Outbox {
         outline: impl FnOnce() -> Option<Outline>,
     ) -> Result<(), Shut> {
         self.check_quota()?;
-        let may_be_backlog = self.log_time < self.backlog_until;
+        let may_be_backlog = self.late_calls.may_count(self.log_time);
         let outline = (self.door.is_pacing() || may_be_backlog).then(outline).flatten();
-        // It costs so little to refuse that the member may show no other sign of the queue in front of it.
         if let Some(Outline { work: Work::Waiting { settle_by, .. }, .. }) = outline
             && may_be_backlog
             && settle_by <= self.log_time
+            && self.late_calls.add(now)
         {
             self.tell_overload(now);
         }
@@ -531,6 +528,9 @@ impl Outbox {
         let waiting = (queue.sent.len() + queue.unsent.len())
             .saturating_sub(taken as usize + queue.credits.waiting_count);
         self.door.set_own_pace(now, self.own_pace.judge(status, taken, waiting));
+        if status.shedding || self.door.is_pacing() {
+            self.late_calls.note_other_sign(status.time);
+        }
     }
 
     fn settle(&mut self, status: &Status) {

@@ -459,33 +459,52 @@ fn large_envelopes_for_a_reader_that_lags_get_none_of_a_senders_other_trades_tur
 }
 
 /// Calls that are refused for being late cost little, so a node can look calm while it works through them.
+/// Six members have been saturated for so many quarters of a second, until two seconds ago.
+fn after_an_overload(quarters: u32) -> World {
+    let Market { mut world, .. } = Market::new();
+    for _ in 0..quarters {
+        world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+        world.run_ms(250);
+    }
+    world.members.iter_mut().for_each(|it| it.outbox.set_saturated(false));
+    world.run_ms(2000);
+    world
+}
+
+/// So many `members` get `each` late calls in every quarter of a second. Returns whether there was a mark.
+fn call_late(world: &mut World, quarters: u32, members: usize, each: u32) -> bool {
+    for _ in 0..quarters {
+        for member in &mut world.members[..members] {
+            for _ in 0..each {
+                let work = Work::Waiting { rank: 0, settle_by: Timestamp(1) };
+                let outline = Outline { recipients: Vec::new(), mark: OnceTag([0; 16]), work };
+                member.outbox.glance(world.now, || Some(outline)).unwrap();
+            }
+        }
+        world.run_ms(250);
+    }
+    let read = std::mem::take(&mut world.members[SENDERS].read);
+    read.iter().any(|it| OverloadMark::of(it).is_some())
+}
+
 #[test]
 fn late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none() {
     for (quarters, late_members, is_marked) in [(8, 6, true), (8, 1, false), (0, 6, false)] {
-        let Market { mut world, .. } = Market::new();
-        for _ in 0..quarters {
-            world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
-            world.run_ms(250);
-        }
-        world.members.iter_mut().for_each(|it| it.outbox.set_saturated(false));
-        world.run_ms(2000);
-        let call_late = |world: &mut World, quarters, members: usize| {
-            for _ in 0..quarters {
-                for member in &mut world.members[..members] {
-                    let work = Work::Waiting { rank: 0, settle_by: Timestamp(1) };
-                    let outline = Outline { recipients: Vec::new(), mark: OnceTag([0; 16]), work };
-                    member.outbox.glance(world.now, || Some(outline)).unwrap();
-                }
-                world.run_ms(250);
-            }
-            std::mem::take(&mut world.members[SENDERS].read)
-                .iter()
-                .any(|it| OverloadMark::of(it).is_some())
-        };
-        call_late(&mut world, 32, late_members);
-        assert_eq!(call_late(&mut world, 8, late_members), is_marked);
-        call_late(&mut world, 4, 0);
-        assert!(!call_late(&mut world, 8, 0));
+        let world = &mut after_an_overload(quarters);
+        call_late(world, 32, late_members, 10);
+        assert_eq!(call_late(world, 8, late_members, 10), is_marked);
+        call_late(world, 4, 0, 0);
+        assert!(!call_late(world, 8, 0, 0));
+    }
+}
+
+/// Bug 296.
+#[test]
+fn a_trickle_of_late_calls_prolongs_no_overload_and_a_flood_of_them_none_for_ever() {
+    for (each, quarters) in [(3, 1), (250, 60)] {
+        let world = &mut after_an_overload(8);
+        call_late(world, quarters, 6, each);
+        assert!(!call_late(world, 24, 6, each), "{each} in a quarter of a second");
     }
 }
 
