@@ -116,10 +116,6 @@ impl Objects {
         self.has_lost || ends.iter().chain(self.away_from.values()).any(|end| *end > time)
     }
 
-    pub fn has_been_full(&self) -> bool {
-        !self.full_until.is_zero()
-    }
-
     pub fn bucket(&mut self) -> Bucket {
         let bucket = Bucket { volumes: Arc::default(), is_away: self.is_away.clone() };
         label(&bucket.real(), LEDGER, 0);
@@ -213,6 +209,7 @@ struct Volumes {
     stand_in: Option<Arc<InMemory>>,
     copy: InMemory,
     capacity_bytes: Option<u64>,
+    was_full_without_reserve: bool,
     /// Each object as a fault has left it.
     damaged: Vec<(String, Vec<u8>)>,
     lost_through: Timestamp,
@@ -273,6 +270,11 @@ impl Bucket {
         self.volumes().lost_through
     }
 
+    /// Of an archive: whether it has ever refused an object while it had no reserve to give up.
+    pub fn was_full_without_reserve(&self) -> bool {
+        self.volumes().was_full_without_reserve
+    }
+
     /// A request on its way there, or an answer on its way back. Returns what is mounted then.
     async fn travel(&self) -> Result<Arc<InMemory>> {
         let mut has_waited = false;
@@ -308,6 +310,8 @@ impl ObjectStore for Bucket {
         let mounted = self.travel().await?;
         let capacity = self.volumes().capacity_bytes;
         if capacity.is_some_and(|it| used_bytes(&mounted) + data.content_length() as u64 >= it) {
+            let has_no_reserve = self.latest("reserve").is_none();
+            self.volumes().was_full_without_reserve |= has_no_reserve;
             return Err(object_store::Error::Generic { store: "simulated", source: "full".into() });
         }
         let result = mounted.put_opts(at, data, how).await;

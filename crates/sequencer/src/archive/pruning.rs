@@ -113,21 +113,14 @@ impl Archive<'_> {
         let mut pruned = marked.clone();
         let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
         let kept = self.review_kept(kept, anchors, &pruned).await?;
-        let (count, was_full) = self.keep_apart(&segments, pruning, &kept).await?;
+        let (count, mut was_full) = self.keep_apart(&segments, pruning, &kept).await?;
         if let Some(last) = segments[..count].last() {
             pruned = last.directory.end();
         }
         let kept_before;
         (findings.exposed, kept_before) = self.review_gaps(pruning).await?;
         if pruned.at > marked.at {
-            match self.put_boundary(PRUNED, &pruned).await {
-                // Freeing space must need none. Until the marker follows, this is a gap that exposes nobody.
-                Err(Error::Refused(_)) => {
-                    self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
-                    self.put_boundary(PRUNED, &pruned).await?;
-                }
-                put => put?,
-            }
+            was_full |= self.put_marker(&pruned, kept_before).await?;
             self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
             self.delete_all(PRUNED, Timestamp::ZERO..pruned.at).await?;
         }
@@ -145,6 +138,28 @@ impl Archive<'_> {
         findings.has_more |= count < segments.len();
         findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
         Ok(findings)
+    }
+
+    /// The marker goes first, or a leader that takes over could not tell pruning from a loss. Only a store that
+    /// refuses it even with the reserve gone loses its segments before that. Returns whether the store was full.
+    async fn put_marker(&self, pruned: &Boundary, kept_before: Timestamp) -> Result<bool, Error> {
+        let mut put = self.put_boundary(PRUNED, pruned).await;
+        if !matches!(put, Err(Error::Refused(_))) {
+            return put.map(|()| false);
+        }
+        for piece in self.list_reserve().await? {
+            self.delete(&piece.location).await?;
+            put = self.put_boundary(PRUNED, pruned).await;
+            if !matches!(put, Err(Error::Refused(_))) {
+                return put.map(|()| true);
+            }
+        }
+        // Otherwise an upload has filled the reserve again, and the next round has that room.
+        if self.list_reserve().await?.is_empty() {
+            self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
+            put = self.put_boundary(PRUNED, pruned).await;
+        }
+        put.map(|()| true)
     }
 
     /// Moves `pruned` past whatever is missing there, and returns the segments after it that may go.

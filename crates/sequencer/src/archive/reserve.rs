@@ -1,7 +1,7 @@
 //! Ballast objects, which hold the room that a full archive needs before it can free any.
 //!
-//! A segment may go only once what is [kept](super::kept) of it is stored. `reserve/N` is noise, which is
-//! given up for such a copy and for nothing else. No segment is uploaded until the reserve is whole again.
+//! A segment may go only once what is [kept](super::kept) of it is stored, and then the marker. `reserve/N` is noise,
+//! which is given up for those and for nothing else. No segment is uploaded until the reserve is whole again.
 
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};

@@ -527,6 +527,35 @@ pub fn review_at(
     turn() - began
 }
 
+/// As [`review_at`], but it stops once the list of objects has changed so often. Returns whether it came to its end.
+pub fn review_cut_short(
+    at: Timestamp,
+    world: &mut World,
+    pruning: Pruning,
+    room_bytes: u64,
+    changes: usize,
+) -> bool {
+    let boundary = Boundary { at, ..Boundary::default() }.into();
+    let task = Task::Review { serial: Some(0), pruning: Some(pruning) };
+    let job = Job { local: Local { boundary, ..Local::default() }.into(), task };
+    let store = Distant { inner: world.store.fork(), unreadable: None, room_bytes };
+    let session = Session::new(LEDGER, 0, KEY);
+    let mut review = pin!(session.perform(&store, &job));
+    let count = || block_on(store.inner.list(None).count());
+    let has_ended = (0..changes).any(|_| {
+        let before = count();
+        while count() == before {
+            if review.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+                return true;
+            }
+            POLLS.set(POLLS.get() + POLLS_PER_TURN);
+        }
+        false
+    });
+    world.store = store.inner.fork();
+    has_ended
+}
+
 /// Bug 163. The upload is refused room, and is tried again five round trips after each failure.
 #[test]
 fn an_upload_that_keeps_trying_does_not_take_the_reserve_back_before_pruning_has_used_it() {

@@ -10,7 +10,7 @@ use object_store::path::Path;
 use stream::{Class, MemberId, Policy, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
-use super::damage::{names, review, review_at, with_a_stopped_member};
+use super::damage::{names, review, review_at, review_cut_short, with_a_stopped_member};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::{KEY, LEDGER, World};
@@ -343,11 +343,10 @@ fn segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_v
     assert!(sent.iter().any(|it| it.common == "vote"));
 }
 
-/// Bug 138. A leader deletes segments that every anchor covers, and dies before or after it has stored the marker.
+/// Bug 138. A leader prunes segments that every anchor covers, and dies after any of its requests.
 #[test]
-#[should_panic(expected = "known issue 138")]
 fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
-    let [with_marker, without] = [true, false].map(|has_marker| {
+    for changes in 1.. {
         let mut world = World::new(3, SMALL, 0);
         let active = world.join_from_the_beginning(2, 0);
         world.say(active, "backed up");
@@ -356,16 +355,32 @@ fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
         let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
         let anchors = backups.clone();
         let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
-        review_at(at, &mut world, pruning, None, full);
-        if !has_marker {
-            delete(&world, &names(&world, "pruned"));
-        }
+        let has_ended = review_cut_short(at, &mut world, pruning, full, changes);
+        assert!(!has_ended || stored_bytes(&world) < full / 2, "the archive is still full");
         // Member 3 is away, so it does not repeat its promise to the next leader.
         let leader = world.leader();
         world.lose_power(leader);
         world.run_ms(5000);
-        alarm(&mut world, "ARCHIVE_GAP")
-    });
-    assert_eq!(with_marker, None);
-    assert_eq!(without, None, "known issue 138");
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None, "after {changes} changes");
+        if has_ended {
+            break;
+        }
+    }
+}
+
+/// Its quota has been lowered, so that the room of the reserve is not enough for the marker.
+#[test]
+fn an_archive_that_is_far_over_its_room_is_pruned_all_the_same() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "backed up");
+    trade(&mut world, active, 5);
+    let (at, room) = (start_of_newest_segment(&world), stored_bytes(&world) / 2);
+    let reserve = names(&world, "reserve");
+    let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+    let anchors = backups.clone();
+    let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+    review_at(at, &mut world, pruning, None, room);
+    assert!(stored_bytes(&world) < room && pruned_through(&world) > Timestamp::ZERO);
+    assert_eq!(names(&world, "reserve"), reserve);
 }
