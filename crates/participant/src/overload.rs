@@ -43,7 +43,7 @@ const REPORTS_APART: Duration = Duration::from_millis(100);
 pub enum Bottleneck {
     /// This member is overloaded. The sequencer stands for the ledger as a whole.
     Member(MemberId),
-    /// The node's admission control holds it to a pace for some reader.
+    /// The node's pace for some reader has stopped work, or kept it back.
     Admission,
     /// The node's funded instructions are queueing for their turns.
     Turns,
@@ -91,7 +91,7 @@ impl Reporter {
         let members =
             congestion.paced.iter().copied().chain(congestion.is_own.then(|| context.me()));
         let mut met = BTreeMap::from_iter(members.map(|it| (Bottleneck::Member(it), now)));
-        met.extend(congestion.paced.first().map(|_| (Bottleneck::Admission, now)));
+        met.extend(congestion.is_held_up.then_some((Bottleneck::Admission, now)));
         if is_queueing {
             let members = context.keyring.roster().members.keys().copied();
             let silent = members.filter(|it| congestion.is_silent(*it)).map(Bottleneck::Silent);

@@ -48,6 +48,12 @@ fn settled_of_800(stage: &mut Stage, coordinator: &str) -> usize {
     taken.len()
 }
 
+/// The `mint` has a pace, and this side's node turns an instruction away for that.
+fn turn_away(stage: &mut Stage, side: &str, name: &str, within: Duration) {
+    let answer = stage.instruct_within(Some(within), side, trade(name, "a pays b 1 EUR"));
+    assert_eq!(answer.map_err(|it| it.code).expect_err("it is turned away"), Code::Overloaded);
+}
+
 #[test]
 fn while_an_issuer_is_overloaded_what_is_taken_settles_and_the_issuer_is_kept_busy() {
     for coordinator in ["a", "c"] {
@@ -122,6 +128,7 @@ fn in_lasting_overload_only_those_expire_that_could_not_have_settled_without_it(
     instruct(&mut stage, 3, "a", "c/short", "a pays b 1 BOND");
     instruct(&mut stage, 3, "a", "c/mismatched", "a pays b 1 EUR");
     instruct(&mut stage, 3, "b", "c/mismatched", "a pays b 2 EUR");
+    turn_away(&mut stage, "b", "c/late", STEP * 100);
     pass(&mut stage, 310);
     let state = |name| stage.instruction("a", name).unwrap().state;
     assert_eq!(state("c/half-taken"), InstructionState::OVERLOADED);
@@ -140,13 +147,30 @@ fn a_trade_that_overload_kept_out_of_the_log_is_not_said_to_have_expired() {
     let mut stage = funded();
     let in_the_calm = stage.now();
     stage.pace("mint", Some(20));
+    turn_away(&mut stage, "a", "a/t", STEP * 140);
     pass(&mut stage, 200);
     let state = |expiry| {
-        let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), Some(expiry)));
+        let status = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/t"), Some(expiry)));
         status.unwrap().state
     };
     assert_eq!(state(stage.now().minus(STEP)), TradeState::Overloaded);
     assert_eq!(state(in_the_calm), TradeState::Refused);
+}
+
+/// Bug 660. Every node is told every pace.
+#[test]
+fn a_pace_that_has_held_up_nothing_at_a_node_is_not_why_its_trade_missed_the_log() {
+    for paced in ["registrar", "mint"] {
+        let mut stage = funded();
+        stage.pace(paced, Some(20));
+        assert_eq!(offer(&mut stage, "c/within-the-pace"), [true; 3]);
+        pass(&mut stage, 200);
+        let (legs, end) = (legs("a pays b 1 EUR"), stage.now().minus(STEP));
+        let late = Instruction { party: party("a"), key: key("a/late"), legs, sides: None };
+        assert_eq!(stage.instruct_until(late, Term::SettleBy(end)), Ok(TradeState::Refused));
+        let status = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/late"), Some(end)));
+        assert_eq!(status.unwrap().state, TradeState::Refused);
+    }
 }
 
 #[test]

@@ -116,6 +116,8 @@ struct Gate {
     /// It has stopped ranked work in this overload. So it ranks requests too, or the higher ranks
     /// could shut them all out.
     is_ranking: bool,
+    /// Work has been stopped or kept back here since the gate last stood open.
+    has_held_up: bool,
 }
 
 impl Gate {
@@ -143,7 +145,7 @@ impl Gate {
     /// Returns about when those in line, this one included, could all have got through.
     fn stop(&mut self, now: Duration) -> Duration {
         let began = self.overload.map_or(now, |(began, _)| began);
-        self.overload = Some((began, now));
+        (self.overload, self.has_held_up) = (Some((began, now)), true);
         let lasted_s = now.saturating_sub(began).as_secs_f64();
         let per_s = self.per_s.unwrap_or(1.0);
         self.line = (self.line + 1.0).min(per_s * LONGEST_AFTER_OVERLOAD.as_secs_f64());
@@ -210,7 +212,18 @@ impl Door {
             (gate.per_s, gate.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
             gate.leaked_at = now;
         }
+        self.gates.values_mut().for_each(|gate| gate.has_held_up &= gate.per_s.is_some());
         self.gates.retain(|_, gate| gate.per_s.is_some() || gate.overload.is_some());
+    }
+
+    /// Work that was taken has had to wait for this reader.
+    pub fn note_held_up(&mut self, reader: MemberId) {
+        self.gates.entry(reader).and_modify(|gate| gate.has_held_up |= gate.per_s.is_some());
+    }
+
+    /// Whether a reader's pace has stood in the way of any work.
+    pub fn has_held_up(&self) -> bool {
+        self.gates.values().any(|gate| gate.has_held_up)
     }
 
     pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {

@@ -49,6 +49,8 @@ pub struct Congestion {
     pub through: Timestamp,
     /// The readers for which this member is held to a pace.
     pub paced: Vec<MemberId>,
+    /// One of those has stood in the way of some of this member's work.
+    pub is_held_up: bool,
     /// This member's own API, or its share of the log, is full.
     pub is_own: bool,
     pub attendance: Option<Attendance>,
@@ -381,6 +383,7 @@ impl Outbox {
         Congestion {
             through: self.log_time,
             paced: self.door.paced(),
+            is_held_up: self.door.has_held_up(),
             is_own: self.door.is_own_overloaded() && self.check_quota().is_ok(),
             attendance: self.door.attendance(),
         }
@@ -522,6 +525,8 @@ impl Outbox {
 
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
+        // The leader gives credits only for the readers that this member's work has waited for.
+        status.credits.iter().for_each(|credit| self.door.note_held_up(credit.reader));
         self.door.log_time = status.time;
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
