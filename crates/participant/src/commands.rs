@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
-use stream::{MemberId, Shut, Submission, Work};
+use stream::{MemberId, OnceTag, Shut, Submission, Work};
 
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
@@ -47,6 +47,9 @@ pub trait Node {
 
     /// Whether none of these members is silent.
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut>;
+
+    /// Whether the node has sent something with this tag that may yet be sequenced after what it sends next.
+    fn is_sending(&mut self, tag: OnceTag) -> bool;
 
     /// After an error, the submission has not gone out.
     fn send(&mut self, submission: Submission) -> Result<(), Problem>;

@@ -31,7 +31,7 @@ use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
-use stream::{Batch, Delivery, MemberId, ONCE_WINDOW, Position, Shut, Submission, Timestamp, Work};
+use stream::{Batch, Delivery, MemberId, ONCE_WINDOW, OnceTag, Position, Shut, Submission, Timestamp, Work};
 
 pub use self::business::{key, legs, party, trade};
 use self::doors::{Door, Doors};
@@ -113,6 +113,8 @@ pub struct Stage {
     without_room: Vec<MemberId>,
     /// What members have sent that is still on its way.
     delayed: BTreeMap<MemberId, Vec<Submission>>,
+    /// By sender, a reader that lags, and what the sender keeps back for it while the rest goes on.
+    kept_back: BTreeMap<MemberId, (MemberId, Vec<Submission>)>,
     /// Calls that a node sees through, until it restarts.
     calls: Vec<(MemberId, PendingCommand<HandIn>)>,
     mandate_calls: Vec<(MemberId, PendingCommand<ChangeMandates>)>,
@@ -161,6 +163,7 @@ impl Stage {
             paused: Vec::new(),
             without_room: Vec::new(),
             delayed: BTreeMap::new(),
+            kept_back: BTreeMap::new(),
             calls: Vec::new(),
             mandate_calls: Vec::new(),
             hostile: None,
@@ -315,8 +318,14 @@ impl Stage {
         self.delayed.entry(member(name)).or_default();
     }
 
+    /// As [`Self::delay`], but only for what it sends to `reader`.
+    pub fn keep_back(&mut self, name: &str, reader: &str) {
+        self.kept_back.insert(member(name), (member(reader), Vec::new()));
+    }
+
     pub fn let_through(&mut self, name: &str) {
-        for submission in self.delayed.remove(&member(name)).unwrap_or_default() {
+        let kept_back = self.kept_back.remove(&member(name)).map(|(_, kept)| kept);
+        for submission in kept_back.into_iter().chain(self.delayed.remove(&member(name))).flatten() {
             self.sequence(member(name), submission);
         }
         self.run();
@@ -405,6 +414,12 @@ impl Stage {
     fn sequence(&mut self, sender: MemberId, submission: Submission) -> Option<Timestamp> {
         if let Some(delayed) = self.delayed.get_mut(&sender) {
             delayed.push(submission);
+            return None;
+        }
+        if let Some((reader, kept)) = self.kept_back.get_mut(&sender)
+            && submission.parts.iter().any(|(to, _)| to == reader)
+        {
+            kept.push(submission);
             return None;
         }
         let timestamp = Timestamp(self.now.0 + 1);
@@ -504,7 +519,8 @@ impl Stage {
         now: Duration,
     ) -> Result<Poll<C::Answer>, Problem> {
         let door = self.doors.of(member, self.now);
-        let mut host = Host { node: &self.nodes[&member], door, sent: Vec::new() };
+        let kept_back = self.kept_back.get(&member).map_or(&[][..], |(_, kept)| kept);
+        let mut host = Host { node: &self.nodes[&member], door, kept_back, sent: Vec::new() };
         let polled = command.poll(&mut host, now, &mut self.rng);
         host.sent.into_iter().for_each(|submission| _ = self.sequence(member, submission));
         polled
@@ -515,6 +531,7 @@ impl Stage {
 struct Host<'a> {
     node: &'a Node,
     door: Door<'a>,
+    kept_back: &'a [Submission],
     sent: Vec<Submission>,
 }
 
@@ -532,6 +549,10 @@ impl participant::Node for Host<'_> {
 
     fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
         Ok(())
+    }
+
+    fn is_sending(&mut self, tag: OnceTag) -> bool {
+        self.kept_back.iter().any(|it| it.once == Some(tag))
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {

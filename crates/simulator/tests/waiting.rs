@@ -278,3 +278,16 @@ fn an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_afte
     assert_eq!(told(&stage), TradeState::Refused);
     assert_eq!(stage.updates("c", before), []);
 }
+
+/// Bug 662. The client has given up waiting for its `Instruct`, and cancels at the same replica.
+#[test]
+fn a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_slow_coordinator() {
+    let mut stage = Stage::default();
+    stage.keep_back("a", "c");
+    stage.instruct_within(Some(HOUR), "a", trade("c/t", "b pays a 10 EUR")).unwrap();
+    assert_eq!(stage.cancel("a", "c/t").map_err(|it| it.code), Ok(false));
+    assert_eq!(stage.cancel("a", "c/other").map_err(|it| it.code), Err(Code::UnknownInstruction));
+    stage.let_through("a");
+    assert_eq!(stage.cancel("a", "c/t").map_err(|it| it.code), Ok(true));
+    assert_eq!(stage.instruction("a", "c/t").unwrap().state, InstructionState::Cancelled);
+}

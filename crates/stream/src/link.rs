@@ -287,6 +287,11 @@ impl Sender {
         self.link.outbox().door().paced()
     }
 
+    /// See [`Outbox::is_sending`].
+    pub fn is_sending(&self, tag: crate::OnceTag) -> bool {
+        self.link.outbox().is_sending(tag)
+    }
+
     /// See [`Outbox::hears`].
     pub fn hears(&self, members: &[MemberId]) -> Result<(), Shut> {
         self.link.outbox().hears(self.link.now(), members)

@@ -19,7 +19,7 @@ use crate::late_calls::LateCalls;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, Delivery, MemberId, Outline, OverloadMark, Position, Premise,
+    Attendance, Batch, Class, Delivery, MemberId, OnceTag, Outline, OverloadMark, Position, Premise,
     Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
 };
 
@@ -413,6 +413,12 @@ impl Outbox {
         let apart = queue.credits.waiting_weight.min(CAPACITY_FOR_LAGGARDS);
         queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize] + apart
             || (lane == Lane::Starts && self.shedding && self.check_quota().is_ok())
+    }
+
+    /// Whether new work with this tag has yet to be settled. Until then, later work may pass it.
+    pub fn is_sending(&self, tag: OnceTag) -> bool {
+        let Queue { unsent, set_aside, sent, .. } = &self.queues[Lane::Starts as usize];
+        sent.iter().chain(set_aside).chain(unsent).any(|it| it.submission.once == Some(tag))
     }
 
     pub fn is_empty(&self) -> bool {

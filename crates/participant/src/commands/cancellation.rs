@@ -1,7 +1,8 @@
 //! Cancelling an instruction, and waiting until the log has decided whether that was in time.
 //!
 //! A replica that lags may not have read the instruction yet. So before it says that there is none,
-//! it sends itself a read barrier through the log, and waits for that.
+//! it sends itself a read barrier through the log, and waits for that. The barrier could pass an
+//! instruction that this replica keeps back for a reader that lags, so it goes only once that has gone.
 
 use std::time::Duration;
 
@@ -52,7 +53,10 @@ impl Command for Cancellation {
             cancelling => Ok((Some(cancelling?), desk.offset())),
         })?;
         let Some(cancelling) = cancelling else {
-            self.barrier.send_if_due(offset, node, rng)?;
+            let tag = node.ask(|desk| Ok(desk.instruction_tag(&self.party, &self.key)))?;
+            if !node.is_sending(tag) {
+                self.barrier.send_if_due(offset, node, rng)?;
+            }
             return Ok(Step::WaitingAt(offset));
         };
         match cancelling {

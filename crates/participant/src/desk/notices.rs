@@ -43,8 +43,11 @@ impl Desk<'_> {
         if is_funded {
             notices.push(self.contribute(side, term, rng)?);
         }
-        // Rival instructions of one party and id have one subject, so that only one is sequenced.
-        Ok(self.notices(notices, &("instruction", &side.party, &side.key), term.end())?)
+        Ok(self.notices(notices, &instruction_subject(&side.party, &side.key), term.end())?)
+    }
+
+    pub(crate) fn instruction_tag(&self, party: &Party, key: &TradeKey) -> stream::OnceTag {
+        self.once_tag(&instruction_subject(party, key))
     }
 
     pub(super) fn release(&self) -> Release {
@@ -110,6 +113,11 @@ impl Desk<'_> {
         let submission = Notice::submission(notices, once, self.send_by(expires_at), keyring);
         check_size(submission.map_err(missing_key)?)
     }
+}
+
+/// Rival instructions of one party and id have one subject, so that only one is sequenced.
+fn instruction_subject(party: &Party, key: &TradeKey) -> impl serde::Serialize {
+    ("instruction", party, key)
 }
 
 fn missing_key(_: commit::codec::Malformed) -> Problem {

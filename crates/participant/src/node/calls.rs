@@ -5,7 +5,7 @@ use std::sync::Arc;
 use access::Account;
 use api::ReadAt;
 use ledger::{Code, Offset, Problem};
-use stream::{MemberId, Shut, Submission, Work};
+use stream::{MemberId, OnceTag, Shut, Submission, Work};
 
 use super::metrics::count_stop;
 use super::shared::{Shared, not_ready};
@@ -31,6 +31,10 @@ impl Node for Metered<'_> {
 
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
         self.shared.hears(members).inspect_err(count_stop)
+    }
+
+    fn is_sending(&mut self, tag: OnceTag) -> bool {
+        self.shared.is_sending(tag)
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {

@@ -263,6 +263,10 @@ impl Shared {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
 
+    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+        self.serving.read().as_ref().is_some_and(|serving| serving.link.is_sending(tag))
+    }
+
     pub fn is_silent(&self, member: stream::MemberId) -> bool {
         self.hears(&[member]).is_err()
     }

@@ -6,7 +6,7 @@ use ledger::{Code, Offset, Problem};
 use participant::{Command, Desk, DeskError, HandIn, HandedIn, Node, PendingCommand, Poll};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use stream::{MemberId, Shut, Submission, Work};
+use stream::{MemberId, OnceTag, Shut, Submission, Work};
 
 use super::ParticipantNode;
 use crate::environment::{Breach, Checked, Environment, require};
@@ -110,6 +110,10 @@ impl Node for Host<'_, '_> {
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
         let heard = self.node.link().map_or(Ok(()), |link| link.hears(self.now, members));
         heard.inspect_err(|shut| self.shut = Some(*shut))
+    }
+
+    fn is_sending(&mut self, tag: OnceTag) -> bool {
+        self.node.link().is_some_and(|link| link.is_sending(tag))
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {

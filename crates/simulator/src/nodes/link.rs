@@ -105,6 +105,10 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
+    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+        self.outbox.is_sending(tag)
+    }
+
     pub fn congestion(&self) -> stream::Congestion {
         self.outbox.congestion()
     }
