@@ -14,7 +14,7 @@ use std::time::Duration;
 use nix::sys::signal::{self, Signal};
 use nix::unistd::Pid;
 
-pub use self::detached::{NodeStatus, down, restart, status, up};
+pub use self::detached::{NodeStatus, down, pid, restart, status, up};
 pub use self::service::run_machine;
 pub use self::supervisor::{Supervisor, has_running_thread};
 

@@ -427,3 +427,35 @@ async fn a_running_cluster_takes_the_same_trace_twice_and_stays_up() {
     assert_eq!(could_not_run(&mut replay(&trace))["code"], "CLUSTER_DOES_NOT_FIT");
     running.nodes.check().unwrap();
 }
+
+/// Bugs 294 and 663. The broker has no part in the trades, so its old process spends next to nothing on them.
+#[tokio::test]
+async fn a_node_that_is_restarted_during_a_replay_is_metered_and_searched_as_it_is_now() {
+    let dir = scratch();
+    let mut lines = [world(&["EUR"]), vec![holding("a", "EUR", 1000, 1)]].concat();
+    let payment = |n: u64| trade(40 * n, &format!("t{n}"), "a", &[pay("a", "b", "EUR", 1)]);
+    lines.extend((0..100).map(payment));
+    let trace = write_trace(dir.path(), &lines);
+    let running = cluster_for(&trace).await;
+    let mut command = replay_on(&running, &trace, dir.path());
+    command.arg("--audit");
+    let mut replay = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(replay.stderr.take().unwrap()).lines().map_while(Result::ok);
+    assert!(said.any(|line| line.starts_with("the clock starts")));
+    std::thread::spawn(|| said.for_each(|line| eprintln!("{line}")));
+
+    // However slow the machine, the replay cannot end meanwhile.
+    let driver = nix::unistd::Pid::from_raw(replay.id().cast_signed());
+    nix::sys::signal::kill(driver, nix::sys::signal::SIGSTOP).unwrap();
+    running.nodes.kill("p-broker").unwrap();
+    running.bring_up("p-broker").await;
+    let (broker, pid) = (running.client("broker").await, running.nodes.pid("p-broker").unwrap());
+    while shell::Usage::of(pid).unwrap().cpu_ms < 200 {
+        broker.offset().await.unwrap();
+    }
+    nix::sys::signal::kill(driver, nix::sys::signal::SIGCONT).unwrap();
+
+    let Results { report, .. } = Results::after(replay.wait_with_output().unwrap(), dir.path());
+    let charged_ms = 100.0 * report["nodes"]["p-broker"]["cpu_ms_per_trade"].as_f64().unwrap();
+    assert!(charged_ms >= 199.0, "{charged_ms}");
+}

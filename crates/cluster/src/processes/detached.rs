@@ -116,11 +116,16 @@ async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterErro
 /// Asks every node, on this machine or not.
 pub async fn status(cluster: &Cluster) -> Result<Vec<NodeStatus>, ClusterError> {
     let statuses = cluster.nodes.iter().map(|node| async {
-        let pid = pid_file::holder(&cluster.pid_file(&node.name))?;
+        let pid = pid(cluster, &node.name)?;
         Ok(NodeStatus { node: node.clone(), pid, health: health::probe(&node.health).await.ok() })
     });
     let statuses: Vec<_> = statuses.collect();
     futures::stream::iter(statuses).buffered(CONCURRENT_PROBES).try_collect().await
+}
+
+/// `None` unless the node is running on this machine.
+pub fn pid(cluster: &Cluster, node: &str) -> Result<Option<u32>, ClusterError> {
+    pid_file::holder(&cluster.pid_file(node))
 }
 
 fn running<'a>(

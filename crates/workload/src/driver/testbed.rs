@@ -59,8 +59,7 @@ pub struct Testbed {
 enum Keeper {
     /// The nodes end when this is dropped.
     Driver(Box<Supervisor>),
-    /// With the pid of each node that runs on this machine.
-    SomebodyElse(Vec<Option<u32>>),
+    SomebodyElse,
 }
 
 impl Testbed {
@@ -95,8 +94,7 @@ impl Testbed {
             );
             return Err(ReplayError { retryable: true, ..ReplayError::new("NOT_READY", message) });
         }
-        let pids = statuses.iter().map(|status| status.pid).collect();
-        Ok(Self::new(cluster, Keeper::SomebodyElse(pids)))
+        Ok(Self::new(cluster, Keeper::SomebodyElse))
     }
 
     fn new(cluster: Cluster, keeper: Keeper) -> Self {
@@ -108,7 +106,7 @@ impl Testbed {
     pub fn supervisor(&self) -> Option<&Supervisor> {
         match &self.keeper {
             Keeper::Driver(supervisor) => Some(supervisor),
-            Keeper::SomebodyElse(_) => None,
+            Keeper::SomebodyElse => None,
         }
     }
 
@@ -132,7 +130,8 @@ impl Testbed {
     pub fn pid(&self, node: NodeIndex) -> Option<u32> {
         match &self.keeper {
             Keeper::Driver(supervisor) => supervisor.pid(self.name(node)),
-            Keeper::SomebodyElse(pids) => pids[node],
+            // It may have been restarted, and its old id may be another program's.
+            Keeper::SomebodyElse => cluster::pid(&self.cluster, self.name(node)).ok()?,
         }
     }
 
@@ -149,13 +148,13 @@ impl Testbed {
 
     /// Asks somebody else's nodes what they have spent. One that is silent keeps its last word.
     pub async fn ask_for_usage(&self) {
-        let Keeper::SomebodyElse(pids) = &self.keeper else { return };
+        let Keeper::SomebodyElse = &self.keeper else { return };
         let ask = async |node: NodeIndex| {
             if let Some(usage) = self.health(node).await.and_then(|health| health.usage) {
                 self.usage.lock()[node].note(usage);
             }
         };
-        join_all((0..pids.len()).map(ask)).await;
+        join_all((0..self.cluster.nodes.len()).map(ask)).await;
     }
 
     /// Keeps [asking](Self::ask_for_usage) until `work` is done.
