@@ -46,6 +46,11 @@ impl OverloadMark {
         postcard::from_bytes(body.filter(|_| sender == MemberId::SEQUENCER)?).ok()
     }
 
+    /// Whether it names no overload that the `earlier` one did not.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        self.members.iter().all(|it| earlier.members.contains(it))
+    }
+
     /// The members whose overload has lasted by that time.
     pub fn lasting(&self, time: Timestamp) -> impl Iterator<Item = MemberId> {
         let lasting = self.members.iter().filter(move |(_, it)| it.plus(LASTING_OVERLOAD) <= time);

@@ -10,6 +10,7 @@ use stream::{
 };
 
 use super::once::OnceTags;
+use super::overloads::INHERITED_FOR;
 use super::resends::Resends;
 use super::shares::Written;
 use crate::archive::{Job, Local, Task};
@@ -29,6 +30,9 @@ pub struct History {
     pub quotas: Quotas,
     /// With its time. It tells a new leader of the overload that the last one saw.
     pub last_mark: Option<(Timestamp, OverloadMark)>,
+    /// When that overload was last marked by a leader that had not just taken it over, or else first marked.
+    pub overload_seen_at: Timestamp,
+    epoch_began_at: Timestamp,
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
     /// Of the segments before those.
@@ -64,6 +68,8 @@ impl History {
             policy,
             quotas: base.quotas,
             last_mark: None,
+            overload_seen_at: Timestamp::ZERO,
+            epoch_began_at: Timestamp::ZERO,
             closed: VecDeque::new(),
             open: Segment::new(base.checkpoint, boundary),
             spare,
@@ -95,6 +101,9 @@ impl History {
             );
             return Err(NodeError::permanent("LOG_FORKED", message));
         };
+        if stamp.epoch_count != self.head.epoch_count {
+            self.epoch_began_at = stamp.position.offset;
+        }
         for record in &records {
             let (timestamp, origin) = (record.timestamp, record.origin);
             self.resends.insert(Reached { timestamp, origin, class: record.class });
@@ -107,6 +116,11 @@ impl History {
             let parts: usize = record.parts.iter().map(|(_, part)| part.len()).sum();
             self.written.add(sender, stream::weight(common.len() + parts, record.parts.len()));
             if let Some(mark) = OverloadMark::decode(sender, common) {
+                let is_inherited = timestamp < self.epoch_began_at.plus(INHERITED_FOR)
+                    && self.last_mark.as_ref().is_some_and(|(_, last)| mark.repeats(last));
+                if !is_inherited {
+                    self.overload_seen_at = timestamp;
+                }
                 self.last_mark = Some((timestamp, mark));
             }
             if class == Class::Registry {

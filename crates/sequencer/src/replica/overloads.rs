@@ -30,6 +30,8 @@ const MARKS_APART: (Duration, Duration) = (Duration::from_millis(100), Duration:
 const AWAY_AFTER: Duration = Duration::from_secs(30);
 /// While the log stands still, nothing shows that an overload has ended. It is taken to last this long.
 const OLDEST_INHERITED: Duration = Duration::from_secs(10);
+/// A new leader may mark what it has taken over for up to this long, with no sign of its own.
+pub const INHERITED_FOR: Duration = Duration::from_secs(1);
 /// A member that looks for a leader comes round to each replica within about this long.
 const ROUND_OF_REPLICAS: Duration = Duration::from_secs(4);
 
@@ -91,7 +93,10 @@ impl Overloads {
         let head = history.offset();
         // Whether the overload of which there was a sign at that time was still going on as the log stopped.
         let is_open = |at: Timestamp| head < at.plus(LASTS_FOR) && time < at.plus(OLDEST_INHERITED);
-        let mark = history.last_mark.as_ref().filter(|(at, _)| is_open(at.plus(MARKS_APART.1)));
+        // Or leaders that follow each other quickly would hand it on for ever.
+        let is_recent = time < history.overload_seen_at.plus(MARKS_APART.1 + OLDEST_INHERITED);
+        let mark = history.last_mark.as_ref();
+        let mark = mark.filter(|(at, _)| is_recent && is_open(at.plus(MARKS_APART.1)));
         let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (it.0, it.1, *at)));
         let said = saturations.0.iter().filter(|(_, it)| is_open(time.minus(now - it.end)));
         let members = marked.clone().map(|it| it.0).chain(said.clone().map(|it| *it.0));

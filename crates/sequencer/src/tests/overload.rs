@@ -693,3 +693,28 @@ fn a_quick_change_of_leader_makes_no_lasting_overload_of_one_members_hiccup() {
         assert_eq!(lasting.max(), Some(0), "{lost_after_ms} ms");
     }
 }
+
+/// Bug 664.
+#[test]
+fn leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive() {
+    let Market { mut world, .. } = Market::new();
+    for _ in 0..8 {
+        world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+        world.run_ms(250);
+    }
+    world.members.iter_mut().for_each(|it| it.outbox.set_saturated(false));
+    let ended_at = world.true_time();
+    while world.true_time() < ended_at.plus(Duration::from_secs(25)) {
+        let leader = world.leader();
+        world.lose_power(leader);
+        world.close_connections_of(leader);
+        world.leader();
+        world.start(leader);
+        world.all_ready();
+        world.run_ms(500);
+    }
+    world.run_ms(3000);
+    let last = world.members[SENDERS].read.iter().rfind(|it| OverloadMark::of(it).is_some());
+    let outlasted = last.unwrap().timestamp.since(ended_at);
+    assert!(outlasted < Duration::from_secs(12), "{outlasted:?}");
+}
