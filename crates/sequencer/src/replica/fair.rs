@@ -175,8 +175,11 @@ impl FairQueue {
         self.lanes.iter_mut().for_each(|lane| lane.release(reader));
     }
 
-    pub fn count_starts(&self) -> usize {
-        self.lanes[Lane::Starts as usize].queues.iter().map(VecDeque::len).sum()
+    /// Of the members that `is_counted`.
+    pub fn count_starts(&self, is_counted: impl Fn(MemberId) -> bool) -> usize {
+        let queues = self.lanes[Lane::Starts as usize].queues.iter();
+        let counted = queues.filter(|it| it.front().is_some_and(|it| is_counted(it.origin.sender)));
+        counted.map(VecDeque::len).sum()
     }
 
     pub fn oldest_starts(&self, member: MemberId) -> Option<&Waiting> {

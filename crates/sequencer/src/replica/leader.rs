@@ -626,7 +626,8 @@ impl Leader {
         // The member is about to end that wait, so its work for other readers need not be turned away.
         let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
         let stamped_at = self.idle_entry_at.saturating_sub(IDLE_ENTRY_EVERY);
-        let is_short = waiting_since.is_some() && self.queue.count_starts() < SHORT_LINE;
+        let has_quota = |member| self.held_for_quota.get(&member) != Some(&Duration::MAX);
+        let is_short = waiting_since.is_some() && self.queue.count_starts(has_quota) < SHORT_LINE;
         let until = if is_short { stamped_at } else { now };
         let has_waited =
             |span| waiting_since.is_some_and(|since| until.saturating_sub(since) >= span + grace);
