@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbourline_simulator::stage::{NODES, Stage, key, keys, member, party, trade};
-use ledger::{Code, Coordination, InstructionState, Offset, Term, TradeState};
+use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
+use ledger::{Code, Coordination, Instruction, InstructionState, Offset, Term, TradeState};
 use participant::{Desk, DeskError, Participant};
 use stream::{Batch, Congestion, MemberId, Position, Shut};
 
@@ -290,4 +290,41 @@ fn a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_s
     stage.let_through("a");
     assert_eq!(stage.cancel("a", "c/t").map_err(|it| it.code), Ok(true));
     assert_eq!(stage.instruction("a", "c/t").unwrap().state, InstructionState::Cancelled);
+}
+
+/// Bug 666. The coordinator shortens its own time while its attempt is on its way. So many instructions end
+/// at that time that its core comes to this one only after the abort.
+#[test]
+fn an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused() {
+    let (mut stage, life) = (Stage::default(), Some(HOUR));
+    let issue = || trade("c/t", "mint issues a 1 EUR as L1");
+    stage.fund("a", "5 EUR as L1");
+    let (before, end) = (stage.now(), stage.now().plus(PERIOD * 3));
+    let side = |name: &str| {
+        let legs = legs("b pays c 1 EUR");
+        Instruction { party: party("c"), key: key(name), legs, sides: None }
+    };
+    for number in 0..1100 {
+        stage.instruct_until(side(&format!("c/a{number:04}")), Term::SettleBy(end)).unwrap();
+    }
+    stage.coordinate_within(life, "c/t", &["a", "mint"]).unwrap();
+    stage.instruct_within(life, "a", issue()).unwrap();
+    stage.keep_back("c", "mediator");
+    stage.instruct_within(life, "mint", issue()).unwrap();
+    pass(&mut stage, 1);
+    stage.instruct_until(side("c/t"), Term::SettleBy(end)).unwrap();
+    stage.pass_to(end);
+    let told = |stage: &Stage| {
+        let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), Some(end)));
+        status.unwrap().state
+    };
+    assert_eq!(told(&stage), TradeState::Refused);
+
+    ["a", "c"].into_iter().for_each(|name| stage.pause(name));
+    stage.let_through("c");
+    ["a", "c"].into_iter().for_each(|name| stage.wake(name));
+    let state = stage.instruction("mint", "c/t").unwrap().state;
+    assert_eq!(state, InstructionState::Failed(Code::LotLabelTaken));
+    assert_eq!(told(&stage), TradeState::Refused);
+    assert_eq!(stage.updates("c", before), []);
 }

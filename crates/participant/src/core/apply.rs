@@ -159,7 +159,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let outcome = Outcome::Aborted(code);
         let is_last = trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken;
-        if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key)? {
+        if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
             let omits_legs = !self.may_keep_legs(trade, stance, at)?;
             let details = Details { omits_legs, ..Details::default() };
             return self.publish(trade, outcome, details, requested_at, at);
@@ -179,9 +179,9 @@ impl Step<'_> {
     }
 
     /// At the coordinator's node, which may then have said `REFUSED`, and must not follow that with an outcome.
-    fn has_coordination_ended(&self, key: &TradeKey) -> Result<bool, StoreError> {
+    fn has_coordination_ended(&self, key: &TradeKey, at: Offset) -> Result<bool, StoreError> {
         let life = LIVES.get(&self.db, &(key.submitter.clone(), key.clone()))?;
-        Ok(life.is_some_and(|it| it.state.is_final()))
+        Ok(life.and_then(|it| it.fate(at)).is_some_and(ledger::InstructionState::is_final))
     }
 
     fn move_pooled(
