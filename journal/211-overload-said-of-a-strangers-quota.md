@@ -12,6 +12,6 @@ Only when a quarter of the members are overloaded does that count for every trad
 
 **What it cost.** See [209](209-expiry-said-under-overload.md).
 
-**What is left.** Nothing is known of a trade that never reached the log, so there a pace for any reader still counts.
+**What was left.** For a trade that never reached the log, a pace for any reader still counted. That is [bug 660](660-a-strangers-pace-passed-for-overload.md).
 
 **With the fix taken out.** The first test fails when any member's overload counts, and the second when waiting for a quota does.

@@ -17,3 +17,5 @@ If the log stood still for less than 1.25 s, and fewer than three members have g
 **What it cost.** While the log pauses, new work is taken until 128 submissions are waiting, or its node has had no leader for 2 s.
 
 **What it does not change.** A node whose API has had a queue for half a second is overloaded, [as documented](../docs/instructions.md#overload), even if it turns no call away. On a busy machine that may have been the sign in this run.
+
+**A second reader** saw the test of a slow leader fail with its part of the fix taken out, and found two siblings: [664](664-leaders-hand-an-overload-on.md), in a run of leaders, and [665](665-a-strangers-quota-and-a-slow-leader.md), with a stranger over its quota.

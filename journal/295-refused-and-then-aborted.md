@@ -10,3 +10,5 @@ The issuer had not been told of the cancellation, and rejected the attempt with 
 **Which test shows it.** `an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_after_refused` in `simulator/tests/waiting.rs`.
 
 **What it cost.** A side at another node is still shown that abort, as its own instruction has failed by it, while the coordinator is told `REFUSED`. A side at the coordinator's node waits until its time is up.
+
+**A second reader** went through each way in which an attempt ends, and each in which a coordination does. One was left, an expiry that the core has yet to come to. That is [bug 666](666-refused-and-aborted-behind-many-expiries.md).

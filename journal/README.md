@@ -89,7 +89,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open)
 - 136: [one machine that is put back can halt the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md) (open)
 - 137: [a machine that is put back can end a second replica of five](137-a-snapshot-ends-a-second-replica.md) (open)
-- 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md) (open)
+- 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
 - 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
@@ -165,6 +165,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 295: [a coordinator was told `REFUSED`, and then `ABORTED`](295-refused-and-then-aborted.md)
 - 296: [late instructions keep an overload alive](296-late-instructions-keep-an-overload-alive.md)
 - 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
+- 660: [a pace that had held up nothing was given as the reason for a refusal](660-a-strangers-pace-passed-for-overload.md)
+- 662: [a cancellation passed the instruction that its own node was keeping back](662-a-cancellation-passed-its-instruction.md)
+- 663: [a replay searched and signalled a process that had ended](663-a-replay-used-an-old-process-id.md)
+- 664: [leaders that followed each other quickly kept an overload alive](664-leaders-hand-an-overload-on.md)
+- 665: [a stranger over its quota made a slow leader pass for overload again](665-a-strangers-quota-and-a-slow-leader.md)
+- 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
 - 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
 

@@ -38,8 +38,8 @@ pub use node::{raise_open_files_limit, run_node, stop_signal};
 pub use node_file::{NodeFile, RoleConfig};
 pub use participant::TokenQuota;
 pub use processes::{
-    NodeStatus, START_PATIENCE, Supervisor, down, has_running_thread, pid, restart, run_machine, status,
-    up,
+    NodeStatus, START_PATIENCE, Supervisor, down, has_running_thread, pid, restart, run_machine,
+    status, up,
 };
 pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;

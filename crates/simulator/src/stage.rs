@@ -31,7 +31,9 @@ use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
-use stream::{Batch, Delivery, MemberId, ONCE_WINDOW, OnceTag, Position, Shut, Submission, Timestamp, Work};
+use stream::{
+    Batch, Delivery, MemberId, ONCE_WINDOW, OnceTag, Position, Shut, Submission, Timestamp, Work,
+};
 
 pub use self::business::{key, legs, party, trade};
 use self::doors::{Door, Doors};
@@ -325,7 +327,8 @@ impl Stage {
 
     pub fn let_through(&mut self, name: &str) {
         let kept_back = self.kept_back.remove(&member(name)).map(|(_, kept)| kept);
-        for submission in kept_back.into_iter().chain(self.delayed.remove(&member(name))).flatten() {
+        for submission in kept_back.into_iter().chain(self.delayed.remove(&member(name))).flatten()
+        {
             self.sequence(member(name), submission);
         }
         self.run();

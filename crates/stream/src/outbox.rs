@@ -19,8 +19,8 @@ use crate::late_calls::LateCalls;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, Delivery, MemberId, OnceTag, Outline, OverloadMark, Position, Premise,
-    Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+    Attendance, Batch, Class, Delivery, MemberId, OnceTag, Outline, OverloadMark, Position,
+    Premise, Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -691,6 +691,32 @@ mod tests {
         // The answer is lost, so nothing is known of what was recalled.
         assert_eq!(reconnect(&mut outbox, 0), [20]);
         assert_eq!(outbox.queues[Lane::Starts as usize].sent[0].number, Some(2));
+    }
+
+    /// Bugs 660 and 662.
+    #[test]
+    fn work_that_is_kept_back_for_a_reader_is_known_to_be_on_its_way_and_held_up() {
+        let (mut outbox, tag) = (Outbox::new(Route::new(3, 0), 7), OnceTag([1; 16]));
+        reconnect(&mut outbox, 0);
+        let work = Submission { once: Some(tag), ..submission(Class::Starts, 10, 1) };
+        let reader = work.parts[0].0;
+        let paces = vec![crate::wire::Pace { reader, per_s: 10, is_swamped: false }];
+        let mut tell = |paces: &[_], credits: &[_]| {
+            let (paces, credits) = (paces.to_vec(), credits.to_vec());
+            outbox.receive(NOW, Reply::Status(Status { paces, credits, ..Status::default() }));
+            outbox.congestion().is_held_up
+        };
+        let credits = [crate::wire::Credit { reader, envelopes: 0, bytes: 0 }];
+        let held_up =
+            [tell(&paces, &[]), tell(&paces, &credits), tell(&paces, &[]), tell(&[], &credits)];
+        assert_eq!(held_up, [false, true, true, false]);
+
+        outbox.send(work).unwrap();
+        assert_eq!((outbox.next_request(), outbox.is_sending(tag)), (None, true));
+        outbox.receive(NOW, Reply::Status(Status::default()));
+        assert!(outbox.next_request().is_some() && outbox.is_sending(tag));
+        outbox.receive(NOW, Reply::Status(Status { settled: [0, 1, 0], ..Status::default() }));
+        assert!(!outbox.is_sending(tag));
     }
 
     #[test]

@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Buf;
 use rand::RngExt;
 use stream::wire::Request;
-use stream::{Class, MemberId, OnceTag, Outline, OverloadMark, Quota, Shut, Submission, Terms, Timestamp, Work};
+use stream::{
+    Class, MemberId, OnceTag, Outline, OverloadMark, Quota, Shut, Submission, Terms, Timestamp,
+    Work,
+};
 
 use super::submission;
 use super::world::World;
@@ -678,27 +681,28 @@ fn a_slow_leader_on_a_calm_ledger_is_no_overload() {
 #[test]
 fn work_that_waits_for_a_strangers_quota_makes_no_overload_of_a_slow_leader() {
     for slow_after_ms in (1_000..1_400).step_by(25) {
-    let mut market = Market::new();
-    let (world, mut policy) = (&mut market.world, stream::Policy::default());
-    let stranger = MemberId(3 + SENDERS as u16);
-    policy.terms.extend((2..stranger.0).map(|id| (MemberId(id), Terms::default())));
-    policy.terms.insert(stranger, Terms { quota: Quota::new(1, 10_000), ..Terms::default() });
-    let mut change = submission(Class::Registry, "terms", &[]);
-    change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
-    let governance = world.join(0, stream::Start::Recent(Duration::ZERO), 0);
-    world.send(governance, change);
-    world.run_ms(500);
-    let junk = submission(Class::Starts, vec![0; 1_000], &[stranger.0]);
-    (0..300).for_each(|_| world.send(SENDERS + 1, junk.clone()));
-    world.run_ms(slow_after_ms);
+        let mut market = Market::new();
+        let (world, mut policy) = (&mut market.world, stream::Policy::default());
+        let stranger = MemberId(3 + SENDERS as u16);
+        policy.terms.extend((2..stranger.0).map(|id| (MemberId(id), Terms::default())));
+        policy.terms.insert(stranger, Terms { quota: Quota::new(1, 10_000), ..Terms::default() });
+        let mut change = submission(Class::Registry, "terms", &[]);
+        change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
+        let governance = world.join(0, stream::Start::Recent(Duration::ZERO), 0);
+        world.send(governance, change);
+        world.run_ms(500);
+        let junk = submission(Class::Starts, vec![0; 1_000], &[stranger.0]);
+        (0..300).for_each(|_| world.send(SENDERS + 1, junk.clone()));
+        world.run_ms(slow_after_ms);
 
-    let leader = world.leader();
-    (world.machines[leader].late_ms, world.machines[leader].hears_late_ms) = (100, 100);
-    market.offer(400, 0..4_000, 3, false);
-    market.run_until(5_000);
-    assert_eq!(market.world.members[SENDERS].read.iter().find_map(OverloadMark::of), None);
-    assert_eq!(market.stops(), 0, "{slow_after_ms}");
-}}
+        let leader = world.leader();
+        (world.machines[leader].late_ms, world.machines[leader].hears_late_ms) = (100, 100);
+        market.offer(400, 0..4_000, 3, false);
+        market.run_until(5_000);
+        assert_eq!(market.world.members[SENDERS].read.iter().find_map(OverloadMark::of), None);
+        assert_eq!(market.stops(), 0, "{slow_after_ms}");
+    }
+}
 
 /// Bug 293.
 #[test]

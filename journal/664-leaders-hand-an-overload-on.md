@@ -1,0 +1,11 @@
+# Bug 664: leaders that followed each other quickly kept an overload alive
+
+**How it showed.** It was found by attacking the fix of [bug 293](293-a-slow-leader-passed-for-overload.md). On the cores, an overload of two seconds was still being marked 25 s after its last sign, when the test stopped killing leaders. Trades would have been told `OVERLOADED_UNTIL_DEADLINE` all that time.
+
+**What caused it.** A new leader takes the log's last mark for a fresh sign, and marks it again. If it was lost within about 2 s, the next did the same with that mark.
+
+**How it was fixed.** A mark that a leader makes in its first second, and that names nothing new, does not count as a sighting. No leader takes over an overload more than 11 s after the last sighting, which is how long it already did if the log stood still (`sequencer/src/replica/history.rs`).
+
+**Which test shows it.** `leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive`, in `sequencer/src/tests/overload.rs`.
+
+**What it cost.** If no leader lasts a second for that long under a true overload, it is marked only from what members tell the replicas.
