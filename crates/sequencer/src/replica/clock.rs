@@ -78,6 +78,11 @@ impl Clock {
         (*reading, *set_back) = (Some(new), None);
     }
 
+    /// For a replica that is retired. It answers no question, so its last message may be of any age.
+    pub fn forget(&mut self, peer: u8) {
+        self.peers.get_mut(usize::from(peer)).map(Option::take);
+    }
+
     /// Whether a majority of the replicas, all heard lately, agree on a time far from our own.
     pub fn is_outvoted(&self, now: Now) -> bool {
         let lately = self.peers.iter().flatten().filter(|peer| peer.elapsed(now) < LATELY);

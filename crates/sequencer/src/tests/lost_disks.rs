@@ -550,9 +550,8 @@ fn a_resumed_log_that_ran_for_a_moment_does_not_outrank_the_disks_that_went_on_a
     assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
 }
 
-/// Its last messages are three seconds on their way, and are all that the others hear of its clock.
+/// Bug 173. Its last messages are three seconds on their way, and are all that the others hear of its clock.
 #[test]
-#[should_panic(expected = "known issue 173")]
 fn a_late_message_of_a_retired_replica_does_not_start_the_log_in_the_past() {
     let (mut world, _) = running(5, SMALL);
     world.machines[4].is_cut_off = true;
@@ -571,5 +570,5 @@ fn a_late_message_of_a_retired_replica_does_not_start_the_log_in_the_past() {
     let before = world.health(leader).offset;
     world.until("the log goes on", |world| world.health(leader).offset > before);
     let behind = world.true_time().since(Timestamp(world.health(leader).offset));
-    assert!(behind < Duration::from_secs(1), "known issue 173: {behind:?} behind");
+    assert!(behind < Duration::from_secs(1), "{behind:?} behind");
 }
