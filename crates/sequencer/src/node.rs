@@ -184,9 +184,16 @@ impl Node {
         Ok(())
     }
 
+    /// A stall between the readings of the two clocks would look like a step of one of them.
     fn now(&self) -> Now {
-        let wall = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Now { monotonic: self.started.elapsed(), wall }
+        loop {
+            let before = self.started.elapsed();
+            let wall = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let monotonic = self.started.elapsed();
+            if monotonic < before + TICK {
+                return Now { monotonic, wall };
+            }
+        }
     }
 
     fn hear_member(&mut self, now: Now, input: FromMember) {

@@ -7,6 +7,10 @@
 //! does not count towards its majority, until so many followers have shown that leader their logs that one
 //! of them must have each commit. A machine is silent for longer than that while it is put back.
 //!
+//! A monotonic clock may stand still in a machine that is suspended or put back, and hide that silence. So a
+//! replica that [finds it has lost time](Consensus::note_lost_time) lapses however short the silence seemed,
+//! and if it leads, stamps nothing until every follower has shown it its log.
+//!
 //! Whatever the timing, no follower takes two different entries for the same.
 
 use std::time::Duration;
@@ -49,7 +53,11 @@ pub struct Contact {
     /// When it last heard a leader or led, or else an election checked the log.
     heard_at: Duration,
     /// The last time at which it is known to have had every commit.
-    pub complete_at: Option<Duration>,
+    complete_at: Option<Duration>,
+    /// Its monotonic clock has missed some time since it last had every commit.
+    has_lost_time: bool,
+    /// When it found that out as the leader, until every follower has agreed with its log since.
+    unconfirmed_since: Option<Duration>,
     /// A commit that it has yet to receive, and when it heard of that.
     target: Option<(LogId, Duration)>,
     /// Set until the leader has readmitted it under this nonce. Every message names it.
@@ -63,6 +71,12 @@ pub struct Contact {
 impl Contact {
     pub fn begin_afresh(&mut self, now: Duration) {
         (self.heard_at, self.lapse) = (now, None);
+    }
+
+    pub fn note_complete(&mut self, at: Duration) {
+        if self.unconfirmed_since.is_none() {
+            (self.complete_at, self.has_lost_time) = (Some(at), false);
+        }
     }
 
     fn hear(&mut self, now: Duration, peer: u8, stretch: Stretch) {
@@ -84,6 +98,11 @@ impl Contact {
 
     pub fn lose(&mut self, peer: u8) {
         self.unbroken_since[usize::from(peer)] = None;
+    }
+
+    /// With the leader itself.
+    fn agreeing_since(&self, since: Duration) -> usize {
+        1 + self.agreed_at.iter().filter(|at| **at >= Some(since)).count()
     }
 
     fn hears(&self, now: Duration, peer: u8) -> bool {
@@ -128,6 +147,34 @@ impl Consensus {
         };
         let before = digest.is_some_and(|digest| self.has_other_than(after, digest));
         before.then_some(after).or_else(|| Some(entries.iter().find(differs)?.id))
+    }
+
+    /// Its clocks show that its machine may have been suspended or put back, so nothing that it has timed
+    /// says how old its knowledge is.
+    pub fn note_lost_time(&mut self, now: Duration) {
+        let contact = &mut self.contact;
+        (contact.complete_at, contact.target, contact.has_lost_time) = (None, None, true);
+        contact.unbroken_since = Default::default();
+        match self.node.raft.state {
+            StateRole::Leader => {
+                contact.unconfirmed_since = Some(now);
+                self.node.ping();
+            }
+            StateRole::Follower => contact.lapse = Some(self.restart.fresh()),
+            StateRole::Candidate | StateRole::PreCandidate => {
+                contact.lapse = Some(self.restart.fresh());
+                self.step_down();
+            }
+        }
+    }
+
+    /// Whether a leader may stamp, as far as [lost time](Self::note_lost_time) goes.
+    pub fn is_lead_confirmed(&self) -> bool {
+        self.contact.unconfirmed_since.is_none()
+    }
+
+    pub fn has_lost_time(&self) -> bool {
+        self.contact.has_lost_time
     }
 
     /// Whether it may lack a commit that `peer` has forgotten. It does not if it had every commit a moment ago,
@@ -195,6 +242,10 @@ impl Consensus {
         {
             self.step_down();
         }
+        // Whoever leads next must readmit it.
+        if self.leading().is_none() && self.contact.unconfirmed_since.take().is_some() {
+            self.contact.lapse = Some(self.restart.fresh());
+        }
     }
 
     /// Returns whether `message` may be acted on.
@@ -219,7 +270,7 @@ impl Consensus {
                 let (last, contact) = (self.node.store().last(), &mut self.contact);
                 for target in [contact.target.take(), Some((*committed, now.monotonic))] {
                     match target {
-                        Some((id, at)) if id <= last => contact.complete_at = Some(at),
+                        Some((id, at)) if id <= last => contact.note_complete(at),
                         _ => contact.target = contact.target.or(target),
                     }
                 }
@@ -244,17 +295,17 @@ impl Consensus {
                 let agreed_at = &mut self.contact.agreed_at[usize::from(from)];
                 *agreed_at = sent_at.max(*agreed_at);
                 self.note_lapse(now, from, lapse);
-                agrees && lapse.is_none()
+                agrees && lapse.is_none() && self.is_lead_confirmed()
             }
             // A candidate asks the witnesses after the pre-vote, and may have been put back to just after that.
             Body::Raft { call: Call::Canvass { pre_vote: false, .. }, .. } => {
-                self.doubt.is_raised()
+                (self.doubt.is_raised() && !self.has_lost_time())
                     || !self.is_out_of_touch(now.monotonic, from)
                     || message.stretch.echo == self.contact.unbroken_since[usize::from(from)]
             }
             // Raft would take the leader's word that it has what a follower has acknowledged.
             Body::Raft { call: Call::Appended { index }, .. } if self.leading() == Some(term) => {
-                *index <= self.last_index()
+                *index <= self.last_index() && self.is_lead_confirmed()
             }
             _ => true,
         }
@@ -275,10 +326,17 @@ impl Consensus {
                 self.node.ping();
             }
         }
+        // The one that is missing may hold entries under the ids that this leader would use next.
+        if let Some(since) = self.contact.unconfirmed_since {
+            if self.contact.agreeing_since(since) < self.seat.replica_count.into() {
+                return;
+            }
+            self.contact.unconfirmed_since = None;
+            self.node.ping();
+        }
         for peer in self.seat.others() {
             let Some((nonce, since)) = self.contact.lapses[usize::from(peer)] else { continue };
-            let agreeing = self.contact.agreed_at.iter().filter(|at| **at >= Some(since));
-            if self.seat.are_enough_despite_a_snapshot(1 + agreeing.count()) {
+            if self.seat.are_enough_despite_a_snapshot(self.contact.agreeing_since(since)) {
                 self.send(now, peer, Body::Readmitted(nonce));
             }
         }

@@ -33,7 +33,8 @@ pub struct PeerMessage {
     /// See [`super::contact`].
     pub(super) lapse: Option<u64>,
     pub(super) stretch: Stretch,
-    /// Where the sender's log ends, in the messages that come before an election.
+    /// Where the sender's log ends, in the messages that come before an election. A replica that has lost
+    /// time cannot know where its log once ended, and leaves this out of a pre-vote.
     pub(super) end: Option<(LogId, Digest)>,
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
@@ -80,6 +81,11 @@ impl PeerMessage {
             self.body,
             Body::Raft { call: Call::Vote { pre_vote: true, granted: true, .. }, .. }
         )
+    }
+
+    /// For a pre-vote. See [`super::Consensus::note_lost_time`].
+    pub(crate) fn has_voter_lost_time(&self) -> bool {
+        self.end.is_none()
     }
 
     pub(crate) fn asks_to_upload(&self) -> bool {

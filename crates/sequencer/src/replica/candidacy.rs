@@ -8,6 +8,9 @@
 //! **Invariant.** That election takes one voter more than a majority, or the answers of all replicas, or a
 //! witness that vouches as it would in an [audit](super::audit). And a replica does not campaign while its log
 //! ends before an offset that a witness has shown to be committed, until every replica has answered.
+//!
+//! The store's last note may be some seconds old, so the store does not vouch if the clocks of one of the
+//! voters have lost time, which is what a machine that was put back usually finds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,6 +41,8 @@ pub struct Candidacy {
     held: BTreeMap<u8, (PeerMessage, Duration)>,
     /// When it first held one since the last commit or survey.
     waiting_since: Option<Duration>,
+    /// It or one of the voters for which it has waited since then has lost time.
+    has_lost_time: bool,
 }
 
 impl Candidacy {
@@ -73,15 +78,21 @@ impl Replica {
         let Range { start, end } = self.candidacy.surveyed.1;
         let has_floor = now.monotonic < end && has_heard(start);
         // One that is in doubt has a floor, and its log will be audited.
-        if self.consensus.doubt.is_raised() || ((is_in_touch || has_floor) && !self.is_short()) {
+        let is_audit_enough = self.consensus.doubt.is_raised()
+            && !self.consensus.has_lost_time()
+            && !message.has_voter_lost_time();
+        if is_audit_enough || ((is_in_touch || has_floor) && !self.is_short()) {
             return self.consensus.receive(now, from, message, true);
         }
         if !self.candidacy.waiting_since.is_some_and(has_heard) {
             self.candidacy.waiting_since = Some(now.monotonic);
             self.candidacy.shown = Shown::default();
             self.candidacy.held.clear();
+            self.candidacy.has_lost_time = false;
             self.audit.look_afresh(now.monotonic);
         }
+        self.candidacy.has_lost_time |=
+            self.consensus.has_lost_time() || message.has_voter_lost_time();
         self.candidacy.held.insert(from, (message, now.monotonic));
     }
 
@@ -116,11 +127,14 @@ impl Replica {
         }
         let (policy, voters) = (&self.history.policy, 1 + self.candidacy.held.len());
         // One that has just started may have yet to apply an admission.
-        let knows_members = !policy.terms.is_empty()
-            && self.history.head.registry_count == self.consensus.last_stamp().registry_count;
+        let knows_registry =
+            self.history.head.registry_count == self.consensus.last_stamp().registry_count;
+        let knows_members = knows_registry && !policy.terms.is_empty();
+        let is_store_enough =
+            !self.candidacy.has_lost_time || (knows_registry && policy.terms.is_empty());
         let is_vouched_for = self.consensus.seat().are_enough_despite_a_snapshot(voters)
             || (knows_members && self.candidacy.shown.silent(policy).next().is_none())
-            || (now.monotonic >= since + WAIT_FOR_MEMBERS && self.store_vouches());
+            || (is_store_enough && now.monotonic >= since + WAIT_FOR_MEMBERS && self.store_vouches());
         if is_vouched_for && !self.is_short() {
             for (from, (message, _)) in std::mem::take(&mut self.candidacy.held) {
                 self.consensus.receive(now, from, message, true);
@@ -135,10 +149,11 @@ impl Replica {
         let candidacy = &self.candidacy;
         let is_stuck =
             candidacy.waiting_since.is_some_and(|since| now >= since + 2 * ASK_ALL_AFTER);
-        (is_stuck && self.consensus.is_leaderless()).then(|| {
-            "another replica or a witness, as a voter has been out of touch: the object store with \
-             a recent note, or every participant's nodes"
-                .to_owned()
-        })
+        let cause = match candidacy.has_lost_time {
+            true => "a voter's clocks have jumped, as after a snapshot:",
+            false => "a voter has been out of touch: the object store with a recent note, or",
+        };
+        (is_stuck && self.consensus.is_leaderless())
+            .then(|| format!("another replica or a witness, as {cause} every participant's nodes"))
     }
 }

@@ -26,6 +26,10 @@ const USUAL_DELAY: Duration = Duration::from_millis(100);
 /// Late messages are not all equally late. Those that were held up together arrive together.
 const SET_BACK_AFTER: Duration = Duration::from_millis(500);
 const SET_BACK_MESSAGES: u32 = 5;
+/// A machine's two clocks are steered together, so they part only when the wall clock is set.
+const LEAST_OWN_STEP: Duration = Duration::from_millis(50);
+/// A peer's reading is already late by a message's delay, and may have slipped by the usual one or two more.
+const LEAST_PEER_STEP: Duration = USUAL_DELAY.saturating_mul(3);
 
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
@@ -47,6 +51,8 @@ impl Reading {
 pub struct Clock {
     /// `None` until this run has seen the log alive.
     log: Option<Reading>,
+    /// Its own wall clock, when it last looked.
+    own: Option<Reading>,
     peers: Vec<Option<Reading>>,
     /// By peer, a much earlier time than its reading, and how many messages in a row have kept to that.
     set_back: Vec<Option<(Reading, u32)>>,
@@ -55,7 +61,21 @@ pub struct Clock {
 impl Clock {
     pub fn new(seat: Seat) -> Self {
         let count = seat.replica_count.into();
-        Self { log: None, peers: vec![None; count], set_back: vec![None; count] }
+        Self { log: None, own: None, peers: vec![None; count], set_back: vec![None; count] }
+    }
+
+    /// Whether its own wall clock has stepped ahead since the last call, as it does once it is set in a
+    /// machine whose monotonic clock has stood still.
+    pub fn has_own_stepped(&mut self, now: Now) -> bool {
+        let earlier = self.own.replace(Reading { time: now.wall, at: now.monotonic });
+        earlier.is_some_and(|it| now.wall.since(it.projected(now)) >= LEAST_OWN_STEP)
+    }
+
+    /// Whether a peer's has, as it seems to in a machine whose clocks have both stood still. No message
+    /// arrives early.
+    pub fn has_peers_stepped(&self, now: Now, peer: u8, wall_clock: Timestamp) -> bool {
+        let earlier = self.peers.get(usize::from(peer)).copied().flatten();
+        earlier.is_some_and(|it| wall_clock.since(it.projected(now)) >= LEAST_PEER_STEP)
     }
 
     /// A message that was long on its way looks like one from a clock that has been set back. So an

@@ -34,16 +34,13 @@ pub struct LostTime {
 }
 
 impl Replica {
-    /// Whether this replica's wall clock has stepped ahead since the last call.
-    pub(super) fn has_clock_stepped(&mut self, now: Now) -> bool {
+    /// Begins afresh if this replica's wall clock has stepped ahead since the last call.
+    pub(super) fn note_clock_step(&mut self, now: Now) {
         let (lost, origin) = (&mut self.lost_time, now.wall.minus(now.monotonic));
-        let has_stepped =
-            lost.origin.replace(origin).is_some_and(|it| origin.since(it) > LEAST_GAP);
-        if has_stepped {
+        if lost.origin.replace(origin).is_some_and(|it| origin.since(it) > LEAST_GAP) {
             lost.settling_until = now.monotonic + SETTLES_WITHIN;
             (lost.asking_since, lost.is_refuted) = (None, false);
         }
-        has_stepped
     }
 
     /// For a leader that a majority has confirmed since any step. Returns whether it may stamp.
