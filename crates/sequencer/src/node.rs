@@ -4,6 +4,7 @@
 //! sockets that are ready, polls the core once, and writes once to each socket that has replies.
 //! Connections move to other threads only while the loop is short of time: see [`pool`].
 
+mod generation;
 mod handshakes;
 mod members;
 mod metrics;
@@ -14,6 +15,7 @@ mod storage;
 use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
 
+use generation::Generation;
 use handshakes::Handshakes;
 use members::{FromMember, ToMember};
 use metrics::METRICS;
@@ -63,6 +65,7 @@ pub async fn run(
     let listener = shell::listen(&config.listen)?;
     config.archive.remove_unfinished_uploads("");
     health.send_replace(Health::waiting("its log to be read from disk"));
+    let generation = Generation::watch(generation::DEVICE.as_ref());
     let disk = Directory::new(data_dir.path());
     let opened = tokio::task::spawn_blocking(move || Log::open(disk, seat)).await;
     let (log, recovered) = opened.expect("recovery does not panic")?;
@@ -94,6 +97,7 @@ pub async fn run(
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
         started: Instant::now(),
+        generation,
         members: HashMap::new(),
         peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
         archiver,
@@ -127,6 +131,7 @@ fn cannot_start_thread(error: std::io::Error) -> NodeError {
 struct Node {
     replica: Replica,
     started: Instant,
+    generation: Option<Generation>,
     members: HashMap<ConnectionId, ToMember>,
     peers: Peers,
     archiver: Archiver,
@@ -166,6 +171,12 @@ impl Node {
             outside
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
             let (now, has_heard_members) = (self.now(), !outside.is_empty());
+            // After the inputs have been taken, so that a turn in which a snapshot is restored can
+            // only repeat what the original did with them.
+            if self.generation.as_mut().is_some_and(Generation::has_changed) {
+                tracing::warn!("the machine has been restored from a snapshot");
+                self.replica.handle(now, Input::Restored);
+            }
             inside.drain(..).for_each(|input| self.replica.handle(now, input));
             outside.drain(..).for_each(|input| self.hear_member(now, input));
             for output in self.replica.poll(now)? {

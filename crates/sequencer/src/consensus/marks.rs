@@ -75,8 +75,8 @@ impl Consensus {
         }
     }
 
-    /// For a replica that has been shown to have forgotten the entry at `index`.
-    pub(super) fn start_over(&mut self, now: Now, index: u64) {
+    /// For a replica that may have forgotten the entry at `index`, or what followed it.
+    pub fn start_over(&mut self, now: Now, index: u64) {
         self.restart.start_over(now.wall.0 ^ index);
         self.doubt = Doubt::new(self.seat);
         self.step_down();

@@ -36,7 +36,7 @@
 //! - A replica that was skipped as retired forgets the runs that it knows, as if it had started.
 //!
 //! A machine that runs on from a snapshot of its memory has not started. It goes through the rule once
-//! a peer shows it [its mark](super::marks). Until then no majority is made with a replica that has been
+//! its hypervisor tells it, or a peer shows it [its mark](super::marks). Until then no majority is made with a replica that has been
 //! out of touch, unless a witness agrees: see [`super::contact`], and the replica's `candidacy`.
 //!
 //! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
