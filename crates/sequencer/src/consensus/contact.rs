@@ -20,16 +20,25 @@ use serde::{Deserialize, Serialize};
 use stream::Position;
 
 use super::Consensus;
+use super::entries::to_raft;
 use super::message::{Body, Call, PeerMessage};
-use crate::entry::{Entry, LogId};
+use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
 /// Longer than a failover.
 const LAPSES_AFTER: Duration = Duration::from_millis(600);
+/// No leader has it.
+const FOUNDING_TERM: u64 = 1;
 
 /// The beginning of the hash over a log up to some entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest([u8; 4]);
+
+impl Digest {
+    fn of(stamp: Stamp) -> Self {
+        Self(*stamp.chain.first_chunk().expect("it has 16 bytes"))
+    }
+}
 
 /// In every message. A machine that was put back may have noticed no gap, and learns of it from this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +69,8 @@ pub struct Contact {
     unconfirmed_since: Option<Duration>,
     /// A commit that it has yet to receive, and when it heard of that.
     target: Option<(LogId, Duration)>,
+    /// An entry of its log in whose place a witness has shown another to be committed.
+    refuted: Option<(LogId, Digest)>,
     /// Set until the leader has readmitted it under this nonce. Every message names it.
     pub lapse: Option<u64>,
     /// For a leader, by follower: its lapse, and when that was first heard of.
@@ -116,7 +127,7 @@ impl Contact {
 
 impl Consensus {
     pub(super) fn digest_at(&self, index: u64) -> Digest {
-        Digest(*self.node.store().stamp_at(index).chain.first_chunk().expect("it has 16 bytes"))
+        Digest::of(self.node.store().stamp_at(index))
     }
 
     /// Whether it has an entry with this id, at the end of another log than `digest` stands for.
@@ -135,18 +146,57 @@ impl Consensus {
     }
 
     /// The id of an entry that is not the same in its own log as in the leader's.
-    pub(super) fn namesake(
-        &self,
-        after: LogId,
-        digest: Option<Digest>,
-        entries: &[Entry],
-    ) -> Option<LogId> {
+    pub(super) fn namesake(&self, call: &Call) -> Option<LogId> {
+        let (after, digest, entries) = match call {
+            Call::Append { after, digest, entries, .. } => (*after, *digest, &entries[..]),
+            Call::Snapshot(base) => {
+                (base.checkpoint.id, Some(Digest::of(base.checkpoint.stamp)), &[][..])
+            }
+            _ => return None,
+        };
         let differs = |theirs: &&Entry| {
             let own = self.node.store().get(theirs.id.index);
             own.is_some_and(|own| self.has(theirs.id) && own.data != theirs.data)
         };
         let before = digest.is_some_and(|digest| self.has_other_than(after, digest));
         before.then_some(after).or_else(|| Some(entries.iter().find(differs)?.id))
+    }
+
+    /// Whether a later leader's entry may take the place of its own with this id, as in any conflict. One that
+    /// it has taken for committed is evidence of a fork, and so are its own work and the founding.
+    pub(super) fn may_overwrite(&self, id: LogId) -> bool {
+        id.index > self.node.raft.raft_log.committed
+            && id > self.marks.of(self.seat.replica)
+            && id.term > FOUNDING_TERM
+            && !self.is_author_of(id.index)
+    }
+
+    fn is_author_of(&self, index: u64) -> bool {
+        lineage::author(self.node.store().stamp_at(index).position) == self.seat.replica
+    }
+
+    /// Raft compares ids alone, so it sees no conflict. Returns whether it may be given `call` now.
+    pub(super) fn overwrite(&mut self, now: Now, leader: u8, namesake: LogId, call: &Call) -> bool {
+        // A write that is under way would be taken for that of the new entry.
+        if !self.unsynced.is_empty() || !self.node.raft.raft_log.unstable_entries().is_empty() {
+            return false;
+        }
+        let raft = &mut self.node.raft;
+        let Call::Append { entries, .. } = call else {
+            // Or Raft would keep its own entries in place of the snapshot, and commit them.
+            raft.pending_request_snapshot = namesake.index;
+            return true;
+        };
+        let Some(first) = entries.iter().position(|entry| entry.id == namesake) else {
+            // The two logs part before this append. All that they share must stay, as it may be committed.
+            let (term, hint) = (raft.term, LogId { index: raft.raft_log.committed, ..namesake });
+            let call = Call::Rejected { index: namesake.index, hint };
+            self.send(now, leader, Body::Raft { term, call });
+            return false;
+        };
+        raft.raft_log.append(&Vec::from_iter(entries[first..].iter().map(to_raft)));
+        raft.raft_log.persisted = raft.raft_log.persisted.min(namesake.index - 1);
+        true
     }
 
     /// Its clocks show that its machine may have been suspended or put back, so nothing that it has timed
@@ -205,7 +255,7 @@ impl Consensus {
         if let Some((last, digest)) = message.end
             && self.doubt.is_assured()
             && self.has_other_than(last, digest)
-            && lineage::author(self.node.store().stamp_at(last.index).position) == self.seat.replica
+            && self.is_author_of(last.index)
         {
             self.forked_at = Some(last);
         }
@@ -230,8 +280,17 @@ impl Consensus {
             }
         }
         if position(after).epoch == witnessed.epoch && position(after).offset != witnessed.offset {
-            self.forked_at = Some(log.stamped_at(after).0);
+            let id = log.stamped_at(after).0;
+            match self.is_author_of(after) {
+                true => self.forked_at = Some(id),
+                false => self.contact.refuted = Some((id, self.digest_at(id.index))),
+            }
         }
+    }
+
+    /// Whether it must leave the lead to a replica that has the true entries.
+    pub(super) fn is_refuted(&self) -> bool {
+        self.contact.refuted.is_some_and(|(id, digest)| self.digest_of(id) == Some(digest))
     }
 
     /// Raft counts its timeouts in ticks, which do not pass while this replica is paused.
