@@ -247,6 +247,11 @@ impl Consensus {
             && self.contact.heard_by[usize::from(peer)].1 <= since
     }
 
+    /// Whether its floor still covers all that it or `peer` has acknowledged and may have forgotten.
+    pub fn is_floor_current(&self, now: Duration, peer: u8) -> bool {
+        self.have_heard_each_other(now, peer, self.restart.survey_began)
+    }
+
     /// For every message of a run that is heard, before anything is done with it.
     pub fn note_contact(&mut self, now: Duration, from: u8, message: &PeerMessage) {
         self.step_down_if_isolated(now);
@@ -358,7 +363,7 @@ impl Consensus {
             }
             // A candidate asks the witnesses after the pre-vote, and may have been put back to just after that.
             Body::Raft { call: Call::Canvass { pre_vote: false, .. }, .. } => {
-                (self.doubt.is_raised() && !self.has_lost_time())
+                (self.doubt.is_raised() && self.is_floor_current(now.monotonic, from))
                     || !self.is_out_of_touch(now.monotonic, from)
                     || message.stretch.echo == self.contact.unbroken_since[usize::from(from)]
             }

@@ -77,6 +77,8 @@ pub enum Claim {
 struct Round {
     purpose: Purpose,
     nonce: u64,
+    /// When its first question went out.
+    began: Option<Duration>,
     unanswered: Vec<u8>,
     survey: Survey,
 }
@@ -127,6 +129,8 @@ pub struct Restart {
     survey: Option<Survey>,
     /// How many were.
     pub survey_count: u64,
+    /// No answer in the last one is older than this.
+    pub survey_began: Duration,
     /// See [`Self::confirmed_halt`].
     is_halt_confirmed: bool,
 }
@@ -151,6 +155,7 @@ impl Restart {
             term: 0,
             survey,
             survey_count: 0,
+            survey_began: Duration::ZERO,
             is_halt_confirmed: false,
         };
         restart.issue_passes();
@@ -250,7 +255,7 @@ impl Restart {
         let unheard =
             |replica| Report { is_retired: Some(replica) == retired, ..Report::default() };
         let survey = Survey((0..self.seat.replica_count).map(unheard).collect());
-        self.round = Some(Round { purpose, nonce, unanswered, survey });
+        self.round = Some(Round { purpose, nonce, began: None, unanswered, survey });
         if purpose == Purpose::DrawLines {
             self.has_joined = false;
             self.lines.iter_mut().for_each(|line| line.met = None);
@@ -338,7 +343,8 @@ impl Restart {
         if self.round.is_none() && self.floor.is_some() {
             self.begin(Purpose::ReplaceFloor);
         }
-        let Some(round) = &self.round else { return Vec::new() };
+        let Some(round) = &mut self.round else { return Vec::new() };
+        round.began.get_or_insert(now);
         self.ask_at = now + REPEAT_QUESTION;
         round.unanswered.iter().map(|peer| (*peer, round.nonce)).collect()
     }
@@ -387,6 +393,7 @@ impl Restart {
         }
         let is_repeat = self.halt().is_some_and(|it| it.suspects() == round.survey.suspects());
         self.survey_count += 1;
+        self.survey_began = round.began.unwrap_or_default();
         let survey = self.survey.insert(round.survey);
         self.is_halt_confirmed =
             survey.must_halt() && (self.is_halt_confirmed || is_repeat || survey.loss().is_some());

@@ -13,7 +13,6 @@
 //! voters have lost time, which is what a machine that was put back usually finds.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use stream::Timestamp;
@@ -33,8 +32,8 @@ pub struct Candidacy {
     witnessed: Timestamp,
     /// Every replica has answered since that was known, so the restart rule's floor stands in for it.
     surveyed_through: Timestamp,
-    /// How many surveys it has taken into account, and when the last one began and ceases to count.
-    surveyed: (u64, Range<Duration>),
+    /// How many surveys it has taken into account, and when the last one ceases to count.
+    surveyed: (u64, Duration),
     /// Those that have shown a position since it began to wait.
     pub shown: Shown,
     /// Pre-votes that wait, by voter, each with the time at which it came.
@@ -73,17 +72,16 @@ impl Replica {
         self.consensus.note_contact(now.monotonic, from, &message);
         let is_in_touch =
             !message.is_out_of_touch && !self.consensus.is_out_of_touch(now.monotonic, from);
-        // What was said before either of the two may have been put back is of no use.
-        let has_heard = |since| self.consensus.have_heard_each_other(now.monotonic, from, since);
-        let Range { start, end } = self.candidacy.surveyed.1;
-        let has_floor = now.monotonic < end && has_heard(start);
-        // One that is in doubt has a floor, and its log will be audited.
-        let is_audit_enough = self.consensus.doubt.is_raised()
-            && !self.consensus.has_lost_time()
-            && !message.has_voter_lost_time();
-        if is_audit_enough || ((is_in_touch || has_floor) && !self.is_short()) {
+        let is_floor_current = self.consensus.is_floor_current(now.monotonic, from);
+        let has_floor = is_floor_current && now.monotonic < self.candidacy.surveyed.1;
+        // The log of one that is in doubt will be audited, but that can only halt it. So it needs its floor too.
+        if (is_floor_current && self.consensus.doubt.is_raised())
+            || ((is_in_touch || has_floor) && !self.is_short())
+        {
             return self.consensus.receive(now, from, message, true);
         }
+        // What was said before either of the two may have been put back is of no use.
+        let has_heard = |since| self.consensus.have_heard_each_other(now.monotonic, from, since);
         if !self.candidacy.waiting_since.is_some_and(has_heard) {
             self.candidacy.waiting_since = Some(now.monotonic);
             self.candidacy.shown = Shown::default();
@@ -100,12 +98,12 @@ impl Replica {
         let (surveys, end) = self.consensus.last_survey();
         let candidacy = &mut self.candidacy;
         if surveys > candidacy.surveyed.0 {
-            candidacy.surveyed = (surveys, now.monotonic..now.monotonic + WORD_LASTS);
+            candidacy.surveyed = (surveys, now.monotonic + WORD_LASTS);
             if candidacy.waiting_since.take().is_some() {
                 // They were given before the lines that the survey has drawn.
                 candidacy.held.clear();
                 candidacy.surveyed_through = candidacy.witnessed;
-                candidacy.surveyed.1.end += ASK_ALL_AFTER;
+                candidacy.surveyed.1 += ASK_ALL_AFTER;
                 if end < candidacy.witnessed {
                     // No replica has it, which the next leader's audit will prove.
                     self.consensus.doubt.raise();
@@ -134,7 +132,9 @@ impl Replica {
             !self.candidacy.has_lost_time || (knows_registry && policy.terms.is_empty());
         let is_vouched_for = self.consensus.seat().are_enough_despite_a_snapshot(voters)
             || (knows_members && self.candidacy.shown.silent(policy).next().is_none())
-            || (is_store_enough && now.monotonic >= since + WAIT_FOR_MEMBERS && self.store_vouches());
+            || (is_store_enough
+                && now.monotonic >= since + WAIT_FOR_MEMBERS
+                && self.store_vouches());
         if is_vouched_for && !self.is_short() {
             for (from, (message, _)) in std::mem::take(&mut self.candidacy.held) {
                 self.consensus.receive(now, from, message, true);

@@ -7,7 +7,7 @@ use stream::{Class, MemberId, Policy};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::World;
-use super::{SMALL, fails_with, submission};
+use super::{SMALL, submission};
 use crate::Retention;
 
 /// `SNAPSHOTS=3000` makes it a sweep, which begins at `FIRST_SNAPSHOT`.
@@ -15,26 +15,12 @@ use crate::Retention;
 fn no_commit_is_lost_whenever_a_machine_runs_on_from_a_snapshot() {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = setting("FIRST_SNAPSHOT", 0);
-    let failed = (first..first + setting("SNAPSHOTS", 30)).chain([330, 412]).filter(|seed| {
-        println!("seed {seed}");
-        std::panic::catch_unwind(|| put_back(*seed)).is_err()
-    });
+    let failed =
+        (first..first + setting("SNAPSHOTS", 30)).chain([330, 412, 1139, 21286]).filter(|seed| {
+            println!("seed {seed}");
+            std::panic::catch_unwind(|| put_back(*seed)).is_err()
+        });
     assert_eq!(Vec::from_iter(failed), [0; 0]);
-}
-
-/// Bug 137. Of five replicas, the third is put back, and the fourth ends.
-#[test]
-#[should_panic(expected = "known issue 137")]
-fn no_replica_ends_but_the_one_that_was_put_back() {
-    assert!(!fails_with(&[r#"left: (3, "LOG_FORKED")"#], || put_back(1139)), "known issue 137");
-}
-
-/// Bug 136.
-#[test]
-#[should_panic(expected = "known issue 136")]
-fn one_machine_that_is_put_back_does_not_halt_the_log() {
-    let words = ["never: all are ready", "LOG_LOST"];
-    assert!(!fails_with(&words, || put_back(21286)), "known issue 136");
 }
 
 fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_restart: bool) {
