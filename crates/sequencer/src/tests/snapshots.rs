@@ -7,7 +7,7 @@ use stream::{Class, MemberId, Policy};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::World;
-use super::{SMALL, submission};
+use super::{SMALL, submission, sweep};
 use crate::Retention;
 
 /// `SNAPSHOTS=3000` makes it a sweep, which begins at `FIRST_SNAPSHOT`.
@@ -18,9 +18,16 @@ fn no_commit_is_lost_whenever_a_machine_runs_on_from_a_snapshot() {
     let failed =
         (first..first + setting("SNAPSHOTS", 30)).chain([330, 412, 1139, 21286]).filter(|seed| {
             println!("seed {seed}");
-            std::panic::catch_unwind(|| put_back(*seed)).is_err()
+            std::panic::catch_unwind(|| put_back(*seed, false)).is_err()
         });
     assert_eq!(Vec::from_iter(failed), [0; 0]);
+}
+
+/// Bugs 134 and 135. Pauses are suspensions, the machine may be put back at once, and the store may come back
+/// with a note from just before. But the machine's clocks or its hypervisor show what has happened.
+#[test]
+fn no_commit_is_lost_whenever_a_snapshot_shows_in_the_clocks_or_the_generation() {
+    sweep("TELLTALE", 30, |seed| put_back(seed, true));
 }
 
 fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_restart: bool) {
@@ -54,7 +61,25 @@ fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_rest
     }
 }
 
-fn put_back(seed: u64) {
+fn put_back_with_a_sign(world: &mut World, victim: usize, earlier: &mut World) {
+    let (sign, span_ms) = (world.rng.random_range(0..3), world.rng.random_range(60..800));
+    world.run_ms(span_ms);
+    // Both clocks can be behind only by whole seconds.
+    world.until("it is time", |world| sign != 0 || (world.now - earlier.now).subsec_millis() == 0);
+    world.revert(victim, earlier);
+    let (span, machine) = (world.now - earlier.now, &mut world.machines[victim]);
+    match sign {
+        0 => {
+            machine.stood_still_for += span;
+            machine.clock_error_s = -(span.as_secs() as i64);
+        }
+        1 => machine.stood_still_for += span,
+        _ => world.tell_of_restore(victim),
+    }
+    world.store_is_away = false;
+}
+
+fn put_back(seed: u64, is_telltale: bool) {
     let count = [3, 3, 3, 5][seed as usize % 4];
     let [(mut world, member), (mut earlier, _)] = [(); 2].map(|()| {
         let mut world =
@@ -63,11 +88,13 @@ fn put_back(seed: u64) {
         let member = world.join_from_the_beginning(2, 0);
         admit(&mut world, member, Policy::default());
         world.run_ms(3000);
+        world.machines.iter_mut().for_each(|machine| machine.freezes_by_suspension = is_telltale);
         trade_amid_faults(&mut world, member, 30, true);
         (world, member)
     });
     let (taken_at, victim) = (world.now, world.rng.random_range(0..count));
-    trade_amid_faults(&mut world, member, 30, true);
+    world.store_is_away = is_telltale;
+    trade_amid_faults(&mut world, member, if is_telltale { 15 } else { 30 }, true);
 
     // It takes a moment to put a machine back.
     world.lose_power(victim);
@@ -75,10 +102,14 @@ fn put_back(seed: u64) {
     let committed = world.members[member].read.clone();
     let away = Vec::from_iter((0..count).filter(|it| *it != victim && world.rng.random_bool(0.5)));
     away.iter().for_each(|replica| world.machines[*replica].is_cut_off = true);
-    world.run_ms(800);
-    world.revert(victim, &mut earlier);
-    if world.rng.random_bool(0.7) {
-        world.machines[victim].stood_still_for = world.now - taken_at;
+    if is_telltale {
+        put_back_with_a_sign(&mut world, victim, &mut earlier);
+    } else {
+        world.run_ms(800);
+        world.revert(victim, &mut earlier);
+        if world.rng.random_bool(0.7) {
+            world.machines[victim].stood_still_for = world.now - taken_at;
+        }
     }
     for (replica, machine) in world.machines.iter_mut().enumerate() {
         (machine.is_cut_off, machine.is_frozen) = (away.contains(&replica), false);
@@ -107,6 +138,9 @@ fn put_back(seed: u64) {
         }
         (0..count).all(|replica| world.health(replica).ready)
     });
+    // Or one reader may be further beyond the "end" than another.
+    world
+        .until("nothing waits", |world| !is_telltale || world.members[latecomer].outbox.is_empty());
     world.whole_log();
     let kept = &world.members.last().unwrap().read;
     for delivery in committed.iter().chain(&world.members[latecomer].read) {
