@@ -46,6 +46,8 @@ const WAIT_FOR_STORE: Duration = Duration::from_secs(2);
 /// A leader's wait for the witnesses.
 struct Hearing {
     began: Duration,
+    /// Otherwise it is enough that none has objected when its bounded waits are over.
+    needs_witness: bool,
     shown: Shown,
     /// When the last of the participants' nodes showed its position.
     all_shown_at: Option<Duration>,
@@ -113,6 +115,18 @@ impl Audit {
         }
     }
 
+    pub fn begin_hearing(&mut self, now: Duration, needs_witness: bool) {
+        self.hearing = Some(Hearing {
+            began: now,
+            needs_witness,
+            shown: Shown::default(),
+            all_shown_at: None,
+            lacks_witness: false,
+        });
+        self.has_passed = false;
+        self.look_afresh(now);
+    }
+
     pub fn is_over(&self) -> bool {
         self.hearing.is_none()
     }
@@ -161,14 +175,7 @@ impl Replica {
     pub(super) fn begin_audit(&mut self, now: Duration) {
         let (audit, leading) = (&mut self.audit, self.consensus.leading());
         if self.consensus.doubt.review(leading) {
-            audit.hearing = Some(Hearing {
-                began: now,
-                shown: Shown::default(),
-                all_shown_at: None,
-                lacks_witness: false,
-            });
-            audit.has_passed = false;
-            audit.look_afresh(now);
+            audit.begin_hearing(now, true);
         }
         audit.hearing.take_if(|_| leading.is_none());
     }
@@ -339,8 +346,9 @@ impl Replica {
         }
         let members_vouch = hearing.all_shown_at.is_some_and(|at| now >= at + WAIT_FOR_NODES);
         hearing.lacks_witness = now >= hearing.began + WAIT_FOR_STORE;
-        if store_vouches || members_vouch {
+        if store_vouches || members_vouch || (hearing.lacks_witness && !hearing.needs_witness) {
             audit.hearing = None;
+            self.lost_time.is_unaudited = false;
         }
     }
 }

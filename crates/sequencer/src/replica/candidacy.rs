@@ -130,11 +130,13 @@ impl Replica {
         let knows_members = knows_registry && !policy.terms.is_empty();
         let is_store_enough =
             !self.candidacy.has_lost_time || (knows_registry && policy.terms.is_empty());
-        let is_vouched_for = self.consensus.seat().are_enough_despite_a_snapshot(voters)
+        // More than one machine may have been put back, so the store is given a moment to object.
+        let has_waited = now.monotonic >= since + WAIT_FOR_MEMBERS;
+        let has_looked = has_waited || self.audit.archive_end().is_some();
+        let is_vouched_for = (has_looked
+            && self.consensus.seat().are_enough_despite_a_snapshot(voters))
             || (knows_members && self.candidacy.shown.silent(policy).next().is_none())
-            || (is_store_enough
-                && now.monotonic >= since + WAIT_FOR_MEMBERS
-                && self.store_vouches());
+            || (is_store_enough && has_waited && self.store_vouches());
         if is_vouched_for && !self.is_short() {
             for (from, (message, _)) in std::mem::take(&mut self.candidacy.held) {
                 self.consensus.receive(now, from, message, true);

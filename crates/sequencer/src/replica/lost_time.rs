@@ -6,6 +6,9 @@
 //!
 //! **Invariant.** Time jumps only to where every replica that is heard says it has got. A leader whose own
 //! wall clock has stepped stamps nothing until it has heard the others' again.
+//!
+//! Machines that have all been put back to snapshots of their memory look just the same, and agree with each
+//! other. So once most clocks have jumped ahead of the log, the [witnesses](super::audit) may object first.
 
 use std::time::Duration;
 
@@ -31,6 +34,8 @@ pub struct LostTime {
     /// They have found that the replicas' clocks are wrong. Only most of all the participants can take that
     /// back, so that the few who are left in a partition cannot.
     is_refuted: bool,
+    /// Some replica's clock has jumped since this one last heard the witnesses.
+    pub is_unaudited: bool,
 }
 
 impl Replica {
@@ -49,6 +54,11 @@ impl Replica {
         let (lost, walls) = (&mut self.lost_time, self.clock.walls_heard_lately(now));
         let count = usize::from(self.consensus.seat().replica_count);
         let ahead = walls.iter().filter(|wall| wall.since(counted) > LEAST_GAP).count();
+        if 2 * ahead > count && lost.is_unaudited {
+            self.audit.begin_hearing(now.monotonic, false);
+            self.leader.take().into_iter().for_each(|it| it.resign(None, &mut self.connections));
+            return false;
+        }
         if ahead < walls.len() || 2 * ahead < count {
             (lost.asking_since, lost.is_refuted) = (None, false);
             return 2 * ahead < count || now.monotonic >= lost.settling_until;
