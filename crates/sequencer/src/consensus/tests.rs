@@ -6,6 +6,7 @@ use stream::Timestamp;
 
 use super::survey::Report;
 use super::*;
+use crate::entry::{Draft, Stamp};
 
 const NOW: Now = Now { monotonic: Duration::ZERO, wall: Timestamp::ZERO };
 const LAST: LogId = LogId { term: 1, index: 1 };
@@ -234,4 +235,40 @@ fn an_answer_about_the_head_commits_nothing() {
     let call = Call::Head { index: NEXT.index, context };
     subject.hear(1, subject.passes[1], Body::Raft { term: 2, call });
     assert_eq!(subject.committed_once_synced(), LAST);
+}
+
+/// It has an entry that replica 1 made at `at` and never committed. Returns the stamp of one made at `again_at`.
+fn holds_an_entry_that_was_made_twice(at: u64, again_at: u64) -> (Subject, Stamp) {
+    let previous = Stamp::default().in_new_epoch(lineage::epoch_id(0, 1));
+    let [(_, data), (again, _)] =
+        [at, again_at].map(|at| Draft::new(previous, Timestamp(at)).finish(false));
+    let mut subject = Subject::rejoined(1);
+    subject.is_readmitted();
+    subject.consensus.doubt.assure(true);
+    let entries = vec![Entry { id: NEXT, data: data.into() }];
+    let call = Call::Append { after: LAST, digest: None, commit: LAST.index, entries };
+    subject.hear(1, subject.passes[1], Body::Raft { term: 2, call });
+    (subject, again)
+}
+
+/// Bug 137.
+#[test]
+fn a_snapshot_takes_the_place_of_another_entry_with_its_id() {
+    let (mut subject, stamp) = holds_an_entry_that_was_made_twice(20, 10);
+    let base = Base { checkpoint: Checkpoint { id: NEXT, stamp }, ..Base::default() };
+    let (context, request) = Default::default();
+    let heartbeat = Call::Heartbeat { commit: 0, context, request, committed: NEXT };
+    for call in [heartbeat, Call::Snapshot(base.into())] {
+        subject.hear(2, subject.passes[2], Body::Raft { term: 3, call });
+    }
+    assert_eq!(subject.consensus.last_stamp().position, stamp.position);
+}
+
+/// Bug 137.
+#[test]
+fn a_follower_whose_last_entry_a_witness_refutes_neither_ends_nor_campaigns() {
+    let (mut subject, stamp) = holds_an_entry_that_was_made_twice(20, 10);
+    assert!(subject.consensus.may_campaign());
+    subject.consensus.hold_against(stamp.position);
+    assert!(subject.consensus.check_may_run().is_ok() && !subject.consensus.may_campaign());
 }
