@@ -32,8 +32,8 @@ That reader's storm, `no_commit_is_lost_whenever_a_machine_runs_on_from_a_snapsh
 - A leader that had made entries twice was elected for them, and the others ended with `LOG_FORKED` (seed 330). A vote now carries a hash of the voter's log, and it is the maker of those entries that ends.
 
 Longer sweeps found [149](149-a-leader-stamped-its-lease-twice.md), [240](240-a-follower-that-started-followed-a-snapshot.md) and [241](241-a-snapshot-of-an-earlier-run-halted-the-log.md).
-Two outcomes that lose nothing still need an operator. Of five replicas, a second may end with `LOG_FORKED` if it holds an entry that was made twice and never committed ([137](137-a-snapshot-ends-a-second-replica.md)).
-And a machine that is put back to the middle of a check of the log can have the sequencers halt with `LOG_LOST`, though another disk has every commit ([136](136-one-snapshot-halts-the-log.md)).
+Two outcomes that lose nothing needed an operator until they were fixed. Of five replicas, a second could end with `LOG_FORKED` if it held an entry that was made twice and never committed ([137](137-a-snapshot-ends-a-second-replica.md)).
+And a machine that was put back to the middle of a check of the log could have the sequencers halt with `LOG_LOST`, though another disk had every commit ([136](136-one-snapshot-halts-the-log.md)).
 
 **What the cores cannot tell apart.** Take two runs, in each of which one follower is cut off and then comes back, the leader dies, and a member's node is down. In the first, the other follower is paused before the leader's last commit. In the second, it acknowledges that commit,
 which only that member reads, and is then put back to the moment of the pause. The store's last note is from before the commit. Both followers, the store and every member that is up then have the same memory, disks and messages in both runs.
@@ -42,8 +42,8 @@ The first must go on, since the ledger promises to outlive one replica and any m
 In the same way, a snapshot that is taken, overtaken and put back within 0.6 s leaves what an ordinary failover leaves. The answers of all replicas likewise count for 1.5 s.
 In both cases the sequencers halt as soon as the member shows what it has read.
 
-A second reader ran both cases, and both lose a commit. That reader does not accept that they are beyond a fix, so they are open as [135](135-a-snapshot-that-no-witness-contradicts.md).
-A replica whose own machine was suspended does not know that it has been out of touch, which is open as [134](134-a-suspended-follower-takes-itself-to-be-in-touch.md).
+A second reader ran both cases, and both lose a commit. That reader did not accept that they are beyond a fix, and most of them have since been fixed as [135](135-a-snapshot-that-no-witness-contradicts.md).
+A replica whose own machine was suspended did not know that it had been out of touch, which was [134](134-a-suspended-follower-takes-itself-to-be-in-touch.md).
 
 **Which tests show it.** `a_machine_that_runs_on_from_a_snapshot_helps_to_elect_nobody_who_lacks_a_commit` and `a_machine_that_runs_on_from_a_snapshot_is_repaired_and_ends_no_peer_that_has_restarted_since`, in the sequencer's crate, failed before the first change.
 `a_machine_that_runs_on_from_a_snapshot_loses_nothing_though_no_witness_can_be_reached`, `an_election_after_a_snapshot_waits_a_moment_for_a_member_that_knows_more_than_the_store` and

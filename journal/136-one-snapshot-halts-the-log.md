@@ -1,10 +1,15 @@
-# Bug 136: one machine that is put back can halt the log with `LOG_LOST` (open)
+# Bug 136: one machine that was put back halted the log with `LOG_LOST`
 
-**How it showed.** In seed 21286 of the storm in `sequencer/src/tests/snapshots.rs`, one of some thousands. One machine of three was put back to a snapshot of its memory, taken in the middle of a check of the log.
-When every fault had ended, all three had halted with `LOG_LOST` and waited for an operator, though only one machine had forgotten anything. By the trace that was read for [121](121-a-snapshot-with-memory-votes-at-once.md), another disk had every commit.
+**How it showed.** In seed 21286 of the storm in `sequencer/src/tests/snapshots.rs`. One machine of three was put back to a snapshot of its memory, taken in the middle of a check of the log.
+All three then halted with `LOG_LOST` and waited for an operator, though another disk had every commit.
 
-**What causes it.** It has not been traced to a line. The likely cause is that the machine finishes the check that it was in, finds its old log short of a witness, and declares a loss that the others accept.
+**What caused it.** A candidate that is in doubt skipped the guard of [121](121-a-snapshot-with-memory-votes-at-once.md), because it has a floor from the restart rule and its log will be audited. But this one's doubt and floor came from the snapshot.
+It was elected by a follower that lacked the commits too. A member then showed them, and all that was left to do was to halt, since the new term outranked the disk that had them.
 
-**What is left to try.** No fix has been tried. A replica that learns of a gap in its contact could begin its check again, as a candidate does. Meanwhile it takes `resume-log`. What that proposes for this seed has not been run.
+**How it was fixed.** A floor stands in for a witness only towards a voter that has been heard without a break since the round that gave the floor began (`is_floor_current`, in `consensus/contact.rs`). The same holds for a voter in doubt.
+The time had been counted from the end of the round, so a snapshot from the middle of one could have passed old answers for new. Otherwise the election waits as any other does, and asks all replicas again.
 
-**Which test shows it.** `one_machine_that_is_put_back_does_not_halt_the_log`, in the same file, which is expected to fail. It replays that seed, so a change to the replicas' messages may call for another.
+**Which test shows it.** `a_leader_that_is_put_back_into_its_check_of_the_log_waits_for_the_replica_that_has_more`, in `sequencer/src/tests/reverted.rs`, fails without the fix.
+
+**What it cost.** If replicas lose touch between a start of most of them and the election, that election takes up to a second longer. If one of three is then lost too, the other two need a witness before the election, where they needed one after it.
+The members can be that witness only for a candidate that has applied the registry.

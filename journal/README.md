@@ -85,10 +85,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
-- 134: [a follower whose machine was suspended takes itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md) (open)
-- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open)
-- 136: [one machine that is put back can halt the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md) (open)
-- 137: [a machine that is put back can end a second replica of five](137-a-snapshot-ends-a-second-replica.md) (open)
+- 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)
+- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open where no fix is possible)
+- 136: [one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
+- 137: [a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
 - 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
 - 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
@@ -311,3 +311,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
 - 551: [a disk that turns up ends another replica](551-a-disk-that-turns-up-ends-another-replica.md)
 - 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
+- 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
