@@ -312,3 +312,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 551: [a disk that turns up ends another replica](551-a-disk-that-turns-up-ends-another-replica.md)
 - 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
 - 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
+- 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)

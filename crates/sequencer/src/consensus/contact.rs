@@ -258,12 +258,20 @@ impl Consensus {
         self.contact.hear(now, from, message.stretch);
         // Raft compares ids alone, so it would elect a leader for the entries that it has made twice.
         if let Some((last, digest)) = message.end
-            && self.doubt.is_assured()
+            && (self.doubt.is_assured() || self.has_made_both(last, &message.body))
             && self.has_other_than(last, digest)
             && self.is_author_of(last.index)
         {
             self.forked_at = Some(last);
         }
+    }
+
+    /// Whether an answer's last entry is of the same epoch as its own with that id. Old disks may use a term
+    /// again, but only a snapshot goes on twice in an epoch.
+    fn has_made_both(&self, id: LogId, body: &Body) -> bool {
+        let epoch = self.node.store().stamp_at(id.index).position.epoch;
+        id.term > FOUNDING_TERM
+            && matches!(body, Body::Answer { report, .. } if report.end.epoch == epoch)
     }
 
     /// A witness has shown the position of a committed entry. If this log passes that time in the same
