@@ -5,7 +5,8 @@ The two elected a leader that lacked the commit, and asked no witness. With a me
 
 **What caused it.** The fix of [121](121-a-snapshot-with-memory-votes-at-once.md) rests on the replica that knows that it has been out of touch. It measured that by its monotonic clock (`consensus/contact.rs`), which stands still in a suspended machine.
 
-**How it was fixed.** A replica now watches for time that its monotonic clock has missed (`replica/clock.rs`). Its own wall clock shows that if it steps ahead by 50 ms. If that has stood still too, a peer's shows it by being 0.3 s later than it can be.
+**How it was fixed.** A replica now watches for time that its monotonic clock has missed (`replica/clock.rs`). Its own wall clock shows that if it steps ahead by 50 ms. If that has stood still too, a peer's shows it by being 0.3 s later than the promptest of its messages allows.
+A first form went by the latest message, and so took a slow link that recovered for a jump (`a_slow_link_that_recovers_is_not_taken_for_a_clock_that_jumps`). It did the same with late messages after a start, so peers' clocks count only once the restart rule is through.
 A replica that has lost time trusts nothing that it has timed, however short the silence seemed.
 
 - It is out of touch until a leader has readmitted it and it has every commit again. Its votes then need a witness, and the object store is not enough ([135](135-a-snapshot-that-no-witness-contradicts.md)).
@@ -19,3 +20,4 @@ fail without the fix. So does the storm `no_commit_is_lost_whenever_a_snapshot_s
 
 **What it cost.** A wall clock that is set ahead looks the same. With all replicas up, that stops ordering for a few round trips, and with four of five it takes an election (`a_clock_that_jumps_needs_no_witness_while_a_majority_and_one_more_are_up`).
 With a bare majority, ordering halts until every participant's nodes have been heard or another replica is back (`two_replicas_whose_clocks_jump_go_on_once_every_participant_or_the_third_replica_answers`). A clock that is slewed costs nothing.
+A link that recovers after it has been 0.3 s slow for five minutes or more can still pass for a jump, and a peer's clock that was set back lately can hide one of up to 5 s.

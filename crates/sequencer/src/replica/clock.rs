@@ -28,8 +28,12 @@ const SET_BACK_AFTER: Duration = Duration::from_millis(500);
 const SET_BACK_MESSAGES: u32 = 5;
 /// A machine's two clocks are steered together, so they part only when the wall clock is set.
 const LEAST_OWN_STEP: Duration = Duration::from_millis(50);
-/// A peer's reading is already late by a message's delay, and may have slipped by the usual one or two more.
-const LEAST_PEER_STEP: Duration = USUAL_DELAY.saturating_mul(3);
+/// Even the promptest message has been on its way for a while.
+const LEAST_PEER_STEP: Duration = Duration::from_millis(300);
+/// Faster than clocks drift apart.
+const FORGETTING_DIVISOR: u32 = 1000;
+/// A peer that keeps to a time which is further back has had its clock set.
+const LONGEST_STEADY_DELAY: Duration = Duration::from_secs(5);
 
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
@@ -54,6 +58,8 @@ pub struct Clock {
     /// Its own wall clock, when it last looked.
     own: Option<Reading>,
     peers: Vec<Option<Reading>>,
+    /// By peer, the latest time that it has shown, counted on.
+    promptest: Vec<Option<Reading>>,
     /// By peer, a much earlier time than its reading, and how many messages in a row have kept to that.
     set_back: Vec<Option<(Reading, u32)>>,
 }
@@ -61,7 +67,8 @@ pub struct Clock {
 impl Clock {
     pub fn new(seat: Seat) -> Self {
         let count = seat.replica_count.into();
-        Self { log: None, own: None, peers: vec![None; count], set_back: vec![None; count] }
+        let (peers, promptest) = (vec![None; count], vec![None; count]);
+        Self { log: None, own: None, peers, promptest, set_back: vec![None; count] }
     }
 
     /// Whether its own wall clock has stepped ahead since the last call, as it does once it is set in a
@@ -71,11 +78,17 @@ impl Clock {
         earlier.is_some_and(|it| now.wall.since(it.projected(now)) >= LEAST_OWN_STEP)
     }
 
-    /// Whether a peer's has, as it seems to in a machine whose clocks have both stood still. No message
-    /// arrives early.
-    pub fn has_peers_stepped(&self, now: Now, peer: u8, wall_clock: Timestamp) -> bool {
-        let earlier = self.peers.get(usize::from(peer)).copied().flatten();
-        earlier.is_some_and(|it| wall_clock.since(it.projected(now)) >= LEAST_PEER_STEP)
+    /// Whether a peer's has, as it seems to in a machine whose clocks have both stood still. No message arrives
+    /// early, so it goes by the promptest. That is forgotten only slowly, or a slow link would seem to step as it recovers.
+    pub fn has_peers_stepped(&mut self, now: Now, peer: u8, wall_clock: Timestamp) -> bool {
+        let Some(promptest) = self.promptest.get_mut(usize::from(peer)) else { return false };
+        let believed = self.peers[usize::from(peer)].map(|it| it.projected(now));
+        let expected = promptest.zip(believed).map_or(wall_clock, |(it, believed)| {
+            let forgotten = it.elapsed(now).min(USUAL_DELAY) / FORGETTING_DIVISOR;
+            it.projected(now).minus(forgotten).min(believed.plus(LONGEST_STEADY_DELAY))
+        });
+        *promptest = Some(Reading { time: expected.max(wall_clock), at: now.monotonic });
+        wall_clock.since(expected) >= LEAST_PEER_STEP
     }
 
     /// A message that was long on its way looks like one from a clock that has been set back. So an
