@@ -19,3 +19,8 @@ Its rotation was sequenced 23 s before the rule looked, and the command ended 0.
 
 *metrics-count-truly* started the mediators again as soon as `bank-a` had raised `NO_MEDIATOR`, and later looked for that alarm in the log of `bank-b`, which had not raised it in that time.
 It now waits for both to raise it, within the same 20 s, and still demands the line in the log.
+
+## A forgery that forged nothing (C12)
+
+A later governance run, with seed 11107, gave no verdict on C12, because the rule missed its forgery. That makes one side of the first commit with named sides show an abort. There the commit had only one side,
+so it ceased to be a commit. The forgery now takes one with two sides or more, and the same record was judged again. Undoing a forgery now also removes any field that it added, which had stayed for the later rules.

@@ -22,6 +22,7 @@ class Forger:
     def restore(self):
         while self.originals:
             entry, original = self.originals.pop()
+            entry.clear()
             entry.update(original)
 
     def first(self, event, test=lambda entry: True):
@@ -74,7 +75,8 @@ class Forger:
                 self.set(listing, rows={"FUND": [[], 1, 0, 0, 0]})
 
     def side_left_out(self):
-        key = next(key for key in self.books.commits if self.books.trades[key].get("named"))
+        """It takes two sides, since a trade whose only side is left out is no commit."""
+        key = next(key for key in self.books.commits if len(self.books.trades[key].get("named") or ()) > 1)
         self.set(self.books.shown[key][next(iter(self.books.trades[key]["named"]))], status="ABORTED")
 
     def muddle_commits(self):
