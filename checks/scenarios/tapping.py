@@ -96,8 +96,8 @@ def traffic_reveals_what_is_listed():
     c = Cluster({"central-bank": 1, "bank-a": 1, "bank-b": 1})
     heard, word = tap(c, [node for node in c.nodes if node not in SEQUENCERS]), lambda: "w" + os.urandom(8).hex()
     c.up()
-    ann, bob, eve, coin, secrets = word(), word(), word(), word(), []
-    for party, host in (ann, "bank-a"), (bob, "bank-b"), (eve, "bank-b"):
+    ann, bob, eve, dan, coin, secrets = word(), word(), word(), word(), word(), []
+    for party, host in (ann, "bank-a"), (bob, "bank-b"), (eve, "bank-b"), (dan, "bank-b"):
         c.cli("govern", "add-party", party, "--host", host)
     c.cli("govern", "add-instrument", coin, "--kind", "cash", "--issuer", "central-bank")
 
@@ -129,7 +129,7 @@ def traffic_reveals_what_is_listed():
     alike = {"another amount and memo": shape("COMMITTED"), "a memo of one letter": shape("COMMITTED", memo="z" * 200), "another party of that node": shape("COMMITTED", eve)}
     for what, sizes in alike.items():
         must(sizes == usual, what, "changes the sizes from", usual, "to", sizes)
-    aborts = [shape("ABORTED INSUFFICIENT_FUNDS", amount=2**48 + random.getrandbits(40)), shape("ABORTED NO_MANDATE", amount=2**55 + random.getrandbits(40))]
+    aborts = [shape("ABORTED INSUFFICIENT_FUNDS", amount=2**48 + random.getrandbits(40)), shape("ABORTED NO_MANDATE", dan)]
     for sizes in aborts:
         must(sizes[1:] == usual[1:], "votes and verdicts have the sizes", usual[1:], "for a commit, and", sizes[1:], "for an abort")
     for cancels in False, True:
@@ -141,11 +141,13 @@ def traffic_reveals_what_is_listed():
 
     everything = b"".join(message for _, _, message in list(heard))
     forms = lambda it: [it.encode()] if isinstance(it, str) else [str(it).encode(), varint(it), it.to_bytes(8, "little"), it.to_bytes(8, "big")]
-    must(not (found := [it for it in secrets + [ann, bob, eve, coin, funds, limit] if any(form in everything for form in forms(it))]), "in the clear:", found)
+    must(not (found := [it for it in secrets + [ann, bob, eve, dan, coin, funds, limit] if any(form in everything for form in forms(it))]), "in the clear:", found)
     assert b"bank-a" in everything, "the search does not even find the roster"
-    parts = {part for _, it in submissions(heard) for _, part in it.parts if len(part) > 100}
-    tails = b"".join(part[48:] for part in parts)  # A part begins with an encapsulation, which many share.
-    must(len(zlib.compress(tails)) > 0.99 * len(tails), "the envelopes repeat themselves")
+    # Many parts begin with the same encapsulation, and a grantor's part has a whole copy of each issuer's. Nothing else may recur.
+    parts = {part for _, it in submissions(heard) for _, part in it.parts}
+    parts = [part for part in parts if not any(part in other and part != other for other in parts)]
+    blocks = collections.Counter(part[at : at + 16] for part in parts for at in range(32, len(part) - 15))
+    must(max(blocks.values()) == 1, "16 bytes recur in parts of the lengths", {len(part) for part in parts if blocks.most_common(1)[0][0] in part})
     return "%d bytes on the links had no name, id, memo or amount, and sizes told neither parties, contents nor outcomes apart" % len(everything)
 
 
