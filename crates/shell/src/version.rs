@@ -46,7 +46,7 @@ pub struct Mismatch {
 
 impl Version {
     /// The only one that this build writes and reads. `tests/formats` says when it must go up.
-    pub const CURRENT: Self = Self(3);
+    pub const CURRENT: Self = Self(4);
     /// Of whatever was written before formats had versions.
     pub const UNMARKED: Self = Self(0);
 
