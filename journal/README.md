@@ -166,6 +166,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 296: [late instructions keep an overload alive](296-late-instructions-keep-an-overload-alive.md)
 - 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
 - 660: [a pace that had held up nothing was given as the reason for a refusal](660-a-strangers-pace-passed-for-overload.md)
+- 661: [the code of an old refusal changed after 64 further overloads](661-an-old-refusal-changed-its-code.md)
 - 662: [a cancellation passed the instruction that its own node was keeping back](662-a-cancellation-passed-its-instruction.md)
 - 663: [a replay searched and signalled a process that had ended](663-a-replay-used-an-old-process-id.md)
 - 664: [leaders that followed each other quickly kept an overload alive](664-leaders-hand-an-overload-on.md)

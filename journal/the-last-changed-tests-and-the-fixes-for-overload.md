@@ -41,7 +41,7 @@ They were attacked by reading. Two bugs came of it, [295](295-refused-and-then-a
 | --- | --- | --- |
 | 292 | `REFUSED`, and then a commit | None without stolen keys, since the coordinator's node rejects every attempt that comes after the end. An abort could follow, which is 295 |
 | 220 | Restarts, long absences | 495. The documents also left out that only an hour of an absence is made good |
-| 209 | A mark that changes an answer, or lies in an abandoned range | Neither. A node remembers 64 episodes of each kind and every hiccup is now one, so the code that comes with an old `REFUSED` can turn from `OVERLOADED_UNTIL_DEADLINE` to `EXPIRED`. A new leader's mark is an envelope for a member that is down, which may have had none to keep |
+| 209 | A mark that changes an answer, or lies in an abandoned range | Neither. A node remembers 64 episodes of each kind and every hiccup is now one, so the code that comes with an old `REFUSED` can turn from `OVERLOADED_UNTIL_DEADLINE` to `EXPIRED`, which has since been fixed as [661](661-an-old-refusal-changed-its-code.md). A new leader's mark is an envelope for a member that is down, which may have had none to keep |
 | 370 | A recall across a change of leader; order | Nothing is sequenced twice or dropped. A read barrier can now pass the same replica's unanswered instruction, which the documents allow. It has since been reproduced and fixed, as [662](662-a-cancellation-passed-its-instruction.md) |
 | 390 | A line that starves others | Nothing |
 | 470 | A count that goes below zero | Nothing |

@@ -12,7 +12,7 @@
 //! admission control meets. Its first report must win a race with the overload itself, so it is sent at
 //! once, and is withdrawn if the overload turns out to be a hiccup, when the log is quick again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use store::{Read, StoreError, Transaction};
 use stream::{Congestion, LASTING_OVERLOAD, MemberId, OverloadMark};
 
 use crate::Context;
-use crate::schema::{Life, OVERLOADS};
+use crate::schema::{Life, OVERLOADS, PAST_OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
@@ -34,6 +34,7 @@ const AFTERMATH: Duration = Duration::from_secs(12);
 const UNNOTICED_FOR: Duration = Duration::from_millis(500);
 /// After this long, the leader has marked an overload as lasting, unless it was a hiccup.
 const ONSET: Duration = LASTING_OVERLOAD.saturating_add(Duration::from_millis(200));
+/// The episodes of one bottleneck that share a row.
 const REMEMBERED: usize = 64;
 /// News of a further bottleneck waits this long after the last report, so that many share one.
 const REPORTS_APART: Duration = Duration::from_millis(100);
@@ -157,13 +158,18 @@ impl Heartbeat {
     }
 }
 
-pub fn note_mark(db: &mut Transaction, mark: &OverloadMark, now: Offset) -> Result<(), StoreError> {
+pub fn note_mark(
+    db: &mut Transaction,
+    me: MemberId,
+    mark: &OverloadMark,
+    now: Offset,
+) -> Result<(), StoreError> {
     for &(member, since) in &mark.members {
         let counts_from = since.minus(UNNOTICED_FOR).max(Offset(mark.after.0 + 1)).min(now);
         let from = since.plus(LASTING_OVERLOAD);
         if from <= now {
             let report = (Bottleneck::Member(member), Report::From(from));
-            note_since(db, &[report], counts_from, now)?;
+            note_since(db, me, &[report], counts_from, now)?;
             continue;
         }
         let onset = Bottleneck::Onset(member);
@@ -171,20 +177,25 @@ pub fn note_mark(db: &mut Transaction, mark: &OverloadMark, now: Offset) -> Resu
         if episodes.back().is_none_or(|last| last.from != from) {
             let until = since.plus(ONSET);
             episodes.push_back(Episode { from, counts_from, until, has_lasted: false });
-            episodes.drain(..episodes.len().saturating_sub(REMEMBERED));
-            OVERLOADS.put(db, &onset, &episodes);
+            save(db, me, onset, episodes)?;
         }
     }
     Ok(())
 }
 
-pub fn note(db: &mut Transaction, reports: &Reports, now: Offset) -> Result<(), StoreError> {
-    note_since(db, reports, now, now)
+pub fn note(
+    db: &mut Transaction,
+    me: MemberId,
+    reports: &Reports,
+    now: Offset,
+) -> Result<(), StoreError> {
+    note_since(db, me, reports, now, now)
 }
 
 /// It changes nothing about any time before `untold`, of which a client may have been told.
 fn note_since(
     db: &mut Transaction,
+    me: MemberId,
     reports: &[(Bottleneck, Report)],
     untold: Offset,
     now: Offset,
@@ -211,10 +222,38 @@ fn note_since(
             }
         }
         episodes.retain(|it| it.counts_from <= it.until);
-        episodes.drain(..episodes.len().saturating_sub(REMEMBERED));
-        OVERLOADS.put(db, bottleneck, &episodes);
+        save(db, me, *bottleneck, episodes)?;
     }
     Ok(())
+}
+
+/// An instruction's end is recorded. A refusal is not, so what decides its code is never forgotten.
+fn save(
+    db: &mut Transaction,
+    me: MemberId,
+    bottleneck: Bottleneck,
+    mut episodes: VecDeque<Episode>,
+) -> Result<(), StoreError> {
+    for old in episodes.drain(..episodes.len().saturating_sub(REMEMBERED)) {
+        // An earlier one that ends no sooner covers all of this one.
+        if own_bottlenecks(me).any(|it| it == bottleneck)
+            && first_past(db, bottleneck, old.until)?.is_none()
+        {
+            PAST_OVERLOADS.put(db, &(bottleneck, old.until), &old);
+        }
+    }
+    OVERLOADS.put(db, &bottleneck, &episodes);
+    Ok(())
+}
+
+/// Of those that end no sooner than that offset.
+fn first_past(
+    db: &dyn Read,
+    bottleneck: Bottleneck,
+    offset: Offset,
+) -> Result<Option<Episode>, StoreError> {
+    let first = PAST_OVERLOADS.resume(db, &bottleneck, Some(&(bottleneck, offset))).next();
+    Ok(first.transpose()?.map(|(_, episode)| episode))
 }
 
 /// If one of these counted at that offset, about when the earliest began.
@@ -225,7 +264,11 @@ fn began(
 ) -> Result<Option<Offset>, StoreError> {
     let mut beginnings = Vec::new();
     for bottleneck in bottlenecks {
-        let mut episodes = OVERLOADS.get(db, &bottleneck)?.unwrap_or_default().into_iter();
+        let latest = OVERLOADS.get(db, &bottleneck)?.unwrap_or_default();
+        // A row is full before any goes from it. It shrinks only by a withdrawal of its last.
+        let has_past = latest.len() >= REMEMBERED / 2;
+        let past = if has_past { first_past(db, bottleneck, offset)? } else { None };
+        let mut episodes = past.into_iter().chain(latest);
         let episode = episodes.find(|it| (it.counts_from..=it.until).contains(&offset));
         // When the whole ledger is starved, its first signs are as late as any report.
         let is_prompt = matches!(bottleneck, Bottleneck::Onset(it) if it != MemberId::SEQUENCER);
@@ -239,11 +282,15 @@ fn overloads_of(member: MemberId) -> [Bottleneck; 2] {
     [Bottleneck::Member(member), Bottleneck::Onset(member)]
 }
 
+/// All that could keep this node's sends out of the log.
+fn own_bottlenecks(me: MemberId) -> impl Iterator<Item = Bottleneck> {
+    [me, MemberId::SEQUENCER].into_iter().flat_map(overloads_of).chain([Bottleneck::Admission])
+}
+
 /// What has become of a trade that was not in the log by that offset, its expiry or settle-by time.
 /// Nothing is known of such a trade, so all counts that could have kept this node's sends out.
 pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState, StoreError> {
-    let members = [me, MemberId::SEQUENCER].into_iter().flat_map(overloads_of);
-    let began = began(db, members.chain([Bottleneck::Admission]), offset)?;
+    let began = began(db, own_bottlenecks(me), offset)?;
     Ok(if began.is_some() { TradeState::Overloaded } else { TradeState::Refused })
 }
 

@@ -118,6 +118,8 @@ pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
 pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
 /// The latest spans of time in which the node met overload, by where it was.
 pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
+/// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.
+pub const PAST_OVERLOADS: Table<(Bottleneck, Offset), Episode> = Table::new(b'O');
 /// The open instructions, the allegements and the contributions, by their last offset.
 pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
 /// The leaky bucket that spreads out expiries which fall due together.

@@ -236,7 +236,9 @@ impl Key for Bottleneck {
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
-        decode(std::mem::take(bytes)).ok()
+        let bottleneck;
+        (bottleneck, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(bottleneck)
     }
 }
 

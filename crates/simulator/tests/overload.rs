@@ -389,3 +389,22 @@ fn attempts_that_a_silence_or_a_pace_has_held_back_go_oldest_first() {
     let tried_at = |name: &String| stage.instruction("c", name).unwrap().attempts[0].requested_at;
     assert!(names.iter().map(tried_at).is_sorted());
 }
+
+/// Bug 661. The log stands still for a hiccup, or for a lasting overload.
+#[test]
+fn the_code_of_a_refusal_stays_the_same_however_many_overloads_follow() {
+    for (marked, stalled) in [(member("a"), STEP), (MemberId::SEQUENCER, STEP * 200)] {
+        let (mut stage, mut expected) = (funded(), Vec::new());
+        for _ in 0..200 {
+            expected.push((stage.now(), TradeState::Refused));
+            stage.stall_and_mark(stage.now().plus(stalled), &[marked], "a");
+            expected.push((stage.now(), TradeState::Overloaded));
+            stage.pass_to(stage.now().plus(Duration::from_secs(10)));
+        }
+        stage.restart("a", stage.disk("a"));
+        for (end, state) in expected {
+            let told = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/t"), Some(end)));
+            assert_eq!(told.unwrap().state, state, "{end}");
+        }
+    }
+}

@@ -63,7 +63,7 @@ impl Step<'_> {
                     self.on_word(key, to, *word, delivery.timestamp)?;
                 }
                 Notice::Overload(reports) if delivery.sender == self.context.me() => {
-                    overload::note(&mut self.db, reports, delivery.timestamp)?;
+                    overload::note(&mut self.db, delivery.sender, reports, delivery.timestamp)?;
                 }
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {

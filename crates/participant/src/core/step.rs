@@ -69,7 +69,7 @@ impl Step<'_> {
             // It speaks for the time since the entry before it, so it comes ahead of what ends in that time.
             if let Some(mark) = OverloadMark::of(delivery) {
                 self.pass_time(|alarm| alarm <= mark.after && alarm < delivery.timestamp)?;
-                overload::note_mark(&mut self.db, &mark, delivery.timestamp)?;
+                overload::note_mark(&mut self.db, self.context.me(), &mark, delivery.timestamp)?;
             }
             // A verdict at the very deadline is in time.
             self.pass_time(|alarm| alarm < delivery.timestamp)?;
