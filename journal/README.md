@@ -234,6 +234,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 377: [a replica's old machine made the object store look like an older copy](377-an-old-machine-made-the-store-look-old.md)
 - 680: [a backup that was under way as new keys were made got no voucher](680-a-backup-under-way-got-no-voucher.md)
+- 681: [a backup that had been given up was named as the anchor](681-an-abandoned-backup-as-the-anchor.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use store::{LsmStore, StoreError};
-use stream::{Promise, Timestamp};
+use stream::{Abandoned, Promise, Timestamp};
 
 use crate::anchor::Anchors;
 use crate::hold::Twins;
@@ -52,6 +52,8 @@ pub struct Keeper {
     lapse: Duration,
     /// `None` until the replica's backups have been listed.
     anchors: Option<Anchors>,
+    /// The histories whose backups that listing left out.
+    abandoned: Vec<Abandoned>,
     archived_through: Timestamp,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
@@ -70,13 +72,15 @@ impl Keeper {
             twins: Twins::default(),
             lapse,
             anchors: None,
+            abandoned: Vec::new(),
             archived_through: Timestamp::ZERO,
             ceiling: None,
             has_failed: false,
         }
     }
 
-    /// Before each turn: how far the sequencers' archive reaches.
+    /// Before each turn: how far the sequencers' archive reaches. It is only for a node that has caught up,
+    /// since any other may not know that one of its backups has been abandoned, and would name that as its anchor.
     pub fn follow_log(&mut self, archived_through: Timestamp) {
         self.archived_through = archived_through;
     }
@@ -176,9 +180,10 @@ impl Keeper {
             self.has_failed = false;
         }
         let anchors = match &mut self.anchors {
-            Some(anchors) => anchors,
-            none => none.insert(Anchors::among(own_backups(vault, store).await?)),
+            Some(anchors) if self.abandoned == vault.abandoned => anchors,
+            outdated => outdated.insert(Anchors::among(own_backups(vault, store).await?)),
         };
+        self.abandoned.clone_from(&vault.abandoned);
         anchors.advance(self.archived_through);
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.ceiling = ceiling;

@@ -78,7 +78,7 @@ pub struct Vault {
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
-    abandoned: Vec<Abandoned>,
+    pub(crate) abandoned: Vec<Abandoned>,
 }
 
 impl Vault {

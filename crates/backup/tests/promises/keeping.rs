@@ -413,6 +413,30 @@ fn a_replica_learns_of_a_twins_new_period_however_many_backups_it_has_taken_sinc
     }
 }
 
+/// Bug 681. The node lists its backups before the sequencer has told it what was given up.
+#[test]
+fn a_backup_of_an_abandoned_history_is_never_named_as_the_anchor() {
+    for backs_up_first in [false, true] {
+        let (objects, mut lost, _) = twins();
+        lost.work(3).unwrap();
+        let mut replica = Replica::new(&objects, 0);
+        replica.archived_through = Timestamp::ZERO;
+        if backs_up_first {
+            replica.work(9).unwrap();
+            replica.restart();
+        }
+        replica.work(0).unwrap();
+        let range = stream::Abandoned { after: Timestamp(2), before: Timestamp(5) };
+        replica.node.vault = replica.node.vault.clone().without(&[range]);
+        replica.archived_through = Timestamp(5);
+        replica.work(9).unwrap();
+        assert_eq!(replica.anchor, 0, "{backs_up_first}");
+        replica.archived_through = Timestamp(9);
+        replica.work(0).unwrap();
+        assert_eq!(replica.anchor, 9, "{backs_up_first}");
+    }
+}
+
 /// Bug 680. The seed is added at the last moment at which the disk names only the first backup.
 #[test]
 fn a_backup_that_is_under_way_as_new_keys_are_made_is_vouched_for_before_it_is_promised() {

@@ -195,13 +195,13 @@ async fn back_up(
     loop {
         if shared.is_serving() {
             keeper.note_caught_up();
+            keeper.follow_log(serving.link.archived_through());
         }
         // It is read before the flush, so that the backup is at least as late as it is.
         let Context { keyring, abandoned, .. } = serving.state.context();
         if !keeper.is_midway() {
             decided_through = reports.send()?;
         }
-        keeper.follow_log(serving.link.archived_through());
         let step = async {
             if vault.is_err() {
                 vault = open_vault(config, keyring.keychain()).await;

@@ -434,7 +434,10 @@ impl ParticipantNode {
                     self.disk.note_report();
                     reading.link.synced(env, decided_through);
                 }
-                keeper.follow_log(reading.link.archived_through());
+                if reading.core.has_caught_up() {
+                    keeper.note_caught_up();
+                    keeper.follow_log(reading.link.archived_through());
+                }
                 let (store, now) = (reading.store.clone(), env.now());
                 let Context { keyring, abandoned, .. } = reading.core.context();
                 let (added, keyring) = (self.added_keys.clone(), keyring.clone());
