@@ -4,7 +4,7 @@ The storm in `sequencer/src/tests/aftershocks.rs` avoided or excused three thing
 
 - **A wrong clock where old disks go on unnoticed.** That is bugs [139](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md) and [244](244-a-fork-leaves-a-foreign-segment.md). Some 2,500 seeds with such clocks did not show them.
 - **`SEQUENCER_REPLACED` among five.** That is bug [243](243-a-retirement-that-comes-back-ends-replicas.md), which is fixed, and the storm no longer excuses it.
-- **An object store that is swapped in the middle of an order.** The author saw `ARCHIVE_FAILING` stay for good. That has not been reproduced, so it has no test and no number, and it may still be there or have been 244.
+- **An object store that is swapped in the middle of an order.** The author saw `ARCHIVE_FAILING` stay for good. A case with that end has since been built by hand, and is fixed as [bug 620](620-a-swapped-store-stops-the-archive.md). What the author saw may have been that or 244.
   It did not show in some 600 seeds with swaps, nor in some 190 cases built by hand, except in two ways that have a remedy. A store that has missed writes is refused as an older copy until it is labelled.
   And a replica that has halted again keeps the alarm of its last upload until the next order.
 

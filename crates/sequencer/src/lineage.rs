@@ -4,7 +4,6 @@
 //! ended by its offset. It holds because an epoch has a random id and one author, whose entries are
 //! one unbroken run. The list is kept for ever, so the answer does not depend on what has been pruned.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -65,9 +64,10 @@ impl Lineage {
             && !other.has_resumption(resumed)
     }
 
-    /// Whether a history that has been given up may have had a segment that begins in `span`.
-    pub fn may_have_given_up(&self, span: &Range<Timestamp>) -> bool {
-        resumptions(&self.epochs).iter().any(|it| it.lost_after < span.end && span.start < it.at)
+    /// Whether a history that has been given up may have had a segment that begins at `time` or later. It
+    /// may have left this log before the order's offset, if it had no commit of its own until after that.
+    pub fn may_have_given_up(&self, time: Timestamp) -> bool {
+        resumptions(&self.epochs).last().is_some_and(|last| time < last.at)
     }
 
     /// Whether the log has passed `timestamp`, and by another way than through this epoch.

@@ -191,7 +191,7 @@ impl Archive<'_> {
         end: &Base,
     ) -> Result<(), Error> {
         let span = segment.after().offset()..segment.through().offset;
-        if !self.lineage.may_have_given_up(&span) {
+        if !self.lineage.may_have_given_up(span.start) {
             return Ok(());
         }
         // It is then this replica's order that was void, and the archive holds the true log.

@@ -377,6 +377,34 @@ fn the_archive_works_again_after_a_fork_with_a_slow_clock() {
     }
 }
 
+/// Bug 620. The real disks are resumed beside their own store, and that of a later branch then takes its place.
+#[test]
+fn the_archive_works_again_after_the_store_is_swapped_in_the_middle_of_an_order() {
+    let (mut world, member) = running(3, SMALL);
+    let (copies, copy) = (copy_disks(&world), world.store.fork());
+    (0..2).for_each(|it| world.say(member, &format!("{it} {}", "x".repeat(SMALL.segment_bytes))));
+    world.run_ms(1500);
+    world.members[member].is_frozen = true;
+    let (mut real, own) = (copy_disks(&world), std::mem::replace(&mut world.store, copy));
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, &"y".repeat(SMALL.segment_bytes));
+    world.run_ms(1500);
+    world.members[latecomer].is_frozen = true;
+
+    let other = std::mem::replace(&mut world.store, own);
+    real[1..].fill_with(FakeDisk::default);
+    roll_back(&mut world, &real, 0..3);
+    stays_halted(&mut world);
+    world.resume_log();
+    world.store = other;
+    world.label_store(1);
+    world.run_ms(30_000);
+    let leader = world.leader();
+    assert_eq!(world.health(leader).alarms.get("ARCHIVE_FAILING"), None);
+    assert_eq!(world.whole_log().len(), 5);
+}
+
 /// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
 #[test]
 fn old_disks_that_bring_a_retirement_back_end_no_replica() {
