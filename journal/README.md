@@ -316,3 +316,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
 - 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)
 - 620: [an object store that was swapped in the middle of an order stopped the archive](620-a-swapped-store-stops-the-archive.md)
+- 621: [a fork with a slow clock undid revocations](621-a-fork-with-a-slow-clock-undid-revocations.md)

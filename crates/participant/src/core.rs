@@ -320,7 +320,7 @@ impl Participant {
         self.has_caught_up = false;
     }
 
-    /// Gives it the retractions that the replica had read in abandoned history. Those after `whole_after` are all there.
+    /// Gives it the retractions that the replica has kept, of which it repeats those of an abandoned history. Those after `whole_after` are all there.
     pub fn repeat(&mut self, lost: BTreeSet<Retraction>, whole_after: Offset) {
         self.repetitions.set(lost, whole_after);
     }

@@ -194,7 +194,16 @@ pub fn resumptions(epochs: &[Epoch]) -> Vec<Resumed> {
     epochs.iter().filter_map(|epoch| epoch.resumption).collect()
 }
 
+/// In order. If an order's offset lies within an epoch, the log has used the offsets that follow it. Its range is
+/// then empty, and only tells members from where they must account for what was lost.
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {
     let after_losses = epochs.iter().filter(|epoch| epoch.follows_loss);
-    after_losses.map(|epoch| Abandoned { after: epoch.after, before: epoch.first }).collect()
+    let mut ranges =
+        Vec::from_iter(after_losses.map(|it| Abandoned { after: it.after, before: it.first }));
+    for Resumed { lost_after: after, .. } in resumptions(epochs) {
+        if let Err(at) = ranges.binary_search_by_key(&after, |it| it.after) {
+            ranges.insert(at, Abandoned { after, before: Timestamp(after.0 + 1) });
+        }
+    }
+    ranges
 }

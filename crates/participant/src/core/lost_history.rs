@@ -98,9 +98,12 @@ impl Accounting {
         self.open.is_empty()
     }
 
-    /// Whether a retraction of that offset has yet to be made again.
+    /// Whether a retraction of that offset has yet to be made again. One between two ranges may be lost too,
+    /// since a slow clock lets both branches of a fork use the same offsets.
     pub fn needs(&self, at: Offset) -> bool {
-        !self.is_over() && (self.is_withdrawing_all || self.open.iter().any(|it| it.contains(at)))
+        let is_among_them =
+            self.open.iter().any(|it| it.after < at) && self.open.iter().any(|it| at < it.before);
+        is_among_them || (self.is_withdrawing_all && !self.is_over())
     }
 
     /// True once, when it turns out that everything must be withdrawn. Its records are whole after `whole_after`.

@@ -134,8 +134,7 @@ impl Feed {
     fn hand_over_retractions(&mut self) -> Result<(), Stop> {
         let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
         let Some(found) = found else { return Ok(()) };
-        let (whole_after, mut known) = found.with(&self.journal)?;
-        known.retain(|it| self.core.context().check_not_abandoned(it.at).is_err());
+        let (whole_after, known) = found.with(&self.journal)?;
         self.core.repeat(known, whole_after);
         self.awaits_mirror = false;
         Ok(())

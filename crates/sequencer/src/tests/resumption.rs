@@ -347,6 +347,8 @@ fn an_order_after_a_fork_with_a_slow_clock_gives_up_nothing_that_both_branches_h
         assert!(matches!(told, Some(StreamError::Abandoned(it)) if it.after == lost_after));
         world.members[latecomer].is_frozen = true;
         assert!(world.whole_log().contains(&"real".to_owned()));
+        let listed = &world.members.last().unwrap().abandoned;
+        assert_eq!(listed[0].after, lost_after, "bug 621: members do not account for that branch");
     }
 }
 

@@ -247,6 +247,27 @@ fn a_request_from_before_the_last_account_is_approved_only_if_no_replica_had_any
     }
 }
 
+/// Bug 621. A slow clock has had the log that is kept use the offsets of the lost branch, so no range has them.
+#[test]
+fn a_revocation_is_made_again_though_the_resumed_log_has_used_its_offset() {
+    let (mut scene, Abandoned { before: after, .. }) = after_a_loss(1);
+    let (mut lost, mut reader, before) = (scene.stage.fork(), copy_of_a(&scene), mandates(&scene));
+    lost.pass_to(after.plus(Duration::from_secs(1)));
+    lost.revoke("a", "mallory");
+    let retractions = read_from(&mut reader, &lost).retractions;
+    wait(&mut scene);
+    let ranges = [after, scene.stage.now()]
+        .map(|after| Abandoned { after, before: after.plus(Duration::from_micros(1)) });
+    wait(&mut scene);
+
+    let mut core = copy_of_a(&scene);
+    core.account_for(ranges.into(), 0);
+    core.repeat(retractions.into_iter().collect(), after);
+    core.on_head(scene.stage.now());
+    assert!(run_for(10, &mut core, &mut scene));
+    assert_eq!(mandates(&scene), before - 1);
+}
+
 #[test]
 fn a_replica_whose_twin_gives_no_account_of_a_lost_history_withdraws_everything() {
     let (mut scene, range) = after_a_loss(2);
