@@ -1,9 +1,15 @@
-# Bug 551: a disk that turns up ends another replica
+# Bug 551: a disk that turned up ended another replica
 
-**This bug is open.**
+**How it showed.** In seed 58070000786 of the simulator, two of three sequencers came back on copies that were a second old, and the log went on, as no witness was left. Twelve seconds later one of the real disks was put back, and the leader ended with `LOG_FORKED`.
 
-**How it shows.** In seed 58070000786 of the simulator, two of three sequencers come back on copies that are a second old, and the log goes on with no order from an operator. Twelve seconds later one of the real disks is put back, and the replica that had been leading ends with `LOG_FORKED`.
+**What caused it.** The lost history had held an election, and the old disks held theirs for the same term. So the two logs had different entries under the same ids, which Raft rules out. The leader took that for proof that its own machine had run on from a snapshot.
+If the lost history had held more elections, its disk outranked the log that had gone on, and halted it.
 
-**What causes it.** That is not known, and nor is whether commits would then be lost. It was found after the nodes' code had been frozen for its last check, and no fix was tried.
+**How it was fixed.** A candidate that is in doubt, or has heard that a voter is, skips the terms that a lost history can have used: 64, and one more for every 10 ms since the end of its log, by the median of the clocks.
+A disk that turns up is then behind, and is refilled like any other, as it already was if the lost history had held no election.
 
-**Which test shows it.** `a_disk_that_turns_up_after_old_disks_have_gone_on_ends_no_other_replica`, in `simulator/tests/seeds.rs`, is expected to fail.
+A first attempt went by the candidate's own clock. In 3 of 1,400 storms a fast one then left marks with a higher term than a later order's, and the log halted again after every order. So an order's term is now also above every mark.
+
+**Which tests show it.** `a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_refilled_and_harms_no_other`, in `sequencer/src/tests/put_back.rs`, failed before the fix. So did the seed, which `simulator/tests/seeds.rs` still runs.
+
+**What it cost.** Terms are larger, and so take up to three bytes more in a message between replicas. A real disk that is put back just after old ones have held an election no longer wins by its term, so the log may halt for an order that gives up nothing.

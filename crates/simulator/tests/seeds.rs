@@ -358,12 +358,10 @@ fn the_log_goes_on_after_a_leader_has_lost_entries_that_it_alone_had_synced() {
     exercising(LONE_LEADER_SEEDS, 30, &[(Group::Faults, Fault::LoneLeader.name())]);
 }
 
-/// These two stand for their runs only until the dice shift. Then find another seed of their kind.
+/// These two stand for the runs of bugs 551 and 552 only until the dice shift. The sequencer has directed tests.
 #[test]
-#[should_panic(expected = "known issue 551")]
 fn a_disk_that_turns_up_after_old_disks_have_gone_on_ends_no_other_replica() {
-    let failures = sweep(&[58_070_000_786], NonZeroUsize::MIN, |_| {}).failures;
-    assert!(failures.is_empty(), "known issue 551: {failures:?}");
+    passing([58_070_000_786], 1);
 }
 
 #[test]

@@ -72,6 +72,11 @@ impl Doubt {
         self.replicas[self.own].is_in_doubt
     }
 
+    /// Whether this replica is in doubt, or has heard that another is.
+    pub fn is_shared_by_any(&self) -> bool {
+        self.replicas.iter().any(|it| it.is_in_doubt)
+    }
+
     /// Whether the log may be shown to readers, and by a leader added to.
     pub fn is_assured(&self) -> bool {
         self.is_assured

@@ -14,7 +14,8 @@
 use std::time::Duration;
 
 use raft::INVALID_ID;
-use raft::eraftpb::Snapshot;
+use raft::eraftpb::MessageType::MsgRequestVote;
+use raft::eraftpb::{Message, Snapshot};
 use shell::NodeError;
 use stream::Timestamp;
 
@@ -26,10 +27,12 @@ use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
-use crate::{Now, Output, Write};
+use crate::{Now, Output, TICK, Write};
 
 /// In a peer's silence. One that has halted asks three times as often.
 const ANSWER_LASTS: Duration = Duration::from_millis(300);
+/// In case the clocks are slow.
+const LEAST_TERMS_SKIPPED: u64 = 64;
 
 impl Consensus {
     fn report(&self, now: Duration) -> Report {
@@ -313,6 +316,22 @@ impl Consensus {
         Err(NodeError::permanent("LOG_ABANDONED", message))
     }
 
+    /// For a candidate that has yet to canvass. If most disks may be old, a lost history may have used the
+    /// next terms, and Raft would take its entries for the same as new ones, or prefer them. So the term
+    /// moves on by more than that history can have, which is one for each tick from the log's end until `time`.
+    pub fn skip_lost_terms(&mut self, time: impl FnOnce() -> Timestamp) {
+        let next = self.term();
+        let is_canvass = |it: &Message| it.msg_type == MsgRequestVote && it.term == next;
+        if !self.doubt.is_shared_by_any() || !self.node.raft.msgs.iter().any(is_canvass) {
+            return;
+        }
+        let (last, stamp) = self.stamped_at(u64::MAX);
+        let ticks = time().since(stamp.position.offset).as_micros() / TICK.as_micros();
+        let term = next.max(last.term + LEAST_TERMS_SKIPPED + ticks as u64);
+        self.node.raft.term = term;
+        self.node.raft.msgs.iter_mut().filter(|it| is_canvass(it)).for_each(|it| it.term = term);
+    }
+
     fn adopt(&mut self, heard: u64) {
         let raft = &mut self.node.raft;
         raft.become_follower(heard.max(raft.term), INVALID_ID);
@@ -468,8 +487,9 @@ impl Consensus {
         let survey = self.halt().expect("only a halted replica is resumed");
         assert!(survey.is_frozen() && survey.best() == self.seat.replica);
         // Lost disks may turn up again, with terms that no survivor has heard of. The `time` in
-        // milliseconds is above them all.
-        let term = (survey.term().max(self.node.raft.term) + 1).max(time.0 / 1000);
+        // milliseconds is above them all, unless most clocks have been wrong. Marks may outlast such a disk.
+        let marked = self.marks.all().max().unwrap_or_default().max(self.committed_before_start);
+        let term = (survey.term().max(self.term()).max(marked.term) + 1).max(time.0 / 1000);
         let last_index = survey.last_index();
         self.node.raft.become_follower(term, INVALID_ID);
         let (mut after, mut previous) = self.stamped_at(kept.index);

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use stream::wire::{Request, Resumption};
 
-use super::lost_disks::stays_halted;
+use super::lost_disks::{running, stays_halted};
 use super::old_disks::{copy_disks, roll_back, running_with_two_members};
 use super::world::World;
+use crate::Retention;
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
 #[test]
@@ -104,4 +105,31 @@ fn no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back() {
     }
     roll_back(&mut world, &real, 1..2);
     assert!(world.resume_log() >= paid);
+}
+
+/// Bug 551. The lost history had so many elections, and no witness is left of it.
+#[test]
+fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_refilled_and_harms_no_other() {
+    for (elections, turns_up) in [1, 3].into_iter().flat_map(|it| (0..3).map(move |at| (it, at))) {
+        let (mut world, member) = running(3, Retention::default());
+        let (copies, copy) = (copy_disks(&world), world.store.fork());
+        for _ in 0..elections {
+            let leader = world.leader();
+            world.restart(leader, |_, _| {});
+            world.all_ready();
+        }
+        world.say(member, "lost");
+        world.run_ms(1500);
+        world.members[member].is_frozen = true;
+        let real = copy_disks(&world);
+        world.store = copy;
+        roll_back(&mut world, &copies, 0..3);
+        let latecomer = world.join_from_the_beginning(3, 0);
+        world.say(latecomer, "forked");
+        world.run_ms(12_000);
+
+        roll_back(&mut world, &real, turns_up..turns_up + 1);
+        world.all_ready();
+        assert_eq!(world.whole_log(), ["founding", "ready", "forked", "end"]);
+    }
 }
