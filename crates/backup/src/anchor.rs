@@ -6,68 +6,141 @@
 //! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
 //! A replica that starts cannot know which one it last named, so it pins all that may be.
 //!
+//! The writer scrubs only the newest backup, and the disk cannot mend an older one. So an older one takes the
+//! anchor's place only once its catalog has been read back, and every part that the newest has given up.
+//!
 //! The anchor may lag behind the newest backup within the archive. That is pinned too, since a twin that
 //! lacks room gives up its own anchor for it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use object_store::Error;
+use store::lsm::{Run, Table};
 use stream::Timestamp;
 
-#[derive(Clone, Copy, Default)]
-struct Backup {
-    offset: Timestamp,
+use crate::names::Name;
+use crate::{Damage, Vault, retention};
+
+/// Of a backup that is to be the anchor, so that no backup waits long for the reading.
+const CANDIDATE_BYTES_AT_ONCE: u64 = 64 << 20;
+/// Of the anchor itself, which is read over and over, one part at a time.
+const ANCHOR_BYTES_AT_ONCE: u64 = 1;
+
+#[derive(Clone, Copy)]
+pub struct Backup {
+    pub name: Name,
     /// It needs the log after this.
-    covers: Timestamp,
+    pub covers: Timestamp,
 }
 
 pub struct Anchors {
-    present: Backup,
+    present: Option<Backup>,
     /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
     candidates: VecDeque<Backup>,
     newest_within: Timestamp,
     /// The offset of each backup beyond the archive, oldest first.
     beyond: VecDeque<Timestamp>,
+    /// The backup that is being read back, and the tables that are still to be read.
+    reading: Option<(Name, Vec<Table>)>,
+    /// The last that has been met since the keeper asked.
+    pub damage: Option<Damage>,
 }
 
 impl Anchors {
-    /// Each of the `backups` is its offset, and the offset after which it needs the log.
-    pub fn among(mut backups: Vec<(Timestamp, Timestamp)>) -> Self {
-        backups.sort_unstable();
+    pub fn among(mut backups: Vec<Backup>) -> Self {
+        backups.sort_unstable_by_key(|it| (it.name.offset, it.covers));
         Self {
-            present: Backup::default(),
-            candidates: backups.iter().map(|&(offset, covers)| Backup { offset, covers }).collect(),
+            present: None,
             newest_within: Timestamp::ZERO,
-            beyond: backups.iter().map(|(offset, _)| *offset).collect(),
+            beyond: backups.iter().map(|it| it.name.offset).collect(),
+            candidates: backups.into(),
+            reading: None,
+            damage: None,
         }
     }
 
-    pub fn advance(&mut self, archived_through: Timestamp) {
-        let within = self.candidates.partition_point(|it| it.offset <= archived_through);
-        self.present = self.candidates.drain(..within).next_back().unwrap_or(self.present);
+    /// `tip` is the newest backup, and `scrubbed` has the runs that the writer looks after.
+    pub async fn advance(
+        &mut self,
+        vault: &Vault,
+        archived_through: Timestamp,
+        tip: Option<Name>,
+        scrubbed: &[Run],
+    ) -> Result<(), Error> {
         let within = self.beyond.partition_point(|offset| *offset <= archived_through);
         self.newest_within = self.beyond.drain(..within).next_back().unwrap_or(self.newest_within);
+        let is_within = |it: &Backup| it.name.offset <= archived_through;
+        while let Some(place) = self.candidates.iter().rposition(is_within) {
+            let name = self.candidates[place].name;
+            match self.read_on(vault, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
+                Ok(()) if self.reading.is_some() => {}
+                Ok(()) => self.present = self.candidates.drain(..=place).next_back(),
+                Err(damage) => {
+                    self.damage = Some(damage);
+                    self.candidates.remove(place);
+                    continue;
+                }
+            }
+            return Ok(());
+        }
+        // A damaged anchor stays, since the object may be put back, and the log no longer reaches an earlier one.
+        if let Some(name) = self.present.map(|it| it.name).filter(|it| Some(*it) != tip)
+            && let Err(damage) = self.read_on(vault, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?
+        {
+            self.damage = Some(damage);
+        }
+        Ok(())
+    }
+
+    /// Reads about this much more of the backup.
+    async fn read_on(
+        &mut self,
+        vault: &Vault,
+        name: Name,
+        scrubbed: &[Run],
+        mut bytes: u64,
+    ) -> Result<Result<(), Damage>, Error> {
+        let mut due = match self.reading.take() {
+            Some((read, due)) if read == name => due,
+            _ => match vault.get(&name, scrubbed).await? {
+                Ok(runs) => tables_only_in(&runs, scrubbed),
+                // A share that is not mounted lacks every object.
+                Err(damage) => return vault.check().await.map(|_| Err(damage)),
+            },
+        };
+        while let Some(table) = due.pop_if(|_| bytes > 0) {
+            if let Err(damage) = vault.get_part(name.replica, &table).await? {
+                return vault.check().await.map(|_| Err(damage));
+            }
+            bytes = bytes.saturating_sub(table.bytes());
+        }
+        self.reading = (!due.is_empty()).then_some((name, due));
+        Ok(Ok(()))
     }
 
     /// Takes note of the newest backup, and returns how far the anchor covers the log.
-    pub fn backed_up(
-        &mut self,
-        offset: Timestamp,
-        covers: Timestamp,
-        archived_through: Timestamp,
-    ) -> Timestamp {
+    pub fn backed_up(&mut self, newest: Backup, archived_through: Timestamp) -> Timestamp {
+        let offset = newest.name.offset;
         if self.beyond.back().is_none_or(|last| *last < offset) {
             self.beyond.push_back(offset);
         }
         if offset <= archived_through {
-            (self.present, self.candidates) = (Backup { offset, covers }, VecDeque::new());
+            (self.present, self.candidates) = (Some(newest), VecDeque::new());
         } else if self.candidates.is_empty() {
-            self.candidates.push_back(Backup { offset, covers });
+            self.candidates.push_back(newest);
         }
-        self.present.covers
+        self.present.map_or(Timestamp::ZERO, |it| it.covers)
     }
 
     pub fn pinned(&self) -> Vec<Timestamp> {
-        let anchors = self.candidates.iter().chain([&self.present]).map(|it| it.offset);
+        let anchors = self.candidates.iter().chain(&self.present).map(|it| it.name.offset);
         anchors.chain([self.newest_within]).collect()
     }
+}
+
+fn tables_only_in(runs: &[Run], others: &[Run]) -> Vec<Table> {
+    let shared = retention::without(others, runs).flat_map(Run::files).map(Table::hash);
+    let shared = BTreeSet::from_iter(shared);
+    let tables = retention::without(runs, others).flat_map(|run| run.tables.iter());
+    tables.filter(|it| !shared.contains(&it.hash())).cloned().collect()
 }

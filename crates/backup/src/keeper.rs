@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream::iter};
 use store::{LsmStore, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 
-use crate::anchor::Anchors;
+use crate::anchor::{Anchors, Backup};
 use crate::hold::Twins;
 use crate::names::Name;
-use crate::{Advanced, BackupError, Limits, Vault, Writer, progress};
+use crate::{Advanced, BackupError, Damage, Limits, Vault, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.
 pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
@@ -95,6 +95,12 @@ impl Keeper {
         self.ceiling.is_some()
     }
 
+    /// What has been found since the last call in the anchor, or in a backup that was to be the next. No promise
+    /// of the newest backup rests on those.
+    pub fn take_older_damage(&mut self) -> Option<Damage> {
+        self.anchors.as_mut()?.damage.take()
+    }
+
     /// `vault` is an error while the object store cannot even be opened. `now` never goes back.
     /// A backup of the store as it is now needs the log after `ceiling`, so no more is promised.
     pub async fn take_turn(
@@ -105,6 +111,7 @@ impl Keeper {
         ceiling: Timestamp,
     ) -> Result<Turn, StoreError> {
         // A backup that takes several turns holds the store as it was at the first.
+        let is_midway = self.is_midway();
         let ceiling = self.ceiling.take().unwrap_or(ceiling);
         let failing = |why| format!("backups are not being taken ({why})");
         let why = match vault {
@@ -112,7 +119,7 @@ impl Keeper {
                 self.twins = Twins::default();
                 why
             }
-            Ok(vault) => match self.try_turn(now, vault, store, ceiling).await {
+            Ok(vault) => match self.try_turn(now, vault, store, ceiling, is_midway).await {
                 Ok(turn) => return Ok(turn),
                 Err(BackupError::Store(error)) => return Err(error),
                 Err(BackupError::Objects(error)) => {
@@ -150,20 +157,15 @@ impl Keeper {
         }
         let held = self.look_for_holds(now, vault).await?;
         let last = self.writer.fall_back(vault, store, self.archived_through).await?;
-        Ok(last.map(|(through, ceiling)| (through, self.promise(through, ceiling, held))))
+        Ok(last.map(|(tip, ceiling)| (tip.offset, self.promise(tip, ceiling, held))))
     }
 
     /// For the newest backup, which has been seen in this turn.
-    fn promise(
-        &mut self,
-        through: Timestamp,
-        ceiling: Timestamp,
-        held: Option<Timestamp>,
-    ) -> Promise {
-        let covered = through.min(ceiling);
+    fn promise(&mut self, name: Name, ceiling: Timestamp, held: Option<Timestamp>) -> Promise {
+        let covers = name.offset.min(ceiling);
         let anchors = self.anchors.as_mut().expect("they are listed before the writer advances");
-        let anchor = anchors.backed_up(through, covered, self.archived_through);
-        let covered = held.unwrap_or(covered).min(covered);
+        let anchor = anchors.backed_up(Backup { name, covers }, self.archived_through);
+        let covered = held.unwrap_or(covers).min(covers);
         Promise { through: covered, anchor: anchor.min(covered) }
     }
 
@@ -173,6 +175,7 @@ impl Keeper {
         vault: &Vault,
         store: &LsmStore,
         ceiling: Timestamp,
+        is_midway: bool,
     ) -> Result<Turn, BackupError> {
         // The writer tidies after a failure, and must know whether a twin needs the old backups.
         if self.has_failed {
@@ -184,7 +187,10 @@ impl Keeper {
             outdated => outdated.insert(Anchors::among(own_backups(vault, store).await?)),
         };
         self.abandoned.clone_from(&vault.abandoned);
-        anchors.advance(self.archived_through);
+        if !is_midway {
+            let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(store));
+            anchors.advance(vault, self.archived_through, tip, &scrubbed).await?;
+        }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.ceiling = ceiling;
         match self.writer.advance(vault, store).await? {
@@ -195,7 +201,8 @@ impl Keeper {
             Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
                 let held = self.look_for_holds(now, vault).await?;
-                let promise = self.promise(through, ceiling, held);
+                let tip = progress::tip(store)?.filter(|it| it.replica == vault.replica);
+                let promise = tip.map(|tip| self.promise(tip, ceiling, held)).unwrap_or_default();
                 Ok(Turn::BackedUp { through, promise })
             }
         }
@@ -218,17 +225,17 @@ impl Keeper {
     }
 }
 
-/// The offset and the ceiling of each of the replica's backups, up to the one that `store` was last at. Later ones may hold a
+/// The replica's backups, up to the one that `store` was last at. Later ones may hold a
 /// history that has been given up.
 async fn own_backups(
     vault: &Vault,
     store: &LsmStore,
-) -> Result<Vec<(Timestamp, Timestamp)>, BackupError> {
+) -> Result<Vec<Backup>, BackupError> {
     let last = progress::tip(store)?.map_or(Timestamp::MAX, |tip| tip.offset);
     vault.check().await?;
     let names = vault.catalogs().await?;
     let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
-    let read = |name: Name| async move { vault.ceiling(&name).await.map(|it| (name.offset, it)) };
+    let read = |name: Name| async move { vault.ceiling(&name).await.map(|covers| Backup { name, covers }) };
     let backups = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
     // An empty mount point has no backups either.
     vault.check_label().await?;

@@ -150,14 +150,20 @@ impl Writer {
         advanced
     }
 
+    /// Those of the last backup, or if it has yet to read that, those of the store.
+    pub(crate) fn runs_in_use(&self, store: &LsmStore) -> Vec<Run> {
+        let local = || store.synced().runs().iter().map(|run| Run::clone(run)).collect();
+        self.catalog.clone().unwrap_or_else(local)
+    }
+
     /// For after an upload has failed, as it does for want of room. It deletes what is needless, and makes
-    /// as sure of the last backup as a turn without changes would. Returns its offset and its ceiling.
+    /// as sure of the last backup as a turn without changes would. Returns its name and its ceiling.
     pub(crate) async fn fall_back(
         &mut self,
         vault: &Vault,
         store: &LsmStore,
         archived_through: Timestamp,
-    ) -> Result<Option<(Timestamp, Timestamp)>, BackupError> {
+    ) -> Result<Option<(Name, Timestamp)>, BackupError> {
         let Some(tip) = progress::tip(store)? else { return Ok(None) };
         if tip.replica != vault.replica {
             self.give_way_to(vault, store, tip, archived_through).await?;
@@ -173,7 +179,7 @@ impl Writer {
             self.note(vault, &damage);
             return Ok(None);
         }
-        Ok(if stands { Some((tip.offset, vault.ceiling(&tip).await?)) } else { None })
+        Ok(if stands { Some((tip, vault.ceiling(&tip).await?)) } else { None })
     }
 
     /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
+use harbourline_backup::{Damage, HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
 use object_store::path::Path;
 use shell::objects::Label;
 use store::LsmStore;
-use stream::Timestamp;
+use stream::{Abandoned, Timestamp};
 
 use crate::node::{LIMITS, Node, keys};
 use crate::objects::Objects;
@@ -565,4 +565,65 @@ fn an_old_disk_that_has_caught_up_still_deletes_nothing_of_a_later_backup() {
     replica.keeper.note_caught_up();
     (0..30).for_each(|_| _ = replica.work(1));
     assert!(stored.iter().all(|path| objects.all().iter().any(|it| it.location == *path)));
+}
+
+/// Its backups from 3 on are beyond the archive, and 6 is to be the next anchor. Returns the objects that only 6 needs.
+fn with_a_candidate_that_the_newest_backup_has_left() -> (Arc<Objects>, Replica, [Path; 2]) {
+    let (objects, mut replica, _) = twins();
+    replica.archived_through = Timestamp(3);
+    replica.work(3).unwrap();
+    let of_the_anchor = objects.all();
+    replica.work(3).unwrap();
+    let mut added = objects.all().into_iter().filter(|it| !of_the_anchor.contains(it));
+    let mut next = |kind| added.find(|it| it.location.extension() == Some(kind)).unwrap().location;
+    let needed = [next("backup"), next("part")];
+    (0..300).for_each(|_| _ = replica.work(3).unwrap());
+    (objects, replica, needed)
+}
+
+/// What a node would restore if the log went on from the archive's end.
+fn restorable_after_a_loss(replica: &mut Replica) -> Option<u64> {
+    let lost = Abandoned { after: replica.archived_through, before: Timestamp::MAX };
+    let vault = replica.node.vault.clone();
+    replica.node.vault = vault.clone().without(&[lost]);
+    let restorable = replica.node.restorable();
+    replica.node.vault = vault;
+    restorable
+}
+
+/// Bug 700.
+#[test]
+fn a_sound_anchor_is_not_given_up_for_a_damaged_one() {
+    for (victim, restarts) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (objects, mut replica, needed) = with_a_candidate_that_the_newest_backup_has_left();
+        objects.write(&needed[victim], vec![0; objects.read(&needed[victim]).len()]);
+        replica.archived_through = Timestamp(7);
+        if restarts {
+            replica.restart();
+        }
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (3, Some(3)));
+        assert_eq!(replica.keeper.take_older_damage(), Some(Damage::Altered(needed[victim].to_string())));
+
+        replica.archived_through = Timestamp(3 * 310);
+        replica.work(3).unwrap();
+        assert!(replica.anchor > 900);
+    }
+}
+
+/// Bug 700.
+#[test]
+fn damage_to_the_anchor_is_reported_until_the_object_is_put_back() {
+    let (objects, mut replica, [_, part]) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(7);
+    replica.work(3).unwrap();
+    let sound = objects.read(&part);
+    objects.remove(&part);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!(replica.keeper.take_older_damage(), Some(Damage::Missing(part.to_string())));
+
+    objects.write(&part, sound);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!(replica.keeper.take_older_damage(), None);
+    assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (6, Some(6)));
 }

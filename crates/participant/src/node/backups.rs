@@ -224,6 +224,9 @@ async fn back_up(
         let began = Instant::now();
         let turn = reports.during(watched).await??;
         METRICS.backup.observe(began.elapsed().as_secs_f64());
+        if let Some(damage) = keeper.take_older_damage() {
+            tracing::warn!(%damage, "an older backup, which a resumed log may need, is damaged");
+        }
         let made = backup::record_of_last_backup(&serving.store.label());
         if let Some(made) = made.filter(|it| config.backup.records_last_backup && *it != recorded) {
             // The folder may be read-only. A restored store then earns its first voucher with its next backup.
