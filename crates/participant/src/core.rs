@@ -78,7 +78,7 @@ use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
 use self::reminders::Reminders;
-use self::retractions::Repetitions;
+use self::retractions::{Repetitions, WriteAhead};
 pub use self::retractions::Retraction;
 use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
@@ -386,14 +386,24 @@ impl Participant {
         work
     }
 
+    /// For a caller that keeps no journal, or whose store nobody else flushes.
     pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
+        self.on_batch_with_journal(batch, own_votes, &|_| Ok(()))
+    }
+
+    pub fn on_batch_with_journal(
+        &mut self,
+        batch: &Batch,
+        own_votes: OwnVotes,
+        journal: WriteAhead,
+    ) -> Result<Effects, Fault> {
         let (mut effects, mut questions) = (Effects::default(), Vec::new());
         let ahead = self.ahead.take();
         if self.hold.is_none() {
             if let Some(effects) = self.search_for_key_fate(batch)? {
                 return Ok(effects);
             }
-            effects = self.apply(batch, ahead.as_deref(), own_votes, &mut questions)?;
+            effects = self.apply(batch, ahead.as_deref(), own_votes, journal, &mut questions)?;
         }
         if let Some(hold) = &mut self.hold {
             hold.read_ahead(batch, &self.governance, &mut questions)?;
@@ -441,6 +451,7 @@ impl Participant {
         batch: &Batch,
         ahead: Option<&Results>,
         own_votes: OwnVotes,
+        journal: WriteAhead,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
         let own_votes = &theft::reading_ahead(own_votes, batch.through.offset);
@@ -476,6 +487,7 @@ impl Participant {
             pruning.carry_out(&mut step.db)?;
         }
         let (changes, mut effects) = step.finish(batch);
+        journal(&effects.retractions)?;
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(
             changes,

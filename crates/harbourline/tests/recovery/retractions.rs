@@ -1,6 +1,7 @@
 //! What was revoked, cancelled, retired or removed stays so when the log is resumed from before that (bug 415).
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -352,6 +353,38 @@ async fn no_other_call_shows_a_revocation_or_a_cancellation_before_it_has_been_k
     );
     cancelled.unwrap();
     assert_eq!(Vec::from_iter(early.into_iter().flatten()), [""; 0]);
+}
+
+/// Bug 701. The write to the journal hangs until the node is killed, and its other threads run on meanwhile.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_though_its_node_crashed_before_the_journal_had_it() {
+    const SEVERAL_SYNCS: Duration = Duration::from_secs(3);
+    let backup_interval_ms = 100.try_into().unwrap();
+    let test = market(Consortium { backup_interval_ms, ..support::consortium(3) }).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    begin_the_loss(&test).await;
+    let journal = test.cluster().data_dir("bank-a").join("retractions");
+    let aside = journal.with_extension("aside");
+    std::fs::rename(&journal, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&journal).status().unwrap().success());
+    let (client, me) = (test.client("bank-a").await, party("bank-a"));
+    let revocation = [Revocation { grantee: party("bank-c"), instruments: Vec::new() }];
+    let _ = tokio::time::timeout(SEVERAL_SYNCS, client.set_mandates(&me, &[], &revocation)).await;
+    test.nodes.kill("bank-a").unwrap();
+    // A node that catches up does so on a thread of its own. Without the label it does not read its journal.
+    let label = test.cluster().objects_dir().join("backups/label");
+    std::fs::rename(&label, label.with_extension("aside")).unwrap();
+    test.nodes.start_node("bank-a").unwrap();
+    let _ = test.nodes.wait_ready("bank-a", SEVERAL_SYNCS).await;
+    test.nodes.kill("bank-a").unwrap();
+    std::fs::rename(label.with_extension("aside"), &label).unwrap();
+    std::fs::rename(&aside, &journal).unwrap();
+    test.bring_up("bank-a").await;
+    revoke(&test).await;
+
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
 }
 
 /// Bug 481. The node is killed once it has begun new copies, while it still reads the history that was kept.

@@ -25,6 +25,10 @@ const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MAX_INSTRUMENTS: usize = 1000;
 const MAX_AT_ONCE: usize = 256;
 
+/// Makes a batch's retractions durable before the store has the batch. From then on another thread may sync
+/// that, and the node would never read them again.
+pub type WriteAhead<'a> = &'a dyn Fn(&[Retraction]) -> Result<(), StoreError>;
+
 /// One of this node's parties has taken back some of its consent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Retraction {

@@ -260,8 +260,7 @@ fn apply(
     {
         core.prune(pruning);
     }
-    let effects = core.on_batch(batch, own_votes)?;
-    journal.append(&effects.retractions)?;
+    let effects = core.on_batch_with_journal(batch, own_votes, &|it| journal.append(it))?;
     let is_accounted_for = core.has_caught_up() && !core.is_repeating();
     serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
     if let Some(count) = effects.withdraws_all {

@@ -1,6 +1,6 @@
 //! A journal of the node's [`Retraction`]s, apart from its store, which goes if its history is given up.
 //!
-//! Each is synced before the node reports the batch that had it. So whatever a client was told is
+//! Each is synced before the store has the batch that had it. So whatever a client was told is
 //! here, also after a loss of power, when the store itself may lack its last seconds.
 //!
 //! The journal also says from which offset on that is so, which is where the log stood when it began.
