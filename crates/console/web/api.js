@@ -75,15 +75,18 @@ export const savedToken = {
   forget: () => ["token", "party"].forEach((key) => sessionStorage.removeItem(key)),
 };
 
-/** A party's sends that may have gone out: where to look each id up. They outlast the token and the page. */
+/**
+ * A party's sends that may have gone out: each id, by the address at which to look it up, since one id
+ * names another trade under another coordinator. They outlast the token and the page.
+ */
 export function unconfirmedSends(party) {
   const key = `unconfirmed ${party}`;
   const all = () => new Map(JSON.parse(sessionStorage.getItem(key)));
   const save = (sends) => sessionStorage.setItem(key, JSON.stringify([...sends]));
   return {
     all,
-    add: (id, address) => save(all().set(id, address)),
-    forget: (id) => save([...all()].filter((it) => it[0] !== id)),
+    add: (address, id) => save(all().set(address, id)),
+    forget: (address) => save([...all()].filter((it) => it[0] !== address)),
   };
 }
 

@@ -312,12 +312,12 @@ function Form({ party, registry, draft, onChange, onDone }) {
 
 /** After these, a send may have gone out. */
 const LEAVE_IT_OPEN = ["UNAVAILABLE", "INTERNAL"];
-/** These say what the log holds under an id. Any other problem speaks only for the send that it answers. */
-const ABOUT_EVERY_SEND = ["ID_CONFLICT", "CANCELLED", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"];
+/** These say that nothing under an id can settle. Any other problem speaks only for the send that it answers. */
+const ABOUT_EVERY_SEND = ["CANCELLED", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"];
 
-function titleOf(problem, id, isInDoubt) {
+function titleOf(problem, id, sends) {
   if (problem.retryable) return "Not confirmed. Sending it again cannot settle it twice.";
-  return isInDoubt
+  return [...sends.all().values()].includes(id)
     ? `Not confirmed. An earlier send may have gone out, so look up ${id} before you take a new id.`
     : "Not accepted";
 }
@@ -325,11 +325,11 @@ function titleOf(problem, id, isInDoubt) {
 /** Above the form, since a user who has lost sight of a send may otherwise make it again under a new id. */
 function Unconfirmed({ sends }) {
   const [shown, setShown] = useState(sends.all);
-  const forget = (id) => (sends.forget(id), setShown(sends.all()));
-  const row = ([id, address]) => html`
+  const forget = (address) => (sends.forget(address), setShown(sends.all()));
+  const row = ([address, id]) => html`
     <li class="actions">
       <a href=${address}>${id}</a>
-      <button aria-label="Forget ${id}" onClick=${() => forget(id)}>Forget</button>
+      <button aria-label="Forget ${id}" onClick=${() => forget(address)}>Forget</button>
     </li>
   `;
   if (!shown.size) return null;
@@ -351,18 +351,19 @@ function Review({ api, party, draft, sends, onBack }) {
   useEffect(() => top.current.focus(), []);
   const confirm = async () => {
     setState({ isSending: true });
-    const [address, wasInDoubt] = [addressOf(party, draft), sends.all().has(draft.id)];
+    const address = addressOf(party, draft);
+    const wasInDoubt = sends.all().has(address);
     try {
       term.current ??= await termOf(api, draft);
       // Before it goes out, as this page may be gone by the time of the answer.
-      sends.add(draft.id, address);
+      sends.add(address, draft.id);
       await send(api, party, draft, term.current);
       // A user who has been signed out meanwhile does not see this answer.
-      if (top.current?.isConnected) sends.forget(draft.id);
+      if (top.current?.isConnected) sends.forget(address);
       location.hash = address;
     } catch (problem) {
       const isInDoubt = wasInDoubt || LEAVE_IT_OPEN.includes(problem.code);
-      if (!isInDoubt || ABOUT_EVERY_SEND.includes(problem.code)) sends.forget(draft.id);
+      if (!isInDoubt || ABOUT_EVERY_SEND.includes(problem.code)) sends.forget(address);
       setState({ problem });
     }
   };
@@ -402,7 +403,7 @@ function Review({ api, party, draft, sends, onBack }) {
         html`
           <${Failed}
             problem=${problem}
-            title=${titleOf(problem, draft.id, sends.all().has(draft.id))}
+            title=${titleOf(problem, draft.id, sends)}
           />
         `
       }

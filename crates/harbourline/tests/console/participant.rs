@@ -273,6 +273,47 @@ async fn a_send_that_is_turned_away_does_not_hide_an_earlier_one_that_went_out()
     browser.sees("Timeline", &["Committed"]).await;
 }
 
+/// Bug 702. The first send has committed. The second has other terms, or another coordinator.
+#[tokio::test]
+async fn another_trade_under_its_id_does_not_settle_a_send_that_was_not_confirmed() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    let browser = signed_in(&test, "bank-a").await;
+    let faults = "const real = fetch;
+        let sends = 0;
+        window.fetch = async (url, options) => {
+            const answer = await real(url, options);
+            if (url.endsWith('/submit') && ++sends === 1) throw new Error();
+            return answer;
+        }";
+    browser.run(faults).await;
+    browser.press("New trade").await;
+    browser.press("Remove leg 2").await;
+    browser.press("Under mandates").await;
+    browser.fill("[name=id]", "unanswered").await;
+    for (amount, code) in [("10", "UNAVAILABLE"), ("11", "ID_CONFLICT")] {
+        fill_leg(&browser, 1, [amount, "EUR", "bank-c", ""]).await;
+        browser.press("Review").await;
+        browser.press("Confirm and send").await;
+        let shown = browser.sees("[role=alert]", &[code]).await;
+        assert!(shown.starts_with("Not confirmed"), "{shown}");
+        browser.press("Edit").await;
+    }
+    browser.press("Matching instructions").await;
+    browser.fill("[name=coordinator]", "bank-c").await;
+    // Unlike a user, the driver chooses without this event.
+    browser.run("document.forms[0].coordinator.dispatchEvent(new Event('input'))").await;
+    browser.press("Review").await;
+    browser.press("Confirm and send").await;
+    browser.sees("Timeline", &["Waiting"]).await;
+
+    browser.press("New trade").await;
+    browser.sees("Not confirmed", &["unanswered"]).await;
+    browser.press("unanswered").await;
+    browser.sees("Timeline", &["Committed"]).await;
+}
+
 /// Bug 283.
 #[tokio::test]
 async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page() {
