@@ -93,14 +93,19 @@ fn inherit_access(draft: &File, path: &Path) -> io::Result<()> {
 
 #[cfg(target_os = "linux")]
 fn inherit_access_control_list(draft: &File, path: &Path) -> io::Result<()> {
-    use rustix::fs::{XattrFlags, fsetxattr, getxattr};
+    use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
     use rustix::io::Errno;
 
     const NAME: &str = "system.posix_acl_access";
     const LARGEST_ATTRIBUTE_BYTES: usize = 64 << 10;
     let mut list = vec![0; LARGEST_ATTRIBUTE_BYTES];
     match getxattr(path, NAME, &mut list[..]) {
-        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        Err(Errno::NOTSUP) => Ok(()),
+        // The draft may have been given its folder's default list.
+        Err(Errno::NODATA) => match fremovexattr(draft, NAME) {
+            Err(Errno::NODATA) => Ok(()),
+            removed => Ok(removed?),
+        },
         length => Ok(fsetxattr(draft, NAME, &list[..length?], XattrFlags::empty())?),
     }
 }

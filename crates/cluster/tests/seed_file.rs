@@ -72,3 +72,23 @@ fn a_seed_file_keeps_its_access_control_list() {
     let length = getxattr(&seed, NAME, &mut kept[..]).unwrap();
     assert_eq!(kept[..length], list);
 }
+
+/// Bug 703. With the folder's list, the mode would let that user read it as well as the group.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_seed_file_without_an_access_control_list_does_not_get_its_folders() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+
+    let (_dir, [node, _]) = replicas();
+    let (keys, own_id) = (node.with_file_name("keys"), rustix::process::geteuid().as_raw());
+    fs::set_permissions(keys.join("seed"), Permissions::from_mode(0o640)).unwrap();
+    let entries = [(1, 6, !0), (2, 4, own_id), (4, 4, !0), (16, 4, !0), (32, 0, !0)];
+    let words = entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]);
+    let list = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    if setxattr(&keys, "system.posix_acl_default", &list, XattrFlags::empty()).is_err() {
+        return eprintln!("this file system has no access control lists");
+    }
+    new_keys(std::slice::from_ref(&node)).unwrap();
+    let found = getxattr(keys.join("seed"), "system.posix_acl_access", &mut [0; 256][..]);
+    assert_eq!(found, Err(rustix::io::Errno::NODATA));
+}
