@@ -1,20 +1,23 @@
 //! Somebody has a copy of `bank-c`'s `keys` folder, while its node runs on.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::TradeQuery;
 use cluster::RoleConfig;
 use commit::codec::{decode, encode};
 use commit::{Ballot, Keyring, Message, Vote, Vouched};
 use envelope::Seed;
-use ledger::{Outcome, Trade, TradeState};
+use ledger::{Leg, Outcome, Trade, TradeState};
 use seal::{Draft, Registry};
 use stream::{Class, Event, Start, Submission, Timestamp};
 
 use crate::support::trading::{balance, commit, fund, leg, trade, trust};
-use crate::support::{PATIENCE, TestCluster, connect, eventually, harbourline, success};
-use crate::{credentials, market, pay, role, sequencers};
+use crate::support::{self, PATIENCE, TestCluster, connect, eventually, harbourline, success};
+use crate::{credentials, market, market_of, pay, role, sequencers};
 
 async fn stolen_keys(market: &TestCluster) -> (Keyring, Arc<Registry>) {
     let RoleConfig::Participant(config) = role(market, "bank-c") else { panic!() };
@@ -74,6 +77,87 @@ async fn a_node_shows_what_a_thief_approved_against_its_will_and_raises_the_alar
     success(harbourline().args(["govern", "rotate-keys", "bank-c", "--dir"]).arg(market.dir()));
     eventually("the alarm is cleared", async || (!is_alarmed(&market).await).then_some(())).await;
     pay(&market, "after").await;
+}
+
+/// The log is soon in the archive alone, and stays there. `bank-c` is down.
+async fn market_with_an_archive() -> TestCluster {
+    let mut consortium = support::eager(support::consortium(3));
+    consortium.retention.archive_ms = 3_600_000;
+    let market = market_of(&consortium).await;
+    market.nodes.kill("bank-c").unwrap();
+    market
+}
+
+async fn commit_against_its_will(market: &TestCluster) -> Timestamp {
+    let thief = steal(market).await;
+    let unwanted = trade("bank-a", "unwanted", vec![leg("bank-a", "bank-c", "EUR", 7)]);
+    let committed_at = commit(market.cluster(), unwanted).await.offset;
+    thief.abort();
+    committed_at
+}
+
+/// Fills the log with others' trades, and returns the archive's segments, each with the time after which it begins.
+async fn push_into_the_archive(market: &TestCluster) -> Vec<(Timestamp, PathBuf)> {
+    let (began, mut number) = (Instant::now(), 0);
+    // A sequencer keeps the last 10 s at hand.
+    while began.elapsed() < Duration::from_secs(13) {
+        number += 1;
+        let memo = "x".repeat(4000).try_into().unwrap();
+        let filler = vec![Leg { memo, ..leg("bank-a", "bank-b", "EUR", 1) }; 4];
+        commit(market.cluster(), trade("bank-a", &format!("fill-{number}"), filler)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let segments = fs::read_dir(market.cluster().objects_dir().join("archive/segments")).unwrap();
+    let timed = |it: fs::DirEntry| Some((Timestamp(it.file_name().to_str()?.parse().ok()?), it.path()));
+    let mut segments = Vec::from_iter(segments.flatten().filter_map(timed));
+    segments.sort();
+    segments
+}
+
+/// A segment's records are its directory, its common parts, the mediator's share, and the participants' shares.
+fn damage_the_mediators_share(segment: &Path) {
+    let mut bytes = fs::read(segment).unwrap();
+    let after = |at: usize| at + 8 + u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
+    let checksum = after(after(0)) + 4;
+    bytes[checksum] ^= 1;
+    fs::write(segment, bytes).unwrap();
+}
+
+/// Bug 384.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_robbed_node_goes_on_though_the_votes_that_follow_the_commit_are_damaged() {
+    let market = market_with_an_archive().await;
+    let committed_at = commit_against_its_will(&market).await;
+    let segments = push_into_the_archive(&market).await;
+    let later = segments.iter().filter(|it| it.0 > committed_at);
+    later.for_each(|it| damage_the_mediators_share(&it.1));
+
+    market.bring_up("bank-c").await;
+    assert_eq!(balance(market.cluster(), "bank-c", "EUR", committed_at).await, 7);
+}
+
+/// Bug 383. It has taken no backup since the one of the commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_robbed_node_on_an_old_disk_restores_its_backup_if_its_votes_are_damaged() {
+    let market = market_with_an_archive().await;
+    let (data, address) =
+        (market.cluster().data_dir("bank-c"), &market.cluster().node("bank-c").unwrap().health);
+    let old = data.with_extension("old");
+    assert!(Command::new("cp").arg("-r").args([&data, &old]).status().unwrap().success());
+    let committed_at = commit_against_its_will(&market).await;
+    market.bring_up("bank-c").await;
+    eventually("it has a backup of the commit", async || {
+        shell::health::probe(address).await.ok().filter(|it| it.backed_up >= committed_at.0)
+    })
+    .await;
+    market.nodes.kill("bank-c").unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&old, &data).unwrap();
+    let segments = push_into_the_archive(&market).await;
+    damage_the_mediators_share(&segments.iter().rfind(|it| it.0 < committed_at).unwrap().1);
+
+    market.bring_up("bank-c").await;
+    assert_eq!(balance(market.cluster(), "bank-c", "EUR", committed_at).await, 7);
 }
 
 /// Submits and approves `trade` as `bank-c`, with a view that its own node cannot open. Returns the
