@@ -75,6 +75,7 @@ pub struct Vault {
     kept_vouchers: Vec<Voucher>,
     /// The backup that this replica made last, by a record that is kept with the keys.
     pub(crate) last_made: Option<Name>,
+    pub(crate) keeps_record: bool,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
@@ -102,6 +103,7 @@ impl Vault {
             next_keys: Arc::new(Vec::new),
             kept_vouchers: Vec::new(),
             last_made: None,
+            keeps_record: true,
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
@@ -146,6 +148,12 @@ impl Vault {
     /// come from [`record_of_last_backup`], and be kept where a thief with a copy of the keys cannot write.
     pub fn having_made(self, record: &str) -> Self {
         Self { last_made: Name::from_path(record.trim()), ..self }
+    }
+
+    /// For a replica that has nowhere to keep that record. No key may vouch for a backup that it was restored
+    /// from, so it takes one of its own at once, as any replica does that was restored from its twin's.
+    pub fn without_record(self) -> Self {
+        Self { keeps_record: false, ..self }
     }
 
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {

@@ -447,6 +447,7 @@ impl Writer {
         let is_due = progress::last_change(&view)? > tip.map_or(Timestamp::ZERO, |tip| tip.offset)
             // A catalog under the new keys vouches for the parts under the old.
             || tip.is_some_and(|tip| tip.key_epoch < vault.key_epoch)
+            || (!vault.keeps_record && tip.is_some() && self.own_catalogs.is_empty())
             || !self.is_sound(vault, catalog)
             || retention::has_shrunk(retention::bytes(catalog), local_bytes, self.limits);
         if !is_due {

@@ -582,3 +582,32 @@ fn a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_tha
     wiped.rotate();
     assert_eq!(wiped.restorable(), Some(6));
 }
+
+/// Bug 376. The vouchers come from the running node, or else from `new-keys`.
+#[test]
+fn a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_forgery() {
+    for is_running in [true, false] {
+        let objects = Objects::new();
+        let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+        node.work(2);
+        node.vault = node.vault.without_record();
+        node.restore_lazily();
+        let vouchers = |node: &Node| {
+            harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1))
+        };
+        assert_eq!(vouchers(&node), None);
+        node.back_up();
+        thief.read(7);
+        thief.back_up();
+
+        let (mut wiped, stored) = (Node::new(&objects, 0), objects.put_bytes.load(Relaxed));
+        match is_running {
+            true => node.prepare_to_rotate(1),
+            false => wiped.vault = wiped.vault.with_vouchers(&vouchers(&node).unwrap()),
+        }
+        node.back_up();
+        assert_eq!(objects.put_bytes.load(Relaxed), stored);
+        wiped.rotate();
+        assert_eq!(wiped.restorable(), Some(6), "{is_running}");
+    }
+}

@@ -49,6 +49,7 @@ pub struct BackupConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouch_for: Option<String>,
     /// Whether it writes the name of each backup beside its seed. It is off in a bundle, to which no node writes.
+    /// The node then takes a backup as soon as it has been restored.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub records_last_backup: bool,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
@@ -69,6 +70,7 @@ pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, Strin
     let BackupConfig { store, replica, ledger, .. } = &config.backup;
     let objects = store.open_in_background().await.map_err(|error| error.message)?;
     let vault = Vault::new(objects, config.member, *replica, keys.first()).guarded(ledger);
+    let vault = if config.backup.records_last_backup { vault } else { vault.without_record() };
     let trusted = config.backup.vouch_for.clone();
     Ok(vault.vouching_for(move |name| trusted.as_deref() == Some(name)))
 }
