@@ -534,7 +534,12 @@ impl Writer {
             old.iter().filter(|(part, _)| !new.contains_key(part)).map(|it| it.1).sum::<u64>();
         let new = new.into_keys().filter(|part| !old.contains_key(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
-        let tip = match vault.put(progress::reach(view)?, self.ceiling, &runs, needed).await? {
+        // A node that has just started has none yet, but needs no more of the log than it did before.
+        let ceiling = match last.filter(|_| self.ceiling == Timestamp::ZERO) {
+            Some(last) => vault.ceiling(&last).await?,
+            None => self.ceiling,
+        };
+        let tip = match vault.put(progress::reach(view)?, ceiling, &runs, needed).await? {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };

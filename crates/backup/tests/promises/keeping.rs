@@ -627,3 +627,18 @@ fn damage_to_the_anchor_is_reported_until_the_object_is_put_back() {
     assert_eq!(replica.keeper.take_older_damage(), None);
     assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (6, Some(6)));
 }
+
+/// Bug 704. A node that has just started has yet to learn how far its requests are decided.
+#[test]
+fn a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_before() {
+    let (objects, mut replica, _) = twins();
+    replica.ceiling = Timestamp(4);
+    replica.work(6).unwrap();
+    replica.restart();
+    replica.ceiling = Timestamp::ZERO;
+    assert_eq!(replica.work(3), Ok(0));
+    replica.ceiling = Timestamp::MAX;
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    assert!(replica.work(3).unwrap_err().contains("full"));
+    assert_eq!(replica.told, 4);
+}
