@@ -12,7 +12,7 @@ Waiting for an anchor instead would halt a full archive for good, since its end 
 `a_backup_beyond_the_archives_end_lets_nothing_be_lost_that_its_anchor_lacks`, in `sequencer/src/tests/pruning.rs`. The script 110 holds, also with `AWAY=1`.
 
 **What it cost.** `BackedUp` and the leader's status each have one more field. A replica keeps up to two more backups, and lists its catalogs once more at a start.
-The anchor's own parts are not read back once they have left the newest backup, so damage to them shows only in a restore.
+At first the anchor's own parts were not read back once they had left the newest backup, which was [700](700-a-damaged-backup-became-the-anchor.md).
 
 **A fault of the first fix.** An idle replica kept a large anchor for good after a later one had replaced it, since only new backups made a tidying due, and
 `the_disk_and_the_backups_shrink_once_history_has_gone` failed. A tidying is now also due when a backup that stayed only for its pin has lost that.

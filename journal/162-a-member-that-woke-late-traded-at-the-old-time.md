@@ -11,3 +11,5 @@ A replica whose clock has stepped now also wants a fresh answer from a majority 
 **Which test shows it.** `nothing_is_stamped_at_the_old_time_for_a_member_that_wakes_later_than_the_sequencers`, in `sequencer/src/tests/ordering.rs`, which failed before the fix.
 
 **What it cost.** Nothing more than the fix of 161.
+
+**A second reader** found by reading that every submission leaves through the turn that tells the clock first, and that a mediator which wakes alone is no witness. Nothing more was found, and nothing was run.

@@ -10,3 +10,5 @@ That went on round after round, until an upload happened to come at the right mo
 **Which test shows it.** `an_upload_that_keeps_trying_does_not_take_the_reserve_back_before_pruning_has_used_it`, in `sequencer/src/tests/damage.rs`, which failed before the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** read the loop for a copy that has gone stale between the fetch and the upload, and found no new case: it is fetched afresh for each object of the reserve. Nothing was run.

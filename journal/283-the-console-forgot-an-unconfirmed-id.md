@@ -10,3 +10,5 @@ and afterwards offered an empty form with a new id and no warning. A user could 
 **Which test shows it.** `the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page` in `harbourline/tests/console/participant.rs` failed without the fix.
 
 **What it cost.** Such an id, with the names of its party and its coordinator, stays in the tab after a sign-out. Nothing else of the trade does. It goes when the tab is closed, as the token does.
+
+**A second reader** went through each answer that takes an id off the list, and found two that do not settle it. That is [702](702-another-trade-settled-an-unconfirmed-id.md).

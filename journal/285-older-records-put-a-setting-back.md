@@ -10,3 +10,5 @@ The address of a sequencer that has moved is written in the same way, and a newc
 **Which test shows it.** `nor_do_they_put_back_a_timeout_or_the_address_that_a_sequencer_has_left` in `harbourline/tests/governance/admissions.rs` failed without the fix.
 
 **What it cost.** A governor whose records lack such a change must fetch the latest, as after an admission.
+
+**A second reader** read the two conditions against a change that is run again, and one that sets the same thing once more, and found no false refusal. Nothing was run.

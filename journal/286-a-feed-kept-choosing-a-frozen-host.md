@@ -10,3 +10,5 @@ With one frozen host of two, it would by calculation have stood still for over t
 **Which test shows it.** `a_feed_turns_from_a_frozen_host_to_the_next_in_its_address` in `harbourline/tests/feed/main.rs` failed without the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** compared the copied settings with the address, and followed a timeout at each step, by reading. Nothing was found. The timeout still doubles with each frozen host, so the turn of the tenth comes after more than an hour.

@@ -10,3 +10,5 @@ and the file's group would have got the right to read in its place, since the mo
 **Which test shows it.** `a_seed_file_keeps_its_access_control_list` in `cluster/tests/seed_file.rs` failed without the fix. It tests nothing on a file system without such lists.
 
 **What it cost.** Nothing.
+
+**A second reader** found the opposite case, in which a file gained a list. That is [703](703-a-seed-file-got-its-folders-list.md).

@@ -12,13 +12,24 @@ counts as having made it, so `new-keys` and the node vouch for it. Taking a back
 **Which tests show it.** `new_keys_vouch_for_the_nodes_own_backup_that_it_has_just_been_restored_from` runs on real processes, and `a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_that` in memory.
 Both failed without the fix. `checks/breaches/376-rotation-strands-a-node-that-has-just-been-restored.py` now holds.
 
-**What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or is in a bundle and the node has not been told to write there, or comes back from the safe, nothing tells the restored backup from a forgery
+**What it cost.** One small synced write for each backup. The record needs a `keys` folder that the node may write to, and that outlasts the disk. If that is read-only, or comes back from the safe, nothing tells the restored backup from a forgery
 until the node has made another. That is among the README's limits, and an operator can then [name the backup](../docs/recovery.md#after-a-rotation).
 
 **A second reader** found that the first version wrote the record into bundles too, to which no node may write. `a_replaced_machine_comes_back_by_itself_with_every_commit` failed for that, and `records_last_backup` is now off there.
 The reader asked why `new-keys` does not vouch for that record when the disk is already lost. It was left so on purpose. An operator who suspects a break-in wipes the disk and keeps the keys, and only that operator knows whether the
 intruder could write to them. A reading also followed the writer, the tidying and the restore for a way to a forgery after a rotation, and found none: a catalog's hashes fix each block that a restore fetches, whichever key it is under.
 
-**This is still open for a node that runs from a bundle**, unless its operator sets `records_last_backup`. A third reader looked for another place for the record. The data folder is lost with the disk, and a thief can write
-to the object store and to the log as the node can, so [bug 465's argument](465-a-restored-forgery-gets-a-voucher.md) applies. It takes a second place that lasts, which only an operator can give. Nothing is lost meanwhile, as the node waits for `vouch_for`.
-`new_keys_vouch_for_that_backup_though_the_node_may_not_write_beside_its_seed` in `harbourline/tests/governance/forged_backups.rs` shows it, as an expected failure.
+## A node that runs from a bundle
+
+**How it showed.** Such a node keeps no record, unless its operator sets `records_last_backup`, so the bug was still open there. No other place will do: the data folder is lost with the disk, and a thief can write to the object store and to the log as the node can.
+
+**How it was fixed.** A node without a record takes a backup of its own as soon as its restore has ended, whether or not anything has changed. That costs one catalog. The rule of [465](465-a-restored-forgery-gets-a-voucher.md) stands: no key vouches for a backup that the node has not made.
+
+This was refused at first, because the new backup holds the same books as a forgery that the node may have restored. But it gives a thief nothing. Every node takes such a backup after it has restored a twin's, and the thief chooses whose name a forgery has.
+That was tried in the test of the backups, before this fix: a node with a record restored a forgery in the folder of replica 9, and a restore under its next keys then had the forged books. It is the case of 465 that no fix can reach.
+
+**Which tests show it.** `new_keys_vouch_for_that_backup_though_the_node_may_not_write_beside_its_seed` in `harbourline/tests/governance/forged_backups.rs` was an expected failure. It now also waits for the restore to end, and checks the balance.
+It and `a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_forgery` in `backup/tests/promises/main.rs` fail without the fix.
+
+**What is left.** A node serves before its restore has ended. If it is stopped in that time, has its keys rotated, and loses its disk again, no disk has named a backup of its own, and it waits for its operator. That is among the README's limits.
+Vouching for the restored backup itself would end that too. It was built and not kept, since a forgery would then be restored after the rotation though the node had never backed it up.

@@ -7,8 +7,10 @@ It then demanded a backup that reached 2 s beyond that commit. A quiet member's 
 
 **The fix.** It names the commit's own offset again (`reading_ahead` in `participant/src/core/theft.rs`).
 
-**The test.** `a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_commit` in `crates/simulator/tests/hostile/thieves.rs` fails without the fix. It was not tried on real processes.
+**The test.** `a_node_whose_votes_have_been_pruned_asks_for_no_later_backup_than_the_stolen_commit` in `crates/simulator/tests/hostile/thieves.rs` fails without the fix.
 
 **The cost.** None.
 
 **A second reader** found that the votes which are gone may all be later than the commit, which is [384](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md).
+
+**On real processes**, `a_robbed_node_on_an_old_disk_restores_its_backup_if_its_votes_are_damaged` in `harbourline/tests/hostile/thief.rs` damages the mediator's share of the commit's segment. Without the fix the node waited with `ARCHIVE_GAP`, and with it the node restores its backup.

@@ -7,8 +7,10 @@ of an archived segment is damaged. The node demanded a backup that has the commi
 
 **How it was fixed.** It then reads once more, only as far as the commit (`reading_ahead` in `participant/src/core/theft.rs`).
 
-**Which test shows it.** `a_node_needs_none_of_its_votes_from_after_the_stolen_commit` in `simulator/tests/hostile/thieves.rs` failed without the fix. It was not tried on real processes.
+**Which test shows it.** `a_node_needs_none_of_its_votes_from_after_the_stolen_commit` in `simulator/tests/hostile/thieves.rs` failed without the fix.
 
 **What it cost.** One more read, when the first has failed.
 
 **A second reader** went through a second read that fails too, one that is interrupted, and several stolen commits in one batch. By reading, what is kept always covers just the offsets that were read, and nothing more was found.
+
+**On real processes**, `a_robbed_node_goes_on_though_the_votes_that_follow_the_commit_are_damaged` in `harbourline/tests/hostile/thief.rs` damages the later segments. Without the fix the node never became ready, and with it the node shows the commit.

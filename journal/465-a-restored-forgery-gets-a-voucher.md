@@ -16,3 +16,6 @@ in `backup/tests/promises/main.rs`, each met the forgery before its fix.
 **What no fix can reach.** A node that has restored a forgery while the stolen keys still counted runs on the forged books, and its own later backups hold them too. On a new machine a node has nothing but its keys, the object store and the log.
 Until the rotation the thief has the same keys, and so can store, send and have pruned whatever the real node could. So for each forgery there is an honest past that leaves just the same behind, and in that one the node must
 restore the backup, serve, and outlive a routine rotation. Only others' books can tell the two apart, so [reconcile](../docs/reconciliation.md) a node that was restored while its keys were in other hands.
+
+A thief can bring such a later backup about at will, with any envelope, or by storing the forgery under another replica's number. So [a node without a record](376-rotation-strands-a-node-that-has-just-been-restored.md#a-node-that-runs-from-a-bundle) now takes one at once, which a second reader judged to give a thief nothing new.
+A forgery that the node has not restored before the rotation still gets no voucher.

@@ -10,3 +10,5 @@ A node that had also lost its copies in the object store would then, by reading,
 **Which test shows it.** `no_wrong_bit_passes_for_a_whole_journal` and `a_retraction_that_is_read_again_does_not_vouch_for_a_later_one_that_is_damaged`, in that file, each failed without its part of the fix.
 
 **What it cost.** The journal has another format, in version 3, and each line is 33 bytes longer.
+
+**A second reader** went through a torn line, a lost first line and a crash while the files change places, by reading, and found no damaged journal that passes for whole. A sound one could lack a revocation, which is [701](701-a-revocation-was-stored-before-it-was-journalled.md).

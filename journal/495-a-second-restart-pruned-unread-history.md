@@ -9,3 +9,5 @@
 **Which test shows it.** `a_node_that_was_away_keeps_what_its_clients_have_had_no_chance_to_read` in `harbourline/tests/recovery/history.rs` now restarts the node a second time. Nothing was taken out of it.
 
 **What it cost.** For eight sweeps after every start, a node keeps an hour more history.
+
+**A second reader** followed the mark through a reopened store, a restore and a node that is not serving, by reading, and found nothing.

@@ -116,6 +116,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 180: [a waiver gave up legs that an honest node had](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)
 - 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
+- 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
+- 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 
 **A client was told something untrue.**
 
@@ -174,6 +176,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
 - 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
+- 702: [the console took another trade under the same id for the answer to an unconfirmed send](702-another-trade-settled-an-unconfirmed-id.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -247,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 393: [a sequencer that was started on a full disk ended](393-sequencer-ends-when-started-on-a-full-disk.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
+- 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)
 
 **A stranger, a member or a thief could harm others.**
 
@@ -298,6 +302,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
 - 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
+- 703: [a seed file was given its folder's access control list](703-a-seed-file-got-its-folders-list.md)
 
 **The tests could not see these.**
 

@@ -194,3 +194,14 @@ No way was found for the feed to write a row twice, or for a counterparty alone 
 
 Two lesser things were left. If the last update that a node has pruned is a timeout among abandoned offsets, `--accept-gaps` asks for balances there and stops with `OFFSET_ABANDONED`,
 until a later update is pruned. And a report of overload can now reach back in time or be withdrawn, so two calls about one refused trade may get different codes. Both codes are final.
+
+## The tests of the backups since `2809736`, and the outside check's addresses
+
+Somebody who wrote none of them read these. The verdicts come from reading.
+
+| Change | Was the old test wrong? | As strict? |
+| --- | --- | --- |
+| `a_replica_that_has_restored_its_own_backup_promises_that_while_it_is_refused_room` sets a ceiling in place of a timeout (`d4b2fd3`) | It asserted the rule that was bug 361, and the timeout is no longer an input | Yes. It still demands exactly 4, which can now come only from the catalog, since the ceiling is lifted before the restore |
+| The expected failure of 361 (`d4b2fd3`) | No. The system was fixed | Stricter. It demands exactly 2, where it allowed less. Its name still speaks of a timeout, which the backups no longer know |
+| Three new tests in `keeping.rs` (`d4b2fd3`, `da58d52`) | Nothing was replaced | They only add |
+| Each run of the outside check has a loopback address of its own (`faea8ef`) | Yes. Another program could take the port of a node that was down | Yes. No rule, limit, timing or workload changed. The address is drawn from a generator that no run's seed feeds, and child processes get it from the environment |

@@ -227,15 +227,14 @@ impl Keeper {
 
 /// The replica's backups, up to the one that `store` was last at. Later ones may hold a
 /// history that has been given up.
-async fn own_backups(
-    vault: &Vault,
-    store: &LsmStore,
-) -> Result<Vec<Backup>, BackupError> {
+async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Vec<Backup>, BackupError> {
     let last = progress::tip(store)?.map_or(Timestamp::MAX, |tip| tip.offset);
     vault.check().await?;
     let names = vault.catalogs().await?;
     let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
-    let read = |name: Name| async move { vault.ceiling(&name).await.map(|covers| Backup { name, covers }) };
+    let read = |name: Name| async move {
+        vault.ceiling(&name).await.map(|covers| Backup { name, covers })
+    };
     let backups = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
     // An empty mount point has no backups either.
     vault.check_label().await?;

@@ -603,7 +603,10 @@ fn a_sound_anchor_is_not_given_up_for_a_damaged_one() {
         }
         (0..20).for_each(|_| _ = replica.work(3).unwrap());
         assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (3, Some(3)));
-        assert_eq!(replica.keeper.take_older_damage(), Some(Damage::Altered(needed[victim].to_string())));
+        assert_eq!(
+            replica.keeper.take_older_damage(),
+            Some(Damage::Altered(needed[victim].to_string()))
+        );
 
         replica.archived_through = Timestamp(3 * 310);
         replica.work(3).unwrap();

@@ -108,7 +108,8 @@ async fn push_into_the_archive(market: &TestCluster) -> Vec<(Timestamp, PathBuf)
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     let segments = fs::read_dir(market.cluster().objects_dir().join("archive/segments")).unwrap();
-    let timed = |it: fs::DirEntry| Some((Timestamp(it.file_name().to_str()?.parse().ok()?), it.path()));
+    let timed =
+        |it: fs::DirEntry| Some((Timestamp(it.file_name().to_str()?.parse().ok()?), it.path()));
     let mut segments = Vec::from_iter(segments.flatten().filter_map(timed));
     segments.sort();
     segments
@@ -117,7 +118,8 @@ async fn push_into_the_archive(market: &TestCluster) -> Vec<(Timestamp, PathBuf)
 /// A segment's records are its directory, its common parts, the mediator's share, and the participants' shares.
 fn damage_the_mediators_share(segment: &Path) {
     let mut bytes = fs::read(segment).unwrap();
-    let after = |at: usize| at + 8 + u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
+    let after =
+        |at: usize| at + 8 + u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
     let checksum = after(after(0)) + 4;
     bytes[checksum] ^= 1;
     fs::write(segment, bytes).unwrap();
