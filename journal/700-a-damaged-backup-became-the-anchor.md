@@ -12,3 +12,6 @@ The anchor's own such parts are then read over and over, one with each backup. T
 
 **What it cost.** A part that a merge has replaced is read once more, up to 64 MiB with each backup, so after a large merge the anchor moves later. A busy node makes about two more reads for each backup.
 Parts that the anchor shares with the newest backup are left to that one's scrub, which takes hours for a large store.
+
+**A fault of the first fix**, which a seed showed before it was released. A store that began with nothing no longer forgot the backups that its restore had passed over, and named one as its anchor.
+It now counts none that is later than itself. `a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor` failed before that.

@@ -226,9 +226,12 @@ impl Keeper {
 }
 
 /// The replica's backups, up to the one that `store` was last at. Later ones may hold a
-/// history that has been given up.
+/// history that has been given up, or have been passed over by a restore.
 async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Vec<Backup>, BackupError> {
-    let last = progress::tip(store)?.map_or(Timestamp::MAX, |tip| tip.offset);
+    let last = match progress::tip(store)? {
+        Some(tip) => tip.offset,
+        None => progress::reach(&store.synced())?,
+    };
     vault.check().await?;
     let names = vault.catalogs().await?;
     let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);

@@ -645,3 +645,14 @@ fn a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_befor
     assert!(replica.work(3).unwrap_err().contains("full"));
     assert_eq!(replica.told, 4);
 }
+
+/// Bug 700. It has passed that backup over, as it does one that nobody vouches for, and reads the whole log.
+#[test]
+fn a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor() {
+    let (objects, mut lost, _) = twins();
+    lost.work(3).unwrap();
+    let mut fresh = Replica::new(&objects, 0);
+    fresh.archived_through = Timestamp(5);
+    fresh.work(0).unwrap();
+    assert_eq!((fresh.work(9), fresh.anchor), (Ok(9), 0));
+}
