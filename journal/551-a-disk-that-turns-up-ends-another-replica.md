@@ -6,10 +6,10 @@
 If the lost history had held more elections, its disk outranked the log that had gone on, and halted it.
 
 **How it was fixed.** A candidate that is in doubt, or has heard that a voter is, skips the terms that a lost history can have used: 64, and one more for every 10 ms since the end of its log, by the median of the clocks.
-A disk that turns up is then behind, and is refilled like any other, as it already was if the lost history had held no election.
+A disk that turns up is then behind, as it already was if the lost history had held no election. If it has commits that the log lacks, it is [turned away](622-a-real-disk-was-overwritten-in-silence.md).
 
 A first attempt went by the candidate's own clock. In 3 of 1,400 storms a fast one then left marks with a higher term than a later order's, and the log halted again after every order. So an order's term is now also above every mark.
 
-**Which tests show it.** `a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_refilled_and_harms_no_other`, in `sequencer/src/tests/put_back.rs`, failed before the fix. So did the seed, which `simulator/tests/seeds.rs` still runs.
+**Which tests show it.** `a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harms_no_other`, in `sequencer/src/tests/put_back.rs`, failed before the fix. So did the seed, which `simulator/tests/seeds.rs` still runs.
 
 **What it cost.** Terms are larger, and so take up to three bytes more in a message between replicas. A real disk that is put back just after old ones have held an election no longer wins by its term, so the log may halt for an order that gives up nothing.

@@ -322,3 +322,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)
 - 620: [an object store that was swapped in the middle of an order stopped the archive](620-a-swapped-store-stops-the-archive.md)
 - 621: [a fork with a slow clock undid revocations](621-a-fork-with-a-slow-clock-undid-revocations.md)
+- 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)

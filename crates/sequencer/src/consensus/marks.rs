@@ -29,7 +29,11 @@ pub struct Marks {
 impl Marks {
     pub(super) fn of(&self, replica: u8) -> LogId {
         let mark = self.by_replica[usize::from(replica)];
-        if mark.term < self.void_before { LogId::default() } else { mark }
+        if self.is_void(mark) { LogId::default() } else { mark }
+    }
+
+    pub(super) fn is_void(&self, mark: LogId) -> bool {
+        mark == LogId::default() || mark.term < self.void_before
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = LogId> {

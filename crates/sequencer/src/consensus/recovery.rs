@@ -22,11 +22,12 @@ use stream::Timestamp;
 use super::doubt::Assurance;
 use super::entries::{Entries, to_raft};
 use super::marks::Marks;
-use super::message::{Body, PeerMessage};
+use super::message::{Body, Call, PeerMessage};
 use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
+use crate::lineage::{self, Placement};
 use crate::{Now, Output, TICK, Write};
 
 /// In a peer's silence. One that has halted asks three times as often.
@@ -287,6 +288,33 @@ impl Consensus {
         self.abandoned_after = is_abandoned.then_some(resumed.lost_after);
     }
 
+    /// Whether a leader's `call` shows that its log lacks an entry which this disk has marked as committed, and
+    /// which no order has given up. Old disks have then gone on unnoticed, and this one may be the only evidence.
+    pub(super) fn is_last_witness_against(&self, call: &Call) -> bool {
+        let mark = self.mark_at_start;
+        let (found, stamp) = self.stamped_at(mark.index);
+        if self.doubt.is_confirmed()
+            || self.marks.is_void(mark)
+            || found < mark
+            || self.last_stamp().resumed.at < self.resumed_at()
+        {
+            return false;
+        }
+        // Terms never fall within a log.
+        let excludes_it = |id: LogId| id.index <= mark.index && id.term > mark.term;
+        match call {
+            Call::Append { after, entries, .. } => {
+                excludes_it(*after) || entries.iter().any(|entry| excludes_it(entry.id))
+            }
+            Call::Snapshot(base) => {
+                let head = &base.checkpoint.stamp;
+                let placement = lineage::place(&base.epochs, head, stamp.position);
+                matches!(placement, Placement::Missing { after } if after < head.position.offset)
+            }
+            _ => false,
+        }
+    }
+
     /// An error is the end of this replica.
     pub fn check_may_run(&self) -> Result<(), NodeError> {
         if self.is_replaced {
@@ -301,6 +329,12 @@ impl Consensus {
                  empty it to have it filled from the others"
             );
             return Err(NodeError::permanent("LOG_FORKED", message));
+        }
+        if self.is_last_witness {
+            let message = "this replica's disk holds commits that the others lack, as they have gone \
+                           on from old copies unnoticed; keep its data directory as evidence, tell \
+                           the members, and start it on an empty one";
+            return Err(NodeError::permanent("LOG_ABANDONED", message));
         }
         if self.is_stray {
             let message = "this replica's disk holds an order to resume the log that never took \

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use stream::wire::{Request, Resumption};
 
+use super::SMALL;
+use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
 use super::old_disks::{copy_disks, roll_back, running_with_two_members};
 use super::world::World;
@@ -107,11 +109,14 @@ fn no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back() {
     assert!(world.resume_log() >= paid);
 }
 
-/// Bug 551. The lost history had so many elections, and no witness is left of it.
+/// Bugs 551 and 622. The lost history had so many elections, and no other witness is left of it.
 #[test]
-fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_refilled_and_harms_no_other() {
-    for (elections, turns_up) in [1, 3].into_iter().flat_map(|it| (0..3).map(move |at| (it, at))) {
-        let (mut world, member) = running(3, Retention::default());
+fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harms_no_other() {
+    let cases = [0, 1, 3].into_iter().flat_map(|it| (0..3).map(move |at| (it, at)));
+    for ((elections, turns_up), retention) in
+        cases.flat_map(|it| [(it, Retention::default()), (it, SMALL)])
+    {
+        let (mut world, member) = running(3, retention);
         let (copies, copy) = (copy_disks(&world), world.store.fork());
         for _ in 0..elections {
             let leader = world.leader();
@@ -128,7 +133,11 @@ fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_refilled_and_harms_n
         world.say(latecomer, "forked");
         world.run_ms(12_000);
 
+        world.machines[turns_up].may_end = true;
         roll_back(&mut world, &real, turns_up..turns_up + 1);
+        world.run_ms(3000);
+        assert_eq!(world.machines[turns_up].ended_with.as_deref(), Some("LOG_ABANDONED"));
+        world.restart(turns_up, |disk, _| *disk = FakeDisk::default());
         world.all_ready();
         assert_eq!(world.whole_log(), ["founding", "ready", "forked", "end"]);
     }
