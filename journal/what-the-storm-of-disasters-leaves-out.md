@@ -15,3 +15,6 @@ The storm's judge also raised false alarms.
   has commits after the offset, as it may after a fork. One more seed, with frequent wrong clocks, failed with the same words and was not traced.
 
 The judge now takes an order for void only if the log that a member reads does not list it among what has been given up. Seeds 0 to 1,599 pass with that, 263 among them.
+
+Seed 5089 fails with "the archive has more", and did before those fixes. By its trace the judge is wrong again. The copies were only a tenth of a second behind, in which no member had read anything, so they went on unnoticed although the members were there.
+The order kept the whole archive, and rightly named the fork. The judge expects forks only where members are away, and has not been changed for this.
