@@ -1,11 +1,14 @@
-# Bug 600: sizes tell parties apart
+# 600: a message's length told apart parties and instruments
 
-**This bug is open. No fix was tried.**
+**How it showed.** The outside check saw that the same trade had another size in each of two instruments of one issuer. The sequencer learns each name's length as it is added to the directory.
+So it could tell which of a node's parties, or which of an issuer's instruments, a trade or a notice was about. So could the object store. SECURITY.md did not list that.
 
-**How it showed.** The outside check took TLS off the members' links, and compared the envelopes of trades that should look alike. A receiver whose name was 17 letters longer made each view
-17 bytes longer, and an id did the same. [SECURITY.md](../SECURITY.md#what-traffic-patterns-still-reveal) says that a length gives away legs, memos and amounts, and the protocol says that the sequencer never sees
-parties or instruments. But in trades of a known shape it can tell apart the parties of one node, and the instruments of one issuer, if their names differ in length. So can the object store, from the archive.
+**What caused it.** Views, parcels and notices spell their names out, and were encrypted at their own length.
 
-**What causes it.** A view holds each leg and the header with their names spelt out, and is not padded. A fix changes the format of views, to names of a fixed width or to padding.
+**How it was fixed.** Before it is encrypted, each is padded as if every party and instrument in it had the longest name in the directory, and every id and label the longest that is allowed (`ledger/src/names.rs`). The names count themselves as they are serialised, so no kind of message can miss one.
+Readers have always ignored what follows a message. To pad parties and instruments to the longest that is allowed too was the rival. It would add some 120 bytes to each copy of each leg.
 
-**Which test shows it.** `checks/breaches/600-sizes-tell-parties-apart.py` is expected to fail. It holds with `CONTROL=1`, which makes the names equally long.
+**Which tests show it.** `no_length_tells_apart_two_parties_of_one_node_or_two_instruments_of_one_issuer` in `simulator/tests/lengths.rs` compares every part of every message, for mandates, both kinds of trade, allegements, a cancellation and statements.
+It failed without the padding, and so did `checks/breaches/600-sizes-tell-parties-apart.py`, which runs real processes.
+
+**What it cost.** Each name in a message takes as much as the longest of its kind, so one very long name makes every trade larger. An id or a label takes 64 bytes in each copy.

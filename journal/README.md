@@ -312,7 +312,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
 - 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
-- 600: [sizes tell parties apart](600-sizes-tell-parties-apart.md)
+- 600: [sizes told parties apart](600-sizes-tell-parties-apart.md)
 - 601: [two races in the outside check](601-two-races-in-the-outside-check.md)
 - [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """SECURITY.md lists what the sequencer can work out from a part's length: legs, memos and amounts. It never sees parties, instruments or ids.
-A part grows by one byte for each letter of a name or an id, so its length tells apart two parties of one node, and two instruments of one issuer.
+A part grew by one byte for each letter of a name, so its length told apart two parties of one node, and two instruments of one issuer.
 With CONTROL=1 the names are equally long."""
 from harness import *
 

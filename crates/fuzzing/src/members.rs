@@ -290,8 +290,12 @@ pub mod notices {
             })
         });
         let account = ("a".parse().expect("a name"), "EUR".parse().expect("a name"));
-        let statement =
-            Statement::new(0, Offset(1_000_010), &[(account, Digest::default())].into());
+        let statement = Statement::new(
+            0,
+            Offset(1_000_010),
+            &[(account, Digest::default())].into(),
+            Default::default(),
+        );
         let notices = opened.flatten().chain([vec![Notice::Statement(statement)]]);
         notices.map(|notices| encode(&notices)).collect()
     }

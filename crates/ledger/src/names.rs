@@ -1,5 +1,6 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
+use std::cell::Cell;
 use std::fmt;
 use std::marker::PhantomData;
 use std::str::FromStr;
@@ -48,8 +49,39 @@ impl<T: FromStr<Err = Problem>> de::Visitor<'_> for Parser<T> {
     }
 }
 
+/// The lengths of the longest names in a directory. The sequencer learns each name's length as it is added,
+/// so a message's length would tell it which party or instrument is meant, unless each counts as the longest.
+/// The default pads nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NameWidths {
+    party: usize,
+    instrument: usize,
+    /// Of ids and labels, which no directory lists.
+    chosen: usize,
+}
+
+thread_local! {
+    /// While a message is being [padded](NameWidths::pad): the widths, and by how much its names have fallen short.
+    static SHORTFALL: Cell<(NameWidths, usize)> = Cell::default();
+}
+
+impl NameWidths {
+    pub fn new(party: usize, instrument: usize) -> Self {
+        Self { party, instrument, chosen: MIXED_CASE.max_length }
+    }
+
+    /// What `encode` returns, and then a zero for each letter that the names which it has serialised lack.
+    /// The names count themselves, so none is missed, wherever in a message it is.
+    pub fn pad(self, encode: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
+        let outer = SHORTFALL.replace((self, 0));
+        let mut bytes = encode();
+        bytes.resize(bytes.len() + SHORTFALL.replace(outer).1, 0);
+        bytes
+    }
+}
+
 macro_rules! name {
-    ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident) => {
+    ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident, $width:ident) => {
         $(#[$doc])*
         #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $type(SmolStr);
@@ -92,6 +124,9 @@ macro_rules! name {
 
         impl Serialize for $type {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                SHORTFALL.with(|it| {
+                    it.update(|(widths, sum)| (widths, sum + widths.$width.saturating_sub(self.0.len())));
+                });
                 serializer.serialize_str(&self.0)
             }
         }
@@ -106,19 +141,19 @@ macro_rules! name {
 
 name!(
     /// A legal entity. One participant hosts it and acts for it.
-    Party, "A party's name", LOWER_CASE
+    Party, "A party's name", LOWER_CASE, party
 );
 name!(
     /// A currency, a bond or a fund. One party issues it.
-    Instrument, "An instrument's name", MIXED_CASE
+    Instrument, "An instrument's name", MIXED_CASE, instrument
 );
 name!(
     /// Chosen by the submitter, and unique among that submitter's trades for ever.
-    TradeId, "A trade id", MIXED_CASE
+    TradeId, "A trade id", MIXED_CASE, chosen
 );
 name!(
     /// Chosen by the issuer, and unique among that instrument's lots for ever.
-    LotLabel, "A lot's label", MIXED_CASE
+    LotLabel, "A lot's label", MIXED_CASE, chosen
 );
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

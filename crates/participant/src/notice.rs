@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use commit::codec::{Malformed, decode_bounded, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
-use ledger::{Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term, TradeKey};
+use ledger::{
+    Coordination, Instruction, Leg, Mandate, NameWidths, Offset, Party, Revocation, Term, TradeKey,
+};
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
@@ -105,18 +107,30 @@ pub struct SharedLegs {
 }
 
 impl Notice {
+    /// For notices that name no party and no instrument.
     pub fn submission(
         notices: impl IntoIterator<Item = (MemberId, Self)>,
         once: OnceTag,
         expires_at: Offset,
         author: &Keyring,
     ) -> Result<Submission, Malformed> {
+        Self::padded_submission(notices, once, expires_at, author, NameWidths::default())
+    }
+
+    pub(crate) fn padded_submission(
+        notices: impl IntoIterator<Item = (MemberId, Self)>,
+        once: OnceTag,
+        expires_at: Offset,
+        author: &Keyring,
+        widths: NameWidths,
+    ) -> Result<Submission, Malformed> {
         let mut by_recipient = BTreeMap::<MemberId, Vec<Self>>::new();
         for (recipient, notice) in notices {
             by_recipient.entry(recipient).or_default().push(notice);
         }
         let parts = by_recipient.into_iter().map(|(recipient, notices)| {
-            Ok((recipient, author.encrypt_for(recipient, PURPOSE, &encode(&notices))?.into()))
+            let padded = widths.pad(|| encode(&notices));
+            Ok((recipient, author.encrypt_for(recipient, PURPOSE, &padded)?.into()))
         });
         Ok(Submission {
             class: Class::Starts,

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use commit::Keyring;
 use commit::codec::{decode, encode};
-use ledger::{Comparison, Instrument, Offset, Party};
+use ledger::{Comparison, Instrument, NameWidths, Offset, Party};
 use seal::Directory;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
@@ -81,20 +81,31 @@ pub struct Statement {
 }
 
 impl Statement {
-    pub fn new(replica: u8, at: Offset, digests: &BTreeMap<(Party, Instrument), Digest>) -> Self {
-        Self { replica, page: Box::default(), at, digests: encode(digests).into() }
+    pub fn new(
+        replica: u8,
+        at: Offset,
+        digests: &BTreeMap<(Party, Instrument), Digest>,
+        widths: NameWidths,
+    ) -> Self {
+        Self { replica, page: Box::default(), at, digests: widths.pad(|| encode(digests)).into() }
     }
 
     pub fn author(&self, sender: MemberId) -> Author {
         (sender, self.replica % REPLICAS)
     }
 
-    pub fn submission(self, to: MemberId, now: Offset, author: &Keyring) -> Option<Submission> {
+    pub fn submission(
+        self,
+        to: MemberId,
+        now: Offset,
+        author: &Keyring,
+        widths: NameWidths,
+    ) -> Option<Submission> {
         let key = author.secret().own_key("harbourline statement tag");
         let subject = (to, self.replica, self.at, self.page.number);
         let once = OnceTag(*key.fingerprint(&encode(&subject)).first_chunk()?);
-        Notice::submission([(to, Notice::Statement(self))], once, now.plus(ONCE_WINDOW), author)
-            .ok()
+        let notices = [(to, Notice::Statement(self))];
+        Notice::padded_submission(notices, once, now.plus(ONCE_WINDOW), author, widths).ok()
     }
 }
 
@@ -132,6 +143,7 @@ struct Job {
     ours: BTreeMap<Account, Digest>,
     unread: Vec<Account>,
     reading: Option<Reading>,
+    widths: NameWidths,
 }
 
 #[derive(Default)]
@@ -227,11 +239,11 @@ impl Reconciler {
             return Ok(Some(done));
         }
 
-        let Job { peer, page, at, theirs, ours, .. } = job;
+        let Job { peer, page, at, theirs, ours, widths, .. } = job;
         let Some((peer_replica, theirs)) = theirs else {
             let statement =
-                Statement { page: page.into(), ..Statement::new(self.replica, at, &ours) };
-            let submission = statement.submission(peer, now, keyring);
+                Statement { page: page.into(), ..Statement::new(self.replica, at, &ours, widths) };
+            let submission = statement.submission(peer, now, keyring, widths);
             return Ok(Some(Reconciled { send: submission.map(|it| (peer, it)), ..done }));
         };
         let compare = |account: &Account| {
@@ -298,7 +310,8 @@ impl Job {
             unread.truncate(most);
             page.through = unread.last().cloned();
         }
-        Ok(Self { peer, page, at, theirs, ours: BTreeMap::new(), unread, reading: None })
+        let widths = directory.name_widths();
+        Ok(Self { peer, page, at, theirs, ours: BTreeMap::new(), unread, reading: None, widths })
     }
 
     /// Returns whether it is complete.

@@ -21,11 +21,18 @@ pub struct Indexed<K: Ord, V> {
     /// need not withstand an attacker.
     #[serde(skip, default = "OnceLock::new")]
     index: OnceLock<FxHashMap<K, V>>,
+    #[serde(skip)]
+    longest: OnceLock<usize>,
 }
 
 impl<K: Clone + Hash + Ord, V: Clone> Indexed<K, V> {
     pub fn get(&self, key: &K) -> Option<&V> {
         self.index.get_or_init(|| self.ordered.clone().into_iter().collect()).get(key)
+    }
+
+    /// The greatest `length` of any key. It is remembered, so always give the same function.
+    pub(crate) fn longest(&self, length: fn(&K) -> usize) -> usize {
+        *self.longest.get_or_init(|| self.ordered.keys().map(length).max().unwrap_or(0))
     }
 }
 
@@ -40,13 +47,18 @@ impl<K: Ord, V> Deref for Indexed<K, V> {
 impl<K: Ord, V> DerefMut for Indexed<K, V> {
     fn deref_mut(&mut self) -> &mut Self::Target {
         self.index.take();
+        self.longest.take();
         &mut self.ordered
     }
 }
 
 impl<K: Ord, V> FromIterator<(K, V)> for Indexed<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
-        Self { ordered: entries.into_iter().collect(), index: OnceLock::new() }
+        Self {
+            ordered: entries.into_iter().collect(),
+            index: OnceLock::new(),
+            longest: OnceLock::new(),
+        }
     }
 }
 

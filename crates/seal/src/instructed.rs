@@ -136,7 +136,8 @@ impl Contribution {
             let (sender, key, released_as_of) =
                 (party.clone(), key.clone(), release.map(|it| it.as_of));
             let parcel = Parcel { sender, key, expires_at, released_as_of, legs };
-            let ciphertext = host.encrypt_for(*member, PURPOSE, &encode(&parcel));
+            let padded = directory.name_widths().pad(|| encode(&parcel));
+            let ciphertext = host.encrypt_for(*member, PURPOSE, &padded);
             parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
@@ -290,7 +291,7 @@ pub fn assemble_with(
     let header = Header { key, expires_at, authority: Authority::Instructions };
     Ok(Draft::new(
         header,
-        host,
+        (host, directory.name_widths()),
         leaves,
         sides,
         coordination_terms(coordination),

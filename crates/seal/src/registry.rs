@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use commit::codec::{Malformed, require};
 use commit::{Confirmers, Roster, changed};
-use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
+use ledger::{Code, Instrument, InstrumentKind, Leg, NameWidths, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
@@ -104,6 +104,11 @@ impl Directory {
     /// A directory never loses a name, so of two, the larger knows all that the other does.
     pub fn size(&self) -> usize {
         self.parties.len() + self.instruments.len()
+    }
+
+    pub fn name_widths(&self) -> NameWidths {
+        let party = self.parties.longest(|it| it.as_str().len());
+        NameWidths::new(party, self.instruments.longest(|it| it.as_str().len()))
     }
 
     pub fn host(&self, party: &Party) -> Result<MemberId, Problem> {

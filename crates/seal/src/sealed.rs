@@ -6,7 +6,7 @@ use bytes::Bytes;
 use commit::codec::{decode, encode, require};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
 use envelope::{Channels, Seed};
-use ledger::{Code, Offset, Party, Problem, Trade};
+use ledger::{Code, NameWidths, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Version};
@@ -45,6 +45,7 @@ pub fn seal(
 pub struct Draft {
     pub tree: BlindTree,
     pub views: BTreeMap<MemberId, View>,
+    widths: NameWidths,
 }
 
 impl Draft {
@@ -72,16 +73,25 @@ impl Draft {
         });
 
         let header = Header { key: trade.key.clone(), expires_at, authority: Authority::Mandates };
-        Ok(Self::new(header, host, leaves, None, terms, rng, |_, shown| {
-            let placed = (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
-            Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
-        }))
+        Ok(Self::new(
+            header,
+            (host, directory.name_widths()),
+            leaves,
+            None,
+            terms,
+            rng,
+            |_, shown| {
+                let placed =
+                    (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
+                Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
+            },
+        ))
     }
 
     /// Puts the header in front of the legs' leaves, and gives each confirmer its view.
     pub(crate) fn new(
         header: Header,
-        host: MemberId,
+        (host, widths): (MemberId, NameWidths),
         mut leaves: Vec<BlindLeaf>,
         sides: Option<&SideLeaves>,
         terms: TermsHash,
@@ -104,7 +114,7 @@ impl Draft {
             }
         };
         let views = tree.confirmers().into_iter().map(|member| (member, view(member))).collect();
-        Self { tree, views }
+        Self { tree, views, widths }
     }
 
     pub fn encrypt(
@@ -124,9 +134,8 @@ impl Draft {
         let tree = tree.ok_or_else(|| no_key(MemberId::MEDIATOR))?;
         let mut parts = BTreeMap::from([(MemberId::MEDIATOR, tree.into())]);
         for (member, view) in &self.views {
-            let keys = roster.keys(*member);
-            let part =
-                keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &encode(view), rng).ok());
+            let (keys, padded) = (roster.keys(*member), self.widths.pad(|| encode(view)));
+            let part = keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &padded, rng).ok());
             parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
         }
         let key_ids = parts.keys().filter_map(|member| Some((*member, key_id(roster, *member)?)));

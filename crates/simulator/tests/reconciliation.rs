@@ -171,9 +171,14 @@ fn a_hostile_member_raises_an_alarm_only_about_what_it_could_share() {
     let accounts = [("a", "EUR"), ("b", "EUR"), ("mallory", "EUR"), ("a", "JUNK"), ("a", "NONE")];
     let lies = accounts.map(|(owner, it)| ((party(owner), it.parse().unwrap()), Digest::default()));
     let tell = |at| {
-        let statement = Statement::new(7, at, &lies.clone().into());
+        let statement = Statement::new(7, at, &lies.clone().into(), Default::default());
         let mallory = stage.keyring(member("mallory"));
-        let to = |name| statement.clone().submission(member(name), stage.now(), &mallory).unwrap();
+        let to = |name| {
+            statement
+                .clone()
+                .submission(member(name), stage.now(), &mallory, Default::default())
+                .unwrap()
+        };
         alarms(&stage, "mallory", ["a", "b", "mint", "registrar"].map(to).into())
     };
     assert_eq!(tell(stage.now()), ["a: a JUNK", "mint: mallory EUR"]);

@@ -93,7 +93,9 @@ impl Retransmitter {
         };
         let send = |notice| {
             let once = once_tag(&(asker, asked_at), &context.keyring);
-            let sent = Notice::submission([(asker, notice)], once, expires_at, &context.keyring);
+            let (notices, widths) = ([(asker, notice)], directory.name_widths());
+            let sent =
+                Notice::padded_submission(notices, once, expires_at, &context.keyring, widths);
             sent.ok().map(Submission::urgent)
         };
         // A node that is held at an earlier commit cannot tell yet. It will read the question again.

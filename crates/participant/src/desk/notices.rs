@@ -110,7 +110,8 @@ impl Desk<'_> {
         expires_at: Offset,
     ) -> Result<Submission, Problem> {
         let (once, keyring) = (self.once_tag(subject), &self.context.keyring);
-        let submission = Notice::submission(notices, once, self.send_by(expires_at), keyring);
+        let (send_by, widths) = (self.send_by(expires_at), self.context.directory.name_widths());
+        let submission = Notice::padded_submission(notices, once, send_by, keyring, widths);
         check_size(submission.map_err(missing_key)?)
     }
 }

@@ -17,7 +17,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use stream::Outline;
 
-use super::{Stage, member};
+use super::Stage;
 
 fn parse<T: FromStr<Err: Debug>>(text: &str) -> T {
     text.parse().unwrap_or_else(|error| panic!("cannot read `{text}`: {error:?}"))
@@ -143,9 +143,10 @@ impl Stage {
     pub fn cancel(&mut self, asker: &str, name: &str) -> Result<bool, Problem> {
         let cancellation = Cancellation::new(party(asker), key(name));
         let mut call = PendingCommand::new(cancellation, Duration::ZERO);
-        self.poll(member(asker), &mut call)?;
+        let host = self.host(&party(asker));
+        self.poll(host, &mut call)?;
         self.run();
-        Ok(matches!(self.poll(member(asker), &mut call)?, Poll::Ready(_)))
+        Ok(matches!(self.poll(host, &mut call)?, Poll::Ready(_)))
     }
 
     /// A node that is paused counts as silent.
