@@ -205,3 +205,6 @@ Somebody who wrote none of them read these. The verdicts come from reading.
 | The expected failure of 361 (`d4b2fd3`) | No. The system was fixed | Stricter. It demands exactly 2, where it allowed less. Its name still speaks of a timeout, which the backups no longer know |
 | Three new tests in `keeping.rs` (`d4b2fd3`, `da58d52`) | Nothing was replaced | They only add |
 | Each run of the outside check has a loopback address of its own (`faea8ef`) | Yes. Another program could take the port of a node that was down | Yes. No rule, limit, timing or workload changed. The address is drawn from a generator that no run's seed feeds, and child processes get it from the environment |
+
+**The test of bug 376** now waits until the node's restore has ended before it kills the node. A second reader accepted it for the case that is fixed, where it asks for more than before, since it also checks the balance.
+It is narrower in one way: a node that is killed before its restore has ended is no longer tried. That case is in the README's Limits.

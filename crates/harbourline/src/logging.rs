@@ -25,10 +25,18 @@ enum LogFormat {
 }
 
 impl Logging {
-    pub fn start(&self) {
+    /// `s3s` logs each refusal of a request that is out of date as an error, with no message. The object
+    /// server logs its real failures itself.
+    fn filter(&self) -> EnvFilter {
         let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+        filter
+            .parse_lossy(&self.log)
+            .add_directive("s3s::service=off".parse().expect("it is valid"))
+    }
+
+    pub fn start(&self) {
         let lines = tracing_subscriber::fmt()
-            .with_env_filter(filter.parse_lossy(&self.log))
+            .with_env_filter(self.filter())
             .with_writer(io::stderr)
             // Its complaint about a full disk would itself be written there, and panic.
             .log_internal_errors(false);
@@ -45,5 +53,23 @@ impl Logging {
             LogFormat::Json => "json",
         };
         [("HARBOURLINE_LOG", &self.log), ("HARBOURLINE_LOG_FORMAT", format)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::{Level, enabled};
+
+    use super::*;
+
+    /// Bug 604.
+    #[test]
+    fn a_refusal_that_a_node_cures_by_asking_again_is_not_logged_as_an_error() {
+        let logging = Logging { log: "info".into(), log_format: LogFormat::Json };
+        let lines = tracing_subscriber::fmt().with_env_filter(logging.filter()).finish();
+        tracing::subscriber::with_default(lines, || {
+            assert!(!enabled!(target: "s3s::service", Level::ERROR));
+            assert!(enabled!(target: "harbourline_objects::bucket", Level::WARN));
+        });
     }
 }
