@@ -319,6 +319,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 603: [elections prolong an overload](603-elections-prolong-an-overload.md)
 - [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
+- 682: [the simulator failed sound runs with a full object store in two ways](682-sound-runs-with-a-full-store.md)
 - 551: [a disk that turns up ends another replica](551-a-disk-that-turns-up-ends-another-replica.md)
 - 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
 - 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)

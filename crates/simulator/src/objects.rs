@@ -210,6 +210,8 @@ struct Volumes {
     copy: InMemory,
     capacity_bytes: Option<u64>,
     was_full_without_reserve: bool,
+    /// The end of the last segment that was deleted after that, which no marker need cover yet.
+    deleted_through: Timestamp,
     /// Each object as a fault has left it.
     damaged: Vec<(String, Vec<u8>)>,
     lost_through: Timestamp,
@@ -243,9 +245,17 @@ impl Bucket {
 
     /// The greatest of the times that name the objects in a folder.
     pub fn latest(&self, folder: &str) -> Option<Timestamp> {
+        self.times(folder).into_iter().max()
+    }
+
+    fn times(&self, folder: &str) -> Vec<Timestamp> {
         let objects = block_on(self.real().list(Some(&folder.into())).try_collect::<Vec<_>>());
         let objects = objects.expect("memory does not fail");
-        objects.iter().filter_map(|it| it.location.filename()?.parse().ok()).max().map(Timestamp)
+        objects
+            .iter()
+            .filter_map(|it| it.location.filename()?.parse().ok())
+            .map(Timestamp)
+            .collect()
     }
 
     /// Of an archive: whose envelopes it keeps apart, after when and through when.
@@ -263,7 +273,18 @@ impl Bucket {
 
     /// Of an archive: nothing later than this has been pruned or lost.
     pub fn gone_through(&self) -> Timestamp {
-        self.latest("pruned").unwrap_or_default().max(self.lost_through())
+        let deleted_through = self.volumes().deleted_through;
+        self.latest("pruned").unwrap_or_default().max(deleted_through).max(self.lost_through())
+    }
+
+    /// A segment is named for its beginning, so it ends where the next begins, or where the archive does.
+    fn note_deleted(&self, path: &Path) {
+        let began = path.as_ref().strip_prefix("segments/").and_then(|it| it.parse().ok());
+        let Some(began) = began.filter(|_| self.was_full_without_reserve()) else { return };
+        let next = self.times("segments").into_iter().filter(|it| *it > Timestamp(began)).min();
+        let end = next.or_else(|| self.latest("ends")).unwrap_or_default();
+        let mut volumes = self.volumes();
+        volumes.deleted_through = volumes.deleted_through.max(end);
     }
 
     pub fn lost_through(&self) -> Timestamp {
@@ -338,7 +359,11 @@ impl ObjectStore for Bucket {
         let bucket = self.clone();
         let deleted = paths.and_then(move |path| {
             let bucket = bucket.clone();
-            async move { bucket.travel().await?.delete(&path).await.map(|()| path) }
+            async move {
+                bucket.travel().await?.delete(&path).await?;
+                bucket.note_deleted(&path);
+                Ok(path)
+            }
         });
         deleted.boxed()
     }

@@ -150,6 +150,8 @@ pub struct ParticipantNode {
     /// For each seed after its first, the line that `new-keys` added to the file of vouchers, if any, and
     /// whether the disk was an old one then.
     vouchers: Vec<(Option<String>, bool)>,
+    /// For each of those seeds, the objects that were stored before it was made, so that none is its voucher.
+    stored_before: Vec<Vec<String>>,
     /// The keys of those seeds, which a backup that is under way can read.
     added_keys: Arc<Mutex<Vec<SecretKeys>>>,
     /// Whether it has been given an old disk, and has taken no backup since.
@@ -181,6 +183,7 @@ impl ParticipantNode {
             phase: Phase::Down,
             abandoned: Default::default(),
             vouchers: Vec::new(),
+            stored_before: Vec::new(),
             added_keys: Arc::default(),
             has_an_old_disk: false,
             backed_up_through: Timestamp::ZERO,
@@ -242,6 +245,7 @@ impl ParticipantNode {
             let label = self.disk.files.clone().and_then(|files| LsmStore::label_on(files).ok());
             let voucher = label.and_then(|it| backup::voucher_for_last_backup(&it, next));
             self.added_keys.lock().expect("a panic ends the run").push(next.clone());
+            self.stored_before.push(self.stored());
             self.vouchers.push((voucher, self.has_an_old_disk));
         }
     }
@@ -566,12 +570,11 @@ impl ParticipantNode {
     }
 
     /// Whether it has a twin, and no backup that reaches far enough is under the present keys or has
-    /// any voucher. It goes by names alone, so that a backup which is wrongly refused fails the run.
+    /// a voucher that can be theirs. It goes by names alone, so that a backup which is wrongly refused fails the run.
     fn waits_for_its_twin(&self, env: &Environment, kept: Option<&str>, key_epoch: usize) -> bool {
         let Phase::Restoring(at_least) = self.phase else { return false };
-        let folder = format!("{}/", member_of(self.node.participant));
-        let stored = self.backups.objects().into_iter().map(|(name, _)| name);
-        let stored = Vec::from_iter(stored.filter(|name| name.starts_with(&folder)));
+        let mut stored = self.stored();
+        stored.retain(|name| !self.stored_before[key_epoch - 1].contains(name));
         let counts = |name: &str| {
             let fields =
                 Vec::from_iter(name.rsplit('/').take(1).flat_map(|it| it.split(['-', '.'])));
@@ -588,6 +591,13 @@ impl ParticipantNode {
                 .map(String::as_str)
                 .chain(kept.unwrap_or_default().lines())
                 .any(counts)
+    }
+
+    /// The names of the member's objects.
+    fn stored(&self) -> Vec<String> {
+        let folder = format!("{}/", member_of(self.node.participant));
+        let stored = self.backups.objects().into_iter().map(|(name, _)| name);
+        stored.filter(|name| name.starts_with(&folder)).collect()
     }
 
     fn work(&mut self, env: &mut Environment) -> Checked {
