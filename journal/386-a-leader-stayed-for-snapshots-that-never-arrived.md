@@ -10,3 +10,5 @@ The two followers could have gone on by themselves, but nothing was ordered agai
 **Which test shows it.** `a_leader_whose_large_messages_are_lost_steps_down_though_the_one_follower_it_hears_is_behind`, in the sequencer's crate, fails without either of those two conditions. It was not tried on real processes.
 
 **What it cost.** If one replica of three is down, and two snapshots in a row for the other are lost by chance, the leader steps down in vain, and sends another in its next term.
+
+**A second reading** found that on TCP such a snapshot is not lost but stuck. That was [723](723-a-stuck-snapshot-kept-the-lead.md).

@@ -48,9 +48,11 @@ impl Consensus {
         held.unwrap_or_default().max(self.node.store().base.index)
     }
 
-    /// Whether a snapshot is on its way to that follower, and may well reach it.
+    /// Whether a snapshot is on its way to that follower, and may well reach it. A follower echoes no probe
+    /// once a connection from this replica has closed, until another has come through.
     pub(super) fn awaits_snapshot(&self, peer: u8) -> bool {
-        let follower = self.catch_up.followers.get(&peer);
+        let is_linked = self.detector.last_echoed(peer).is_some();
+        let follower = self.catch_up.followers.get(&peer).filter(|_| is_linked);
         follower.is_some_and(|it| it.sent_at.is_some() && it.losses < LOSSES_THAT_END_HOPE)
     }
 

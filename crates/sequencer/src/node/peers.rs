@@ -29,6 +29,9 @@ const REDIAL: Duration = Duration::from_millis(50);
 /// After a partition TCP may back off for minutes, so a connection must keep proving itself.
 const PULSE: Duration = Duration::from_millis(250);
 const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// The pulse passes even where large packets do not, and TCP would go on trying for a quarter of an hour.
+#[cfg(target_os = "linux")]
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 
 pub struct Peers {
     /// By replica, and then by whether the message is bulk.
@@ -84,7 +87,9 @@ async fn send(
     queue: &mut mpsc::Receiver<PeerMessage>,
 ) -> io::Result<()> {
     let address = dialler.addresses.latest(peer);
-    let socket = timeout(DEAD_AFTER, dialler.addresses.dial(&dialler.tls, peer)).await??;
+    let mut socket = timeout(DEAD_AFTER, dialler.addresses.dial(&dialler.tls, peer)).await??;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&*socket.socket()).set_tcp_user_timeout(Some(STUCK_AFTER))?;
     let (mut reader, mut writer) = tokio::io::split(socket);
     let write = async {
         let mut buffer = Vec::new();
@@ -174,11 +179,43 @@ async fn next(frames: &mut frame::Reader<impl AsyncRead + Unpin>) -> io::Result<
 
 #[cfg(test)]
 mod tests {
+    use shell::{Authority, Identity};
     use stream::{Class, Position, Submission, Timestamp};
 
     use super::*;
     use crate::entry::{Base, RegistryChange};
     use crate::spare::Excerpt;
+
+    /// Bug 723. The peer reads nothing, which holds the sender up as the loss of all large packets does.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_connection_that_pulses_but_delivers_nothing_is_given_up() {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        let [tls, peers_tls] = [0, 1].map(|replica| {
+            let home = folder.path().join(replica.to_string());
+            Tls::load(&authority.issue_files(Identity::Sequencer(replica), &home).unwrap()).unwrap()
+        });
+        let listener = shell::listen("127.0.0.1:0").unwrap();
+        let addresses = Addresses::new(vec![listener.local_addr().unwrap().to_string(); 2]);
+        tokio::spawn(async move {
+            loop {
+                let Ok((_, mut socket)) =
+                    peers_tls.accept(listener.accept().await.unwrap().0).await
+                else {
+                    continue;
+                };
+                while socket.write_u8(0).await.is_ok() && socket.flush().await.is_ok() {
+                    sleep(PULSE).await;
+                }
+            }
+        });
+        let (dialler, (lane, mut queue)) =
+            (Dialler { tls, addresses, moved_to: None }, mpsc::channel(1));
+        let excerpt = Excerpt { position: Position::default(), data: vec![7; 1 << 20].into() };
+        let base = Base { spare: vec![excerpt; 32], ..Base::default() };
+        lane.send(PeerMessage::of_snapshot(base)).await.unwrap();
+        assert!(timeout(6 * STUCK_AFTER, send(1, &dialler, &mut queue)).await.unwrap().is_err());
+    }
 
     #[tokio::test]
     async fn a_snapshot_arrives_whose_registry_is_longer_than_any_frame() {

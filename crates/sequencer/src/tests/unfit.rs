@@ -220,6 +220,27 @@ fn a_leader_whose_large_messages_are_lost_steps_down_though_the_one_follower_it_
     }
 }
 
+/// Bug 723. The probes are stuck behind the snapshot, until the shell gives that connection up.
+#[test]
+fn a_leader_steps_down_once_the_connection_on_which_its_snapshot_is_stuck_has_closed() {
+    let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    world.join_from_the_beginning(2, 0);
+    world.all_ready();
+    let leader = world.leader();
+    let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.machines[follower].is_cut_off = true;
+    trade(&mut world, 0, 12);
+    world.machines[leader].is_jammed_by_snapshots = true;
+    world.machines[follower].is_cut_off = false;
+    world.until("a snapshot is sent", |it| it.machines[leader].snapshots_sent > 0);
+    world.cuts.extend([(leader, third), (third, leader)]);
+    world.run_ms(15_000);
+    assert!(world.health(leader).leader);
+    world.close_connections_of(leader);
+    world.until("the third replica leads", |it| it.health(third).leader);
+    world.say(0, "end");
+}
+
 /// Returns the leader, and a follower that has been cut off while so many times 4 KiB were sent.
 fn with_a_follower_behind(count: usize) -> (World, usize, usize) {
     let mut world = World::new(3, Retention::default(), 0);
