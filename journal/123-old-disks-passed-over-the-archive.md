@@ -13,3 +13,5 @@ and the fork is named. `models::resumption` has no real forks, so only tests cov
 **Which tests show it.** `the_archive_is_preferred_to_old_disks_that_have_committed_a_deposed_leaders_entries` and `a_real_disk_does_not_undo_a_later_branch_that_the_archive_has`, in `sequencer/src/tests/resumption.rs`. Both failed before the fix.
 
 **What it cost.** Nothing.
+
+**A second reading** found that those entries were still kept if the archive had nothing later. That is [721](721-a-resumed-log-keeps-what-was-never-committed.md).

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Consensus;
 use super::doubt::Doubt;
 use super::message::Body;
+use super::survey::Unproven;
 use crate::entry::LogId;
 use crate::{Now, Write};
 
@@ -24,6 +25,8 @@ pub struct Marks {
     by_replica: [LogId; 5],
     /// The term in which the log was last resumed. An operator has given up what earlier marks prove.
     void_before: u64,
+    /// The latest that any replica has found.
+    pub(super) unproven: Option<Unproven>,
 }
 
 impl Marks {
@@ -51,6 +54,7 @@ impl Marks {
 
     pub(super) fn merge(&mut self, heard: Self) {
         self.void_before(heard.void_before);
+        self.unproven = self.unproven.max(heard.unproven);
         self.by_replica
             .iter_mut()
             .zip(heard.by_replica)
@@ -109,7 +113,7 @@ mod tests {
     #[test]
     fn a_round_is_repeated_until_an_old_disk_knows_that_it_is_old() {
         let mut restart = Restart::new(Seat::new(0, 3).unwrap(), Default::default(), 0);
-        let marks = Marks { by_replica: [LogId { term: 1, index: 1 }; 5], void_before: 0 };
+        let marks = Marks { by_replica: [LogId { term: 1, index: 1 }; 5], ..Marks::default() };
         let aware = Report { is_suspect: true, is_restarting: true, marks, ..Report::default() };
         let unaware = Report { is_restarting: true, ..Report::default() };
         let survivor = Report { marks, ..Report::default() };

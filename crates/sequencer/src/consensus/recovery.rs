@@ -24,7 +24,7 @@ use super::entries::{Entries, to_raft};
 use super::marks::Marks;
 use super::message::{Body, Call, PeerMessage};
 use super::restart::{Answered, Claim};
-use super::survey::{Loss, Report, Survey};
+use super::survey::{Loss, Report, Survey, Unproven};
 use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::lineage::{self, Placement};
@@ -92,11 +92,22 @@ impl Consensus {
 
     /// Old disks may have elected a leader, and committed its entry where the true log has another.
     /// Raft would take the two for the same, so a replica that is held by a loss forgets, as a restart
-    /// would, that any such entry at the end of its log is committed.
+    /// would, that any such entry at the end of its log is committed. So it does of [unproven](Unproven) entries,
+    /// which an order may cut off.
     fn must_rewind_to(&self) -> Option<u64> {
         self.restart.waiting_for().and(self.loss).filter(|loss| self.stands(*loss))?;
         let committed = self.node.raft.raft_log.committed;
-        Some(self.node.store().stamped_at(committed).0.index).filter(|index| *index < committed)
+        let index = match self.first_unproven().is_some_and(|first| first <= committed) {
+            true => self.history_start(),
+            false => self.node.store().stamped_at(committed).0.index,
+        };
+        (index < committed).then_some(index)
+    }
+
+    /// The index of the first of the [`Unproven`] entries, if its log still ends in those.
+    pub fn first_unproven(&self) -> Option<u64> {
+        let Unproven { last, count } = self.marks.unproven?;
+        (last == self.stamped_at(u64::MAX).0).then(|| last.index + 1 - count)
     }
 
     pub(super) fn rewind_if_held(&mut self) {
@@ -267,7 +278,8 @@ impl Consensus {
             }
             None => self.suspect_if_old(now),
         }
-        if self.restart.survey().is_some_and(Survey::is_doubtful) {
+        if let Some(survey) = self.restart.survey().filter(|it| it.is_doubtful()) {
+            self.marks.unproven = self.marks.unproven.max(survey.unproven());
             self.doubt.raise();
         }
     }

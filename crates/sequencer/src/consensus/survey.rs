@@ -15,6 +15,8 @@ use stream::{Position, Timestamp};
 use super::lease::Grant;
 use super::marks::Marks;
 use crate::entry::{LogId, Resumed};
+use crate::lineage;
+use crate::replica::MAX_ENTRIES_IN_FLIGHT;
 
 /// The knowledge that the log lacks committed entries. It is kept on disk and spreads to every
 /// replica, and it stands until the log is resumed at a time later than `through`.
@@ -37,6 +39,14 @@ impl Loss {
     pub fn ordered(end: Timestamp) -> Self {
         Self { through: end, after: None, proof: None }
     }
+}
+
+/// The last entries of a log, which no majority had when most replicas started. The election that follows
+/// commits them. But if the disks were old, the true log may have had another leader, and gone on without them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Unproven {
+    pub last: LogId,
+    pub count: u64,
 }
 
 /// A run of each replica, in their order. See [`super::restart`].
@@ -178,6 +188,17 @@ impl Survey {
         let holds = |it: &Report| it.stamped.term == entry.term && it.stamped >= entry;
         let holders = (0..).zip(&self.0).filter(|(replica, it)| *replica == author || holds(it));
         2 * holders.count() > self.0.len()
+    }
+
+    /// Of the log that Raft would go on from.
+    pub(super) fn unproven(&self) -> Option<Unproven> {
+        let Report { stamped: last, end, .. } = *self.0.iter().max_by_key(|it| it.synced)?;
+        let latest = (1..=last.index).rev().take(MAX_ENTRIES_IN_FLIGHT);
+        let lacks_majority = |index: &u64| {
+            !self.has_majority_for(LogId { index: *index, ..last }, lineage::author(end))
+        };
+        let count = latest.take_while(lacks_majority).count() as u64;
+        (count > 0).then_some(Unproven { last, count })
     }
 
     /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round,

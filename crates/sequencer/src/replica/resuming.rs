@@ -195,10 +195,20 @@ impl Replica {
                     .any(|it| it.epoch == position.epoch && it.offset >= position.offset)
         };
         let (_, committed) = self.last_entry_where(is_committed);
+        // If the lost history has had another leader, clients of that may never have been told of these.
+        let unproven = self.consensus.first_unproven().filter(|_| {
+            let last = self.consensus.last_stamp().position;
+            let proof = survey.loss().and_then(|loss| loss.proof);
+            witnessed
+                .iter()
+                .chain(&proof)
+                .any(|it| it.offset > last.offset && it.epoch != last.epoch)
+        });
         let (kept, own_end) = self.last_entry_where(|id, stamp| {
+            let has_majority = self.consensus.has_committed(id)
+                || survey.has_majority_for(id, lineage::author(stamp.position));
             is_committed(id, stamp)
-                || self.consensus.has_committed(id)
-                || survey.has_majority_for(id, lineage::author(stamp.position))
+                || (has_majority && unproven.is_none_or(|first| id.index < first))
         });
 
         let own_epochs = self.epochs_through(kept);

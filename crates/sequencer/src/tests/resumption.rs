@@ -442,3 +442,55 @@ fn only_the_order_that_was_taken_is_said_to_have_begun() {
         assert_eq!(has_begun, lost_after == Some(taken), "{lost_after:?}");
     }
 }
+
+/// As in bug 123, but the archive has nothing of the deposed leader's successor. Returns whether the
+/// resumed log and the lost one are the same up to the offset that the order names.
+fn agrees_after_copies_from_a_failover(
+    restarts_once_halted: bool,
+    goes_on_unnoticed: bool,
+) -> bool {
+    let (mut world, member) = running(3, Retention::default());
+    let deposed = world.leader();
+    let bystander = world.join_from_the_beginning(3, deposed);
+    world.run_ms(500);
+    world.machines[deposed].is_cut_off = true;
+    world.send(bystander, submission(Class::Starts, "late", &[2]));
+    world.run_ms(100);
+    let (copies, copy) = (copy_disks(&world), world.store.fork());
+    world.until("it is sent again", |it| it.members[member].has_read("late"));
+    world.machines[deposed].is_cut_off = false;
+    world.run_ms(1500);
+    world.members.iter_mut().for_each(|it| it.is_frozen = true);
+    roll_back(&mut world, &copies, 0..3);
+    if goes_on_unnoticed {
+        let real = std::mem::replace(&mut world.store, copy);
+        world.all_ready();
+        world.store = real;
+    }
+    stays_halted(&mut world);
+    if restarts_once_halted {
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    }
+    let lost_after = world.resume_log();
+    world.whole_log();
+    let [before, after] = [&world.members[member], world.members.last().unwrap()].map(|it| {
+        Vec::from_iter(it.read.iter().filter(|it| it.timestamp <= lost_after).map(|it| &it.common))
+    });
+    assert!(after.len() >= 2 && after.starts_with(&before));
+    before == after
+}
+
+/// Bug 721.
+#[test]
+fn a_resumed_log_has_nothing_before_its_offset_that_the_lost_one_lacked() {
+    for restarts_once_halted in [false, true] {
+        assert!(agrees_after_copies_from_a_failover(restarts_once_halted, false));
+    }
+}
+
+/// Bug 721.
+#[test]
+#[should_panic(expected = "known issue 721")]
+fn nor_has_it_if_the_old_disks_have_gone_on_unnoticed() {
+    assert!(agrees_after_copies_from_a_failover(false, true), "known issue 721");
+}
