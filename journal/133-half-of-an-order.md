@@ -13,3 +13,5 @@ The files stay until a leader sends something, because the entry may only have b
 **Which tests show it.** `a_disk_with_half_of_an_order_is_repaired_or_refused` and `a_disk_with_half_of_an_order_is_not_preferred_to_the_real_ones`, in `sequencer/src/tests/resumption.rs`, failed before the fix. `followers_with_half_of_an_order_need_no_second_one` guards the fix.
 
 **What it cost.** Such a follower is sent the checkpoint again. No format has changed, so a checkpoint that an earlier build has renumbered is not recognised.
+
+**A second reading** followed a crash at each step, and found nothing. The changed test is stricter.

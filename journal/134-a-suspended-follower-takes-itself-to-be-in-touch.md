@@ -21,3 +21,5 @@ fail without the fix. So does the storm `no_commit_is_lost_whenever_a_snapshot_s
 **What it cost.** A wall clock that is set ahead looks the same. With all replicas up, that stops ordering for a few round trips, and with four of five it takes an election (`a_clock_that_jumps_needs_no_witness_while_a_majority_and_one_more_are_up`).
 With a bare majority, ordering halts until every participant's nodes have been heard or another replica is back (`two_replicas_whose_clocks_jump_go_on_once_every_participant_or_the_third_replica_answers`). A clock that is slewed costs nothing.
 A link that recovers after it has been 0.3 s slow for five minutes or more can still pass for a jump, and a peer's clock that was set back lately can hide one of up to 5 s.
+
+**A second reading** looked for a halt that does not end. In 1,000 storms one replica was dead, and the others' clocks stepped amid pauses, suspensions and cuts. Ordering went on each time once the faults had ended, with every participant up. The changed tests are as strict.

@@ -17,3 +17,5 @@ The trace showed worse. That follower campaigned with the longest log. Had it wo
 So do `a_snapshot_takes_the_place_of_another_entry_with_its_id` and `a_follower_whose_last_entry_a_witness_refutes_neither_ends_nor_campaigns`, in `sequencer/src/consensus/tests.rs`.
 
 **What it cost.** While one of five replicas is down or retired, a jump of a clock causes an election.
+
+**A second reading** found nothing. In 1,200 storms of one disaster, with clocks that jump and machines that are suspended, no commit was overwritten. Those put no machine back to a snapshot of its memory.

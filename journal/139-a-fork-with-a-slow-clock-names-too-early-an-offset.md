@@ -15,3 +15,5 @@ Before, it passed for abandoned if the epoch that covered it had begun with any 
 **What it cost.** A replica archives nothing while a note lies within the part of its log that it has yet to apply.
 
 **What is left.** If a member's position is all that is left of the other branch, nothing says where that began, and the order names the start of the epoch.
+
+**A second reading** found no lost commit, and the changed tests are stricter. By reading, a member that was away, with a position later than the order's own time, now halts the log once more, where it used to be told that its history was given up. That takes a lost history that ran ahead of most clocks.

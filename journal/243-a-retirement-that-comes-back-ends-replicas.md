@@ -12,3 +12,5 @@ That replica then goes through the restart rule, and takes the runs that all the
 **Which test shows it.** `old_disks_that_bring_a_retirement_back_end_no_replica`, in `sequencer/src/tests/resumption.rs`, failed before the fix. The storm no longer excuses that end.
 
 **What it cost.** An old process that started during a retirement, and has not been heard by the reinstated replica since, can make that replica go through the restart rule before it ends.
+
+**A second reading** looked for a way in which the old process of a moved replica could keep the skipped one starting over, and found none. It was not run.

@@ -13,3 +13,5 @@ A first attempt went by the candidate's own clock. In 3 of 1,400 storms a fast o
 **Which tests show it.** `a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harms_no_other`, in `sequencer/src/tests/put_back.rs`, failed before the fix. So did the seed, which `simulator/tests/seeds.rs` still runs.
 
 **What it cost.** Terms are larger, and so take up to three bytes more in a message between replicas. A real disk that is put back just after old ones have held an election no longer wins by its term, so the log may halt for an order that gives up nothing.
+
+**A second reading** looked for a second vote in one term, and for terms that outgrow those of an order, and found neither.

@@ -10,3 +10,5 @@ So for as long as a peer was down, and for a moment after its start, the others 
 **Which tests show it.** `no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back`, in `sequencer/src/tests/put_back.rs`, failed before the fix. So did the seed, which `simulator/tests/seeds.rs` still runs.
 
 **What it cost.** `resume-log` now always needs every sequencer that is not retired to be up, as the guide has always said.
+
+**A second reading** found nothing, and nor did 2,200 storms of one disaster amid ordinary faults, with more faults during the order.

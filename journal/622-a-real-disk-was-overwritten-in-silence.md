@@ -13,3 +13,5 @@ the replica ends with `LOG_ABANDONED` before it writes anything, and says that t
 **What it cost.** That replica must be started on an empty directory.
 
 **What is left.** A mark lags its log by a tenth of a second, or about a second after a loss of power. A disk that has no more than that beyond the fork looks like a deposed leader's, and is refilled.
+
+**A second reading** looked for a false `LOG_ABANDONED`, and found none, also in 400 storms of one disaster amid ordinary faults. The changed test is stricter.

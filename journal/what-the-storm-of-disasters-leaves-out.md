@@ -19,3 +19,5 @@ The judge now takes an order for void only if the log that a member reads does n
 Seed 5089 fails with "the archive has more", and did before those fixes. By its trace the judge is wrong again. The copies were only a tenth of a second behind, in which no member had read anything, so they went on unnoticed although the members were there.
 The order kept the whole archive, and rightly named the fork. The judge expects forks only where members are away, and has not been changed for this.
 Seed 21458, the only failure in 1,600 later ones, is of the same kind. Both members were reading the log again from its beginning and the store was away, so copies went on unnoticed, and the order named that fork.
+
+A second reader accepted the change to the judge: the old one was wrong, and the new one excuses only losses after the offset of an order that the served log lists.
