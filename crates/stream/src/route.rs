@@ -123,6 +123,15 @@ impl Route {
         self.replica = replica % self.replica_count;
     }
 
+    fn patience(&self) -> Duration {
+        PATIENCE * (1 << (self.silences / u32::from(self.replica_count)).min(MAX_DOUBLINGS))
+    }
+
+    /// False if a tick now is sure to leave it open.
+    pub(crate) fn may_give_up(&self, now: Duration) -> bool {
+        self.silent_for + now.saturating_sub(self.ticked_at) >= self.patience()
+    }
+
     /// Returns the time that passed while this process was running.
     pub(crate) fn tick(&mut self, now: Duration) -> Duration {
         let gap = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
@@ -132,8 +141,7 @@ impl Route {
             let waited = if gap > MAX_TICK + TICK { TICK } else { elapsed };
             self.open_for += waited;
             self.silent_for += waited;
-            let doublings = (self.silences / u32::from(self.replica_count)).min(MAX_DOUBLINGS);
-            if self.silent_for >= PATIENCE * (1 << doublings) {
+            if self.silent_for >= self.patience() {
                 self.silences = self.silences.saturating_add(1);
                 self.close(now);
             } else if self.open_for - self.silent_for >= FORGIVE_AFTER {

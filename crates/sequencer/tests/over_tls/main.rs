@@ -6,13 +6,15 @@ mod consortium;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use consortium::{Consortium, Member, eventually, submission, until};
 use harbourline_sequencer::{Retention, inspect};
 use shell::tls::Tls;
 use shell::{Identity, frame};
-use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request};
+use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request, Status};
 use stream::{Class, MemberId, OnceTag, Position, Start, StreamError, Submission, Timestamp};
 
 const SMALL: Retention = Retention {
@@ -281,4 +283,45 @@ async fn nothing_is_lost_or_reordered_when_the_replica_in_a_site_freezes_and_the
     let mut seen = std::collections::BTreeSet::new();
     read.retain(|text| seen.insert(text.clone()));
     assert_eq!(read, sent);
+}
+
+/// Bug 667. The test plays the leader, and the member's thread is held up for two turns in a row.
+#[tokio::test]
+async fn a_busy_member_does_not_hang_up_on_a_leader_whose_word_it_has_yet_to_read() {
+    let consortium = Consortium::found(3, Retention::default());
+    let (config, start) = (&consortium.configs[0], Start::Recent(Duration::ZERO));
+    let listener = tokio::net::TcpListener::bind(&config.listen).await.unwrap();
+    let (leader, tls) = (Tls::load(&config.tls).unwrap(), consortium.tls(2));
+    let (sender, mut driver) =
+        stream::open(vec![config.listen.clone()], None, &tls, Vec::new, start).unwrap();
+    // Takes one turn, and more until the member has been told this time.
+    let mut run_until = async |time| {
+        let turn = |context: &mut std::task::Context| {
+            driver.flush(context);
+            if sender.log_time() >= Timestamp(time) { Poll::Ready(()) } else { Poll::Pending }
+        };
+        poll_fn(turn).await
+    };
+    let tell = async |connection: &mut shell::tls::Connection, time| {
+        let (status, mut buffer) = (Status { time: Timestamp(time), ..Status::default() }, vec![]);
+        frame::put(&mut buffer, &Reply::Status(status));
+        frame::flush(connection, &mut buffer).await
+    };
+    // On a slow machine the member may dial more than once.
+    let mut connection = None;
+    let welcome = async {
+        loop {
+            if let Ok((_, accepted)) = leader.accept(listener.accept().await.unwrap().0).await {
+                _ = tell(connection.insert(accepted), 1).await;
+            }
+        }
+    };
+    tokio::select! { () = eventually("it is welcomed", run_until(1)) => {}, never = welcome => never }
+
+    let long_turn = || std::thread::sleep(Duration::from_millis(205));
+    long_turn();
+    run_until(1).await;
+    tell(connection.as_mut().unwrap(), 2).await.unwrap();
+    long_turn();
+    tokio::select! { () = run_until(2) => {}, _ = listener.accept() => panic!("it has dialled again") }
 }

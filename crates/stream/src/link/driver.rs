@@ -82,6 +82,7 @@ impl Driver {
         self.link.driver.take();
         let now = self.link.now();
         loop {
+            self.reading.check_silence(self.subscription.route(), now);
             if let Some(event) = self.subscription.tick(now) {
                 return Poll::Ready(event);
             }
@@ -200,6 +201,7 @@ impl Driver {
         }
         loop {
             let mut outbox = self.link.outbox();
+            self.sending.check_silence(outbox.route(), now);
             outbox.tick(now);
             outbox.set_wall_clock(wall_clock());
             if !outbox.route().is_open() {

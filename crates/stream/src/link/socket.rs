@@ -1,8 +1,10 @@
 //! One of a member's two connections, as a state machine that is polled and never awaited.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use shell::frame;
@@ -11,6 +13,7 @@ use socket2::SockRef;
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
+use crate::Route;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 
 #[derive(Default)]
@@ -32,6 +35,18 @@ pub struct Open {
 impl Socket {
     pub fn is_closed(&self) -> bool {
         matches!(self, Self::Closed)
+    }
+
+    /// Call it before the route's tick, so that no replica is left for a silence that is only its reader's.
+    /// It asks the kernel, since the runtime knows nothing of what has come during a long turn.
+    pub fn check_silence(&mut self, route: &mut Route, now: Duration) {
+        if let Self::Open(open) = self
+            && route.may_give_up(now)
+            && let socket = SockRef::from(&*open.replies.source().socket())
+            && socket.peek(&mut [MaybeUninit::uninit()]).is_ok_and(|count| count > 0)
+        {
+            route.heard();
+        }
     }
 
     pub fn poll_open(&mut self, context: &mut Context) -> Poll<io::Result<&mut Open>> {
