@@ -34,6 +34,9 @@ At most five are excused in one test. A refusal, a trade that does not commit an
 `536ce1c` excused three more kinds of stall, after which 48 floods of 48 passed. A second reader found that less strict, since a node that floods the disk or the processors would supply its own excuse. So the watcher is as it was, and these tests can still fail on such a machine.
 The flood of votes then failed once in the whole suite, while the whole outside check ran beside it, for a call that was held and then committed.
 
+**Two causes were in the system.** A busy member [hung up on its leader](667-a-busy-member-hung-up-on-its-leader.md), and a mediator [slept while its other threads worked](668-a-busy-mediator-passed-for-silent.md). Neither needs a thread to be starved for 100 ms at a stretch, which is all that the tests excuse.
+Both are fixed, and the tests are unchanged. A node that gets no processor for longer than a call may be held still fails them.
+
 **Seeds.** Of 30,072 new seeds at `31616da`, 15 failed. [Each has been diagnosed](the-seeds-that-failed.md).
 
 **Two more.** A test of `PRUNING_HELD` took the first text of the alarm, which on a stalled disk need not name the hostile member alone. It now waits until it does.

@@ -9,6 +9,7 @@
 //! verdict then names the deciding vote as its premise, and is sequenced only in a log that has it.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use commit::{Decision, Keyring, MissingKey, Roster, Vote};
@@ -30,6 +31,9 @@ const MAX_LOOKAHEAD: Duration = Duration::from_secs(1);
 /// Each is about a quarter of a millisecond of work, which is worth waking a thread for.
 const DELIVERIES_PER_THREAD: usize = 96;
 const VERDICTS_PER_THREAD: usize = 24;
+
+/// What the calling thread does at every tick for which it waits for the others.
+type Meanwhile<'a> = Option<&'a mut dyn FnMut()>;
 
 pub struct Mediator {
     keyring: Keyring,
@@ -131,6 +135,15 @@ impl Mediator {
 
     /// Returns the verdicts to send.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, NodeError> {
+        self.on_batch_with(batch, &mut None)
+    }
+
+    /// While other threads work on a long batch, this one can go on reporting, and so is not taken for silent.
+    pub(crate) fn on_batch_with(
+        &mut self,
+        batch: &Batch,
+        meanwhile: &mut Meanwhile,
+    ) -> Result<Vec<Submission>, NodeError> {
         self.on_log_time(batch.through.offset);
         let mut rest = &batch.deliveries[..];
         while let [first, later @ ..] = rest {
@@ -150,7 +163,7 @@ impl Mediator {
             // A replica that may have missed a vote must reach no verdict, lest it reach another than its twin.
             match self.keyring.lacks_keys_at(first.timestamp) {
                 true => self.undecided.clear(),
-                false => self.read(run, batch.through.epoch),
+                false => self.read(run, batch.through.epoch, meanwhile),
             }
         }
         self.position = batch.through;
@@ -192,10 +205,10 @@ impl Mediator {
 
     /// Opens deliveries that come under the same keys, counts them in order, and seals the verdicts.
     /// Any member can address anything to the mediator, and what makes no sense is passed over.
-    fn read(&mut self, deliveries: &[Delivery], epoch: [u8; 8]) {
+    fn read(&mut self, deliveries: &[Delivery], epoch: [u8; 8], meanwhile: &mut Meanwhile) {
         let (keyring, log_time) = (&self.keyring, self.log_time);
         let has_undecided = !self.undecided.is_empty();
-        let opened = fork_join(deliveries, DELIVERIES_PER_THREAD, |delivery| {
+        let opened = fork_join(deliveries, DELIVERIES_PER_THREAD, meanwhile, |delivery| {
             // A replica that is catching up need not open votes whose requests have all timed out.
             let may_count =
                 has_undecided || keyring.roster().deadline(delivery.timestamp) > log_time;
@@ -218,9 +231,12 @@ impl Mediator {
             let here = Premise { epoch, timestamp };
             decided.extend(votes.into_iter().filter_map(|vote| self.count(sender, vote, here)));
         }
-        self.outbox.extend(fork_join(&decided, VERDICTS_PER_THREAD, |(request, decision)| {
-            request.verdict(*decision, &self.keyring)
-        }));
+        self.outbox.extend(fork_join(
+            &decided,
+            VERDICTS_PER_THREAD,
+            meanwhile,
+            |(request, decision)| request.verdict(*decision, &self.keyring),
+        ));
     }
 
     /// Returns what the vote decides, unless a verdict that rests on this very vote has been sent.
@@ -240,9 +256,47 @@ impl Mediator {
 
 /// Maps `items` in order, on as many threads as have a `share` of them each. A mediator that keeps up
 /// has small batches and stays on one thread, and one that falls behind gets larger ones.
-fn fork_join<T: Sync, U: Send>(items: &[T], share: usize, work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+fn fork_join<T: Sync, U: Send>(
+    items: &[T],
+    share: usize,
+    meanwhile: &mut Meanwhile,
+    work: impl Fn(&T) -> U + Sync,
+) -> Vec<U> {
     if items.len() < 2 * share {
         return items.iter().map(work).collect();
     }
-    items.par_iter().with_min_len(share).map(&work).collect()
+    let map = || items.par_iter().with_min_len(share).map(&work).collect();
+    let Some(meanwhile) = meanwhile else { return map() };
+    let (done, result) = mpsc::channel();
+    rayon::in_place_scope(|scope| {
+        scope.spawn(move |_| _ = done.send(map()));
+        loop {
+            match result.recv_timeout(stream::TICK) {
+                Err(RecvTimeoutError::Timeout) => meanwhile(),
+                mapped => break mapped.expect("the work does not panic"),
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Instant;
+
+    use super::*;
+
+    /// Bug 668. The other threads get nothing done until it has.
+    #[test]
+    fn a_mediator_goes_on_reporting_while_it_waits_for_its_other_threads() {
+        let (has_reported, began) = (AtomicBool::new(false), Instant::now());
+        let mut report = || has_reported.store(true, Ordering::Relaxed);
+        let mapped = fork_join(&[1, 2, 3, 4], 1, &mut Some(&mut report), |item| {
+            while !has_reported.load(Ordering::Relaxed) && began.elapsed().as_secs() < 30 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            (*item, has_reported.load(Ordering::Relaxed))
+        });
+        assert_eq!(mapped, [1, 2, 3, 4].map(|item| (item, true)));
+    }
 }

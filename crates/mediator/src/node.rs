@@ -103,7 +103,7 @@ impl<'a> Node<'a> {
 
     fn turn(&mut self, context: &mut Context) -> Result<(), Stop> {
         let (batch, event) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
-        batch.map_or(Ok(()), |batch| self.on_batch(&batch)).map_err(Stop::Failed)?;
+        batch.map_or(Ok(()), |batch| self.on_batch(&batch, context)).map_err(Stop::Failed)?;
         event.map_or(Ok(()), |event| self.on_event(event))?;
         self.driver.flush(context);
         self.sender.take_previews().iter().for_each(|preview| self.core.on_preview(preview));
@@ -114,14 +114,16 @@ impl<'a> Node<'a> {
         Ok(())
     }
 
-    fn on_batch(&mut self, batch: &Batch) -> Result<(), NodeError> {
+    fn on_batch(&mut self, batch: &Batch, context: &mut Context) -> Result<(), NodeError> {
         self.core.on_log_time(self.sender.log_time());
         if batch.is_governed()
             && let Some(keys) = commit::reread_keys(&self.config.seed)
         {
             self.core.on_keys(keys)?;
         }
-        for verdict in self.core.on_batch(batch)? {
+        for verdict in
+            self.core.on_batch_with(batch, &mut Some(&mut || self.driver.flush(context)))?
+        {
             // A verdict that cannot be sent costs its trade a timeout, and nothing more.
             let _ = self.sender.send(verdict);
         }
