@@ -4,8 +4,8 @@
 
 **What caused it.** A new leader takes the log's last mark for a fresh sign, and marks it again. If it was lost within about 2 s, the next did the same with that mark.
 
-**How it was fixed.** A mark that a leader makes in its first second, and that names nothing new, does not count as a sighting. No leader takes over an overload more than 11 s after the last sighting, which is how long it already did if the log stood still (`sequencer/src/replica/history.rs`).
+**How it was fixed.** A mark that a leader makes in its first second, and that names nothing new, does not count as a sighting. A new leader goes by the last sighting (`sequencer/src/replica/history.rs`). At first it allowed 11 s after that, which was [bug 603](603-elections-prolong-an-overload.md).
 
 **Which test shows it.** `leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive`, in `sequencer/src/tests/overload.rs`.
 
-**What it cost.** If no leader lasts a second for that long under a true overload, it is marked only from what members tell the replicas.
+**What it cost.** If no leader lasts a second under a true overload, it is marked only from what members tell the replicas.

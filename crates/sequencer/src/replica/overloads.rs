@@ -93,10 +93,9 @@ impl Overloads {
         let head = history.offset();
         // Whether the overload of which there was a sign at that time was still going on as the log stopped.
         let is_open = |at: Timestamp| head < at.plus(LASTS_FOR) && time < at.plus(OLDEST_INHERITED);
-        // Or leaders that follow each other quickly would hand it on for ever.
-        let is_recent = time < history.overload_seen_at.plus(MARKS_APART.1 + OLDEST_INHERITED);
-        let mark = history.last_mark.as_ref();
-        let mark = mark.filter(|(at, _)| is_recent && is_open(at.plus(MARKS_APART.1)));
+        // Not by the mark's own time, or leaders that follow each other quickly would hand it on.
+        let is_recent = is_open(history.overload_seen_at.plus(MARKS_APART.1));
+        let mark = history.last_mark.as_ref().filter(|_| is_recent);
         let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (it.0, it.1, *at)));
         let said = saturations.0.iter().filter(|(_, it)| is_open(time.minus(now - it.end)));
         let members = marked.clone().map(|it| it.0).chain(said.clone().map(|it| *it.0));

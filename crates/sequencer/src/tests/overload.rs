@@ -724,7 +724,7 @@ fn a_quick_change_of_leader_makes_no_lasting_overload_of_one_members_hiccup() {
     }
 }
 
-/// Bug 664.
+/// Bugs 664 and 603.
 #[test]
 fn leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive() {
     let Market { mut world, .. } = Market::new();
@@ -746,5 +746,5 @@ fn leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive() {
     world.run_ms(3000);
     let last = world.members[SENDERS].read.iter().rfind(|it| OverloadMark::of(it).is_some());
     let outlasted = last.unwrap().timestamp.since(ended_at);
-    assert!(outlasted < Duration::from_secs(12), "{outlasted:?}");
+    assert!(outlasted < Duration::from_secs(2), "{outlasted:?}");
 }
