@@ -111,6 +111,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 170: [a late message started the log in the past](170-a-late-message-set-the-time-back.md)
 - 171: [a disk that was put back lost its last commits](171-a-disk-put-back-lost-its-last-commits.md)
 - 172: [a leader that limped passed the lead round](172-a-limping-leader-passed-the-lead-round.md)
+- 683: [leaders that limped handed the lead back to a replica whose entries reached nobody](683-the-lead-went-back-to-a-narrow-link.md)
 - 173: [a late message of a retired replica sets the time back](173-a-retired-replica-sets-the-time-back.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
 - 180: [a waiver gave up legs that an honest node had](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)

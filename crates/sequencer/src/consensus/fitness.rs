@@ -36,6 +36,8 @@ pub struct Fitness {
     pub store: StoreAccess,
     /// The last entry that it has, synced or not. `None` if it takes no entries or could not lead.
     pub received: Option<LogId>,
+    /// It has lately [given up the lead](super::stranded) for a fault that may not show while it follows.
+    pub was_stranded: bool,
 }
 
 impl Consensus {
@@ -66,7 +68,11 @@ impl Consensus {
             && !self.is_stopping
             && self.store_access != StoreAccess::Overflowing;
         let received = could_lead.then(|| self.node.store().last());
-        Fitness { store: self.store_access, received }
+        Fitness {
+            store: self.store_access,
+            received,
+            was_stranded: self.stranded.has_stepped_down(),
+        }
     }
 
     /// The peer that should take the lead from it, if there is a reason and one is fit to.
@@ -84,12 +90,13 @@ impl Consensus {
         self.lacks_store_alone(now).then(with_store).flatten().or_else(|| self.deputy(now))
     }
 
-    /// Whether that peer would soon hand the lead back, for want of the object store.
+    /// Whether that peer would soon give the lead up again, for want of the object store or as it has before.
     pub(super) fn would_hand_back(&self, now: Duration, peer: u8) -> bool {
         let mut peers = self.detector.fitness(now);
-        self.leading().is_some()
-            && self.store_access == StoreAccess::Good
-            && peers.any(|(it, fitness)| it == peer && fitness.store.is_lost())
+        let is_worse_off = |it: Fitness| {
+            it.was_stranded || self.store_access == StoreAccess::Good && it.store.is_lost()
+        };
+        self.leading().is_some() && peers.any(|(it, fitness)| it == peer && is_worse_off(fitness))
     }
 
     /// See [`super::stranded::Stranded::tick`].

@@ -41,6 +41,11 @@ impl Stranded {
         }
     }
 
+    /// Whether it has within [`FORGOTTEN_AFTER`].
+    pub fn has_stepped_down(&self) -> bool {
+        self.stepped_down.is_some()
+    }
+
     /// Whether it must neither lead nor campaign.
     pub fn stands_back(&self, now: Duration) -> bool {
         self.stepped_down.is_some_and(|(at, _)| now < at + STANDS_BACK_FOR)

@@ -90,6 +90,20 @@ fn a_leader_whose_large_messages_are_lost_steps_down() {
     }
 }
 
+/// Bug 683. Probes are small, so by those it is the quickest of the three.
+#[test]
+fn a_leader_that_limps_does_not_hand_over_to_one_whose_entries_reached_nobody() {
+    let mut world = running(3);
+    let narrow = world.leader();
+    world.machines[narrow].max_message_bytes = Some(1400);
+    world.say(0, &"large".repeat(400));
+    let limping = world.leader();
+    let third = 3 - narrow - limping;
+    leaders_during(&mut world, 3, offer_4_kib);
+    (world.machines[limping].sync_ms, world.machines[third].sync_ms) = (40, 3);
+    assert_eq!(leaders_during(&mut world, 10, offer_4_kib), [limping, third].into());
+}
+
 /// Bug 380. It can then neither compare itself with both of the others, nor be sure to reach its heir.
 #[test]
 fn a_leader_that_cannot_commit_steps_down_though_one_of_its_links_is_cut() {
