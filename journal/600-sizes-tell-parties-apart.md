@@ -12,3 +12,6 @@ Readers have always ignored what follows a message. To pad parties and instrumen
 It failed without the padding, and so did `checks/breaches/600-sizes-tell-parties-apart.py`, which runs real processes.
 
 **What it cost.** Each name in a message takes as much as the longest of its kind, so one very long name makes every trade larger. An id or a label takes 64 bytes in each copy.
+
+**A second reader** worked out the largest messages, and ran none. Padding makes a message no longer than the longest names could already make it. A leg takes under 300 bytes beside its memo, of the 512 that a parcel allows,
+a trade's views take under 1 MB, and 10,000 changes of mandates with their copies about 3 MB, of the 4 MiB that a submission allows. The changes to existing tests are set-up only.

@@ -10,3 +10,5 @@
 
 **What it cost.** Each end makes one more key exchange for each connection, and a stranger can make a replica do so. A replica's key now serves both for signatures and for that exchange, under HPKE's own labels.
 Builds from before and after this change still connect, but neither hears the other's knock. Whoever later steals a replica's key can open the knocks that it has recorded. Whoever copies a knock can still crowd out its node, and may tell from that which other connections are that node's.
+
+**A second reader** read this and the fixes of 740 and 741, and found no fault. A caller without a knock is served as before. The changed tests ask what they did.

@@ -10,3 +10,5 @@ A token can have 32,768 calls open, so it could take that many answers beyond it
 **Which test shows it.** `and_for_what_it_reads_in_many_calls_at_once` in `harbourline/tests/api/quotas.rs` failed without the fix.
 
 **What it cost.** An answer that is held back counts against `unsent_bytes` meanwhile. A caller within its rate waits for nothing.
+
+**A second reader** found no fault by reading. An answer's memory is counted before it waits, and the token is checked again afterwards.

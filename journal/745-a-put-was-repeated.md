@@ -11,3 +11,6 @@ By reading, two kinds of name are used again. A segment of a resumed log can hav
 
 **What it cost.** A put has one more header and a second signature, and the server looks at the name first. A put over what another process has just stored is made twice. Now and then a tenant's put waits for one of another name that shares its lock.
 A repeated put can still bring back an object that was deleted.
+
+**A second reader** looked for a lasting refusal or a lost put, and found none. Against a real server, these all succeeded: puts by new clients over another's object, 50 puts each by two clients of one name at once,
+and puts over a file whose time was an hour behind, an hour ahead, or had just passed. By reading, a clock that is set back refuses nothing, but what was signed before can then be repeated until the clock has caught up.

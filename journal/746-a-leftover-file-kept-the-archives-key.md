@@ -9,3 +9,5 @@
 **Which test shows it.** `nor_does_a_file_that_the_last_replacement_has_left_keep_that_key` in `harbourline/tests/hostile/identity.rs` failed without the fix.
 
 **What it cost.** A command that is cut short at its very last step, and is repeated, goes through the archive once more.
+
+**A second reader** found that a file from a still earlier replacement was taken up all the same. That is [bug 748](748-an-older-leftover-brought-a-stolen-key-back.md), whose fix replaces this one.

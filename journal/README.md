@@ -308,6 +308,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
 - 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
+- 748: [a file from an earlier replacement brought a stolen archive key back](748-an-older-leftover-brought-a-stolen-key-back.md)
 - 703: [a seed file was given its folder's access control list](703-a-seed-file-got-its-folders-list.md)
 
 **The tests could not see these.**

@@ -44,13 +44,13 @@ pub async fn rekey_archive(
         let rekeyed = rekey(&*store, ledger, &Key::load(&earlier, ledger)?, &present).await;
         return Ok((path.clone(), rekeyed.map_err(failed)?));
     }
-    // Both keys are on the disk before any record depends on the new one.
-    let [next, retired] = ["next".to_owned(), format!("retired-{}", present.number())]
-        .map(|suffix| path.with_file_name(format!("archive-{suffix}.key")));
+    // Both keys are on the disk before any record depends on the new one. Its file is named for the
+    // key that it replaces, so one that an earlier replacement has left is never taken for it.
+    let [next, retired] = ["after", "retired"]
+        .map(|word| path.with_file_name(format!("archive-{word}-{}.key", present.number())));
     let kept = Secret::read(path)?;
     files::replace(&retired, &kept.to_file(), Readers::Owner)?;
-    // The last replacement may have been cut short, or have lost power, just before it removed that file.
-    if !next.exists() || Key::load(&next, ledger)?.number() == present.number() {
+    if !next.exists() {
         let secret = Secret { text: format!("{}\n", present.successor().to_file(ledger)), ..kept };
         files::replace(&next, &secret.to_file(), Readers::Owner)?;
     }

@@ -289,6 +289,27 @@ async fn nor_does_a_file_that_the_last_replacement_has_left_keep_that_key() {
     assert_ne!(std::fs::read(&file).unwrap(), stolen);
 }
 
+/// Bug 748. The first sequencer keeps the file of its replacement, under its former name and its present one.
+/// It is robbed, so the next replacement is made at another, and the third at the first again.
+#[tokio::test]
+async fn nor_does_one_that_an_earlier_replacement_has_left_bring_a_stolen_key_back() {
+    let market = market().await;
+    market.nodes.kill_all();
+    let names = ["sequencer-0", "sequencer-1"];
+    let files = names.map(|name| market.cluster().node_dir(name).join("keys/archive.key"));
+    let mut keys = vec![std::fs::read(&files[0]).unwrap()];
+    for at in [0, 0, 1, 0] {
+        success(harbourline().arg("rekey-archive").arg(market.cluster().node_file(names[at])));
+        let key = std::fs::read(&files[at]).unwrap();
+        assert!(!keys.contains(&key), "replacement {} has put an old key in force", keys.len());
+        std::fs::write(&files[1 - at], &key).unwrap();
+        keys.push(key);
+        for left in ["archive-next.key", "archive-after-0.key"] {
+            std::fs::write(files[0].with_file_name(left), &keys[1]).unwrap();
+        }
+    }
+}
+
 /// Bug 460.
 #[tokio::test]
 async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_key_back() {
