@@ -14,6 +14,9 @@ Before, it passed for abandoned if the epoch that covered it had begun with any 
 
 **What it cost.** A replica archives nothing while a note lies within the part of its log that it has yet to apply.
 
-**What is left.** If a member's position is all that is left of the other branch, nothing says where that began, and the order names the start of the epoch.
+**What is left.** If a member's position is all that is left of the other branch, nothing says where that began, and the order names the start of the epoch. That is [bug 627](627-a-member-alone-knows-of-a-fork.md).
+
+**A second reading.** With only a note, the offset can be early by what had yet to be archived. That is cautious and true: nothing more is given up for it, and the command says only that later commits "may be lost".
+Step 6 of the way on said that they had not happened, which is untrue of the kept branch after any fork. It now says so.
 
 **A second reading** found no lost commit, and the changed tests are stricter. By reading, a member that was away, with a position later than the order's own time, now halts the log once more, where it used to be told that its history was given up. That takes a lost history that ran ahead of most clocks.

@@ -15,3 +15,5 @@ A first attempt went by the candidate's own clock. In 3 of 1,400 storms a fast o
 **What it cost.** Terms are larger, and so take up to three bytes more in a message between replicas. A real disk that is put back just after old ones have held an election no longer wins by its term, so the log may halt for an order that gives up nothing.
 
 **A second reading** looked for a second vote in one term, and for terms that outgrow those of an order, and found neither.
+
+**A second reader** accepted the change to the seed's test, which runs the same seed and must now pass. Seeds have shifted since, so only the directed test still stands for this bug.

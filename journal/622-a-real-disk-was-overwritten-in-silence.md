@@ -12,6 +12,10 @@ the replica ends with `LOG_ABANDONED` before it writes anything, and says that t
 
 **What it cost.** That replica must be started on an empty directory.
 
-**What is left.** A mark lags its log by a tenth of a second, or about a second after a loss of power. A disk that has no more than that beyond the fork looks like a deposed leader's, and is refilled.
+**What is left.** A mark lags its log by a tenth of a second, or about a second after a loss of power. A disk that has no more than that beyond the fork looks like a deposed leader's, and is refilled. That is [bug 628](628-an-unmarked-commit-is-overwritten.md).
+
+**A second reading** found that the next start overwrote the disk after all, which is [bug 625](625-a-second-start-overwrote-the-last-witness.md). It found no way for ordinary faults to end a sound replica.
+A mark names a committed entry, every later leader has that entry and no later term before it, a snapshot that is merely behind is let through, and an order voids the marks before it.
+The changed test is as strict: its earlier form had required the refill that is this bug, the other replicas must still not end, and it has three times the cases.
 
 **A second reading** looked for a false `LOG_ABANDONED`, and found none, also in 400 storms of one disaster amid ordinary faults. The changed test is stricter.

@@ -16,8 +16,11 @@ The storm's judge also raised false alarms.
 
 The judge now takes an order for void only if the log that a member reads does not list it among what has been given up. Seeds 0 to 1,599 pass with that, 263 among them.
 
-Seed 5089 fails with "the archive has more", and did before those fixes. By its trace the judge is wrong again. The copies were only a tenth of a second behind, in which no member had read anything, so they went on unnoticed although the members were there.
-The order kept the whole archive, and rightly named the fork. The judge expects forks only where members are away, and has not been changed for this.
+Seed 5089 failed with "the archive has more", and did before those fixes. By its trace the judge was wrong again. The copies were only a tenth of a second behind, in which no member had read anything, so they went on unnoticed although the members were there.
+The order kept the whole archive, and rightly named the fork. The judge expected forks only where members are away.
 Seed 21458, the only failure in 1,600 later ones, is of the same kind. Both members were reading the log again from its beginning and the store was away, so copies went on unnoticed, and the order named that fork.
 
 A second reader accepted the change to the judge: the old one was wrong, and the new one excuses only losses after the offset of an order that the served log lists.
+
+The judge now notes what each replica has applied beyond doubt. Where members are there, it lets an order name an offset before the archive's end only if such commits left the kept log at exactly that offset, no earlier order has given them up, and the kept log reaches the archive's end.
+Such an order excuses no loss of anything that a member has read, up to the end of the kept log. Both seeds meet all that, so they were false alarms, and `an_order_may_name_a_fork_of_which_no_member_knows` runs them.

@@ -303,7 +303,7 @@ impl Consensus {
     /// Whether a leader's `call` shows that its log lacks an entry which this disk has marked as committed, and
     /// which no order has given up. Old disks have then gone on unnoticed, and this one may be the only evidence.
     pub(super) fn is_last_witness_against(&self, call: &Call) -> bool {
-        let mark = self.mark_at_start;
+        let mark = self.marks_at_start.of(self.seat.replica);
         let (found, stamp) = self.stamped_at(mark.index);
         if self.doubt.is_confirmed()
             || self.marks.is_void(mark)
@@ -327,6 +327,15 @@ impl Consensus {
         }
     }
 
+    /// The disk has lost its marks if it was taken for an old one. It gets them back before the replica
+    /// ends, or the next start would refill it.
+    pub(super) fn become_last_witness(&mut self, now: Duration) {
+        self.is_last_witness = true;
+        let marks = self.marks_at_start;
+        let intact_through = self.was_intact.then_some((marks.of(self.seat.replica).index, marks));
+        self.submit(now, Write { intact_through, ..Write::default() });
+    }
+
     /// An error is the end of this replica.
     pub fn check_may_run(&self) -> Result<(), NodeError> {
         if self.is_replaced {
@@ -342,7 +351,7 @@ impl Consensus {
             );
             return Err(NodeError::permanent("LOG_FORKED", message));
         }
-        if self.is_last_witness {
+        if self.is_last_witness && self.unsynced.is_empty() {
             let message = "this replica's disk holds commits that the others lack, as they have gone \
                            on from old copies unnoticed; keep its data directory as evidence, tell \
                            the members, and start it on an empty one";

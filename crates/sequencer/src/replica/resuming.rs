@@ -274,6 +274,19 @@ impl Replica {
         (id, stamp)
     }
 
+    /// The last position that it has applied, unless its log is in doubt.
+    #[cfg(test)]
+    pub(crate) fn assured_position(&self) -> Option<Position> {
+        self.consensus.doubt.is_assured().then_some(self.history.head.position)
+    }
+
+    /// What its whole log is made of, and where that ends.
+    #[cfg(test)]
+    pub(crate) fn branch(&self) -> (Vec<Epoch>, Stamp) {
+        let (last, head) = self.consensus.stamped_at(u64::MAX);
+        (self.epochs_through(last), head)
+    }
+
     pub(super) fn epochs_through(&self, last: LogId) -> Vec<Epoch> {
         let (mut epochs, mut previous) = (self.history.epochs().to_vec(), self.history.head);
         let unapplied = self.consensus.entries_after(self.history.applied_index);

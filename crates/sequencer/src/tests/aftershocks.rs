@@ -10,7 +10,7 @@ use object_store::ObjectStore;
 use rand::RngExt;
 use stream::wire::{Request, Resumption};
 use stream::{
-    Class, Delivery, MemberId, Policy, Route, Start, StreamError, Subscription, Timestamp,
+    Class, Delivery, MemberId, Policy, Position, Route, Start, StreamError, Subscription, Timestamp,
 };
 
 use super::disk::FakeDisk;
@@ -18,6 +18,7 @@ use super::old_disks::{admit, copy_disks};
 use super::world::World;
 use super::{SMALL, submission, sweep};
 use crate::Retention;
+use crate::lineage::{self, Placement};
 
 /// `AFTERSHOCKS=3000` makes it a sweep, which begins at `FIRST_AFTERSHOCK`.
 #[test]
@@ -25,9 +26,18 @@ fn disasters_in_a_row_lose_only_what_an_operator_has_given_up() {
     sweep("AFTERSHOCK", 24, |seed| Storm::new(seed).run());
 }
 
+/// Old disks go on unnoticed although the members are there, as they have read nothing that is lost.
+/// These seeds stand for that only until the dice shift.
+#[test]
+fn an_order_may_name_a_fork_of_which_no_member_knows() {
+    [5089, 21458].into_iter().for_each(|seed| Storm::new(seed).run());
+}
+
 /// An order that a replica has taken.
 #[derive(Debug)]
 struct Order {
+    lost_after: Timestamp,
+    /// It begins later than that if the order names a fork from which no member may have lost anything.
     given_up: Range<Timestamp>,
     has_succeeded: bool,
     /// The log has gone on with something that it gave up, so it excuses no loss.
@@ -54,6 +64,8 @@ struct Storm {
     seen: BTreeMap<Timestamp, Delivery>,
     /// By member, how much of its reading is in `seen`.
     noted: Vec<usize>,
+    /// By epoch, the furthest that a replica has applied beyond doubt.
+    committed: BTreeMap<[u8; 8], Position>,
     orders: Vec<Order>,
     command: Option<Command>,
     /// The offset in the last order that was sent.
@@ -81,6 +93,7 @@ impl Storm {
             copies,
             seen: BTreeMap::new(),
             noted: vec![0; 2],
+            committed: BTreeMap::new(),
             orders: Vec::new(),
             command: None,
             offered: Timestamp::ZERO,
@@ -200,6 +213,7 @@ impl Storm {
         for _ in 0..span_ms {
             self.world.run_ms(1);
             (0..2).for_each(|member| self.tend_member(member));
+            self.note_commits();
             self.operate();
             for replica in 0..self.count {
                 if let Some(code) = self.world.machines[replica].ended_with.take() {
@@ -213,6 +227,28 @@ impl Storm {
                 }
             }
         }
+    }
+
+    fn note_commits(&mut self) {
+        let replicas = (0..self.count).filter_map(|it| self.world.replica(it));
+        for position in replicas.filter_map(|it| it.assured_position()) {
+            let furthest = self.committed.entry(position.epoch).or_insert(position);
+            *furthest = position.max(*furthest);
+        }
+    }
+
+    /// Where the log ended that has been resumed `at` that offset, if it had really left another branch just
+    /// at `lost_after`, and no earlier order has given up that one's commits.
+    fn end_after_fork(&self, lost_after: Timestamp, at: Timestamp) -> Option<Timestamp> {
+        let mut branches = (0..self.count).filter_map(|it| Some(self.world.replica(it)?.branch()));
+        let (epochs, head) = branches.find(|(_, head)| head.resumed.at == at)?;
+        let parts_there = |commit: &Position| {
+            let placement = lineage::place(&epochs, &head, *commit);
+            matches!(placement, Placement::Abandoned(it) if it.after == lost_after)
+                && !lineage::was_running_at(&epochs, &head, Timestamp(lost_after.0 + 1))
+                && !self.may_be_lost(commit.offset)
+        };
+        self.committed.values().any(parts_there).then_some(head.resumed.kept_through)
     }
 
     fn may_be_lost(&self, time: Timestamp) -> bool {
@@ -280,26 +316,26 @@ impl Storm {
             && self.orders.iter().all(|order| order.given_up.end != at)
         {
             let lost_after = self.offered;
-            let names_an_earlier_loss = self
-                .orders
-                .iter()
-                .any(|it| !it.has_succeeded && it.given_up.start.0 == lost_after.0 + 1);
+            let names_an_earlier_loss =
+                self.orders.iter().any(|it| !it.has_succeeded && it.lost_after == lost_after);
+            let archived = self.end_of_archive();
+            let cuts_the_archive = !self.has_absent_members
+                && archived > lost_after
+                && self.orders.iter().all(|it| !it.given_up.contains(&archived));
+            let fork = cuts_the_archive.then(|| self.end_after_fork(lost_after, at));
+            let kept_through = fork.flatten().unwrap_or(lost_after);
             self.narrate(format!("begun at {at}, lost after {lost_after}"));
+            assert!(
+                !cuts_the_archive || archived <= kept_through,
+                "the archive has more: {archived} {kept_through}"
+            );
             self.orders.push(Order {
-                given_up: Timestamp(lost_after.0 + 1)..at,
+                lost_after,
+                given_up: Timestamp(kept_through.0 + 1)..at,
                 has_succeeded: false,
                 is_void: false,
                 names_an_earlier_loss,
             });
-            if !self.has_absent_members {
-                let archived = self.end_of_archive();
-                let is_given_up = |it: &Order| it.given_up.contains(&archived);
-                let earlier = &self.orders[..self.orders.len() - 1];
-                assert!(
-                    archived <= lost_after || earlier.iter().any(is_given_up),
-                    "the archive has more: {archived} {lost_after}"
-                );
-            }
             if self.world.rng.random_bool(0.3) {
                 self.world.run_ms(3);
                 self.copy_disks();
@@ -312,8 +348,8 @@ impl Storm {
             }
             Some(Resumption::Begun { at }) => {
                 let last = self.orders.last().unwrap();
-                command.has_begun = last.given_up.end == at
-                    && command.lost_after == Some(Timestamp(last.given_up.start.0 - 1));
+                command.has_begun =
+                    last.given_up.end == at && command.lost_after == Some(last.lost_after);
             }
             Some(Resumption::NotHalted) if command.has_begun => {
                 self.orders.last_mut().unwrap().has_succeeded = true;

@@ -109,7 +109,28 @@ fn no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back() {
     assert!(world.resume_log() >= paid);
 }
 
-/// Bugs 551 and 622. The lost history had so many elections, and no other witness is left of it.
+/// Old disks go on unnoticed, and no witness is left of the history that is lost. That has had so many
+/// `elections`, and ends so long after "lost" was committed. Returns its disks.
+fn fork_unnoticed(world: &mut World, member: usize, elections: usize, ms: u64) -> Vec<FakeDisk> {
+    let (copies, copy) = (copy_disks(world), world.store.fork());
+    for _ in 0..elections {
+        let leader = world.leader();
+        world.restart(leader, |_, _| {});
+        world.all_ready();
+    }
+    world.say(member, "lost");
+    world.run_ms(ms);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(world);
+    world.store = copy;
+    roll_back(world, &copies, 0..3);
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.say(latecomer, "forked");
+    world.run_ms(12_000);
+    real
+}
+
+/// Bugs 551, 622 and 625.
 #[test]
 fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harms_no_other() {
     let cases = [0, 1, 3].into_iter().flat_map(|it| (0..3).map(move |at| (it, at)));
@@ -117,28 +138,30 @@ fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harm
         cases.flat_map(|it| [(it, Retention::default()), (it, SMALL)])
     {
         let (mut world, member) = running(3, retention);
-        let (copies, copy) = (copy_disks(&world), world.store.fork());
-        for _ in 0..elections {
-            let leader = world.leader();
-            world.restart(leader, |_, _| {});
-            world.all_ready();
-        }
-        world.say(member, "lost");
-        world.run_ms(1500);
-        world.members[member].is_frozen = true;
-        let real = copy_disks(&world);
-        world.store = copy;
-        roll_back(&mut world, &copies, 0..3);
-        let latecomer = world.join_from_the_beginning(3, 0);
-        world.say(latecomer, "forked");
-        world.run_ms(12_000);
+        let real = fork_unnoticed(&mut world, member, elections, 1500);
 
         world.machines[turns_up].may_end = true;
         roll_back(&mut world, &real, turns_up..turns_up + 1);
-        world.run_ms(3000);
-        assert_eq!(world.machines[turns_up].ended_with.as_deref(), Some("LOG_ABANDONED"));
+        for start in 0..3 {
+            world.run_ms(3000);
+            let ended_with = world.machines[turns_up].ended_with.take();
+            assert_eq!(ended_with.as_deref(), Some("LOG_ABANDONED"), "at start {start}");
+            world.restart(turns_up, |_, _| {});
+        }
         world.restart(turns_up, |disk, _| *disk = FakeDisk::default());
         world.all_ready();
         assert_eq!(world.whole_log(), ["founding", "ready", "forked", "end"]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 628")]
+fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
+    let (mut world, member) = running(3, Retention::default());
+    let turns_up = world.leader();
+    let real = fork_unnoticed(&mut world, member, 0, 0);
+    world.machines[turns_up].may_end = true;
+    roll_back(&mut world, &real, turns_up..turns_up + 1);
+    world.run_ms(3000);
+    assert!(!world.health(turns_up).ready, "known issue 628: its last commit is overwritten");
 }

@@ -3,8 +3,9 @@
 use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
+use object_store::memory::InMemory;
 use stream::wire::{Request, Resumption};
-use stream::{Class, Policy, StreamError, Timestamp};
+use stream::{Class, Policy, Route, Start, StreamError, Subscription, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -308,6 +309,16 @@ struct Overlap {
 /// Old disks go on unnoticed beside a copy of the store, with one slow clock, and fill so many `segments`.
 /// The real disks then come back to that store, and the log is resumed.
 fn fork_with_a_slow_clock(world: &mut World, member: usize, segments: usize) -> Overlap {
+    fork_with_a_slow_clock_and(world, member, segments, |_, _, _| {})
+}
+
+/// As the real disks come back, `meddle` is given the member that has read the other branch, and their own store.
+fn fork_with_a_slow_clock_and(
+    world: &mut World,
+    member: usize,
+    segments: usize,
+    meddle: impl FnOnce(&mut World, usize, InMemory),
+) -> Overlap {
     fill_segments(world, member);
     world.say(member, &"y".repeat(SMALL.segment_bytes));
     let shared = world.members[member].read.last().unwrap().timestamp;
@@ -317,7 +328,8 @@ fn fork_with_a_slow_clock(world: &mut World, member: usize, segments: usize) -> 
     world.run_ms(10_000);
     world.members[member].is_frozen = true;
     let real = copy_disks(world);
-    (world.store, world.machines[0].clock_error_s) = (copy, -1000);
+    let own = std::mem::replace(&mut world.store, copy);
+    world.machines[0].clock_error_s = -1000;
     roll_back(world, &copies, 0..3);
     let latecomer = world.join_from_the_beginning(3, 0);
     world.say(latecomer, "forked");
@@ -327,6 +339,7 @@ fn fork_with_a_slow_clock(world: &mut World, member: usize, segments: usize) -> 
     world.run_ms(1500);
     (world.members[latecomer].is_frozen, world.machines[0].clock_error_s) = (true, 0);
     roll_back(world, &real, 0..3);
+    meddle(world, latecomer, own);
     stays_halted(world);
     Overlap { shared, lost_after: world.resume_log(), latecomer }
 }
@@ -364,6 +377,45 @@ fn an_earlier_order_does_not_cover_a_later_fork_with_a_slow_clock() {
     world.say(member, "resumed");
     let Overlap { shared, lost_after, .. } = fork_with_a_slow_clock(&mut world, member, 1);
     assert!(lost_after >= shared);
+}
+
+/// Participants refuse an offset, and void a receipt, only by these ranges.
+#[test]
+#[should_panic(expected = "known issue 626")]
+fn the_abandoned_ranges_have_what_a_fork_with_a_slow_clock_has_lost_and_no_more() {
+    let (mut world, member) = running(3, SMALL);
+    let Overlap { latecomer, .. } = fork_with_a_slow_clock(&mut world, member, 1);
+    world.whole_log();
+    let ranges = &world.members.last().unwrap().abandoned;
+    let is_abandoned = |member: usize, text: &str| {
+        let read = world.members[member].read.iter().find(|it| it.common == text).unwrap();
+        ranges.iter().any(|range| range.contains(read.timestamp))
+    };
+    assert!(!is_abandoned(member, "real"));
+    assert!(is_abandoned(latecomer, "forked"), "known issue 626: {ranges:?}");
+}
+
+/// The store that the other branch has written to is gone.
+#[test]
+#[should_panic(expected = "known issue 627")]
+fn a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branches_have() {
+    let (mut world, member) = running(3, SMALL);
+    let Overlap { shared, latecomer, .. } =
+        fork_with_a_slow_clock_and(&mut world, member, 0, |world, latecomer, own| {
+            world.store = own;
+            world.members[latecomer].is_frozen = false;
+            world.until("it shows the fork", |world| world.members[latecomer].broken.is_some());
+            let member = &mut world.members[latecomer];
+            assert!(matches!(member.broken.take(), Some(StreamError::Fork { .. })));
+            member.subscription =
+                Subscription::new(Route::new(3, 0), Start::After(member.position));
+            world.until("the log halts", |world| world.health(0).alarms.contains_key("LOG_LOST"));
+        });
+    world.until("it is told", |world| world.members[latecomer].broken.is_some());
+    let Some(StreamError::Abandoned(range)) = world.members[latecomer].broken.take() else {
+        panic!("it must be told of the loss");
+    };
+    assert!(!range.contains(shared), "known issue 627: no backup in {range:?} is restored");
 }
 
 /// Bug 244.
