@@ -355,6 +355,25 @@ async fn no_other_call_shows_a_revocation_or_a_cancellation_before_it_has_been_k
     assert_eq!(Vec::from_iter(early.into_iter().flatten()), [""; 0]);
 }
 
+/// Bug 760. The store has the revocation, so the node does not read it again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_a_node_that_has_restarted_between_its_journal_and_the_upload() {
+    let backup_interval_ms = 100.try_into().unwrap();
+    let test = market(Consortium { backup_interval_ms, ..support::consortium(3) }).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let label = test.cluster().objects_dir().join("backups/label");
+    std::fs::rename(&label, label.with_extension("aside")).unwrap();
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+
+    let began = Instant::now();
+    test.bring_up("bank-a").await;
+    let client = test.client("bank-a").await;
+    let listed = client.mandates(&party("bank-a"), Some(&party("bank-c"))).await.unwrap();
+    assert!(listed.value.is_empty());
+    assert!(began.elapsed() >= Duration::from_secs(2), "it did not wait for the object store");
+}
+
 /// Bug 701. The write to the journal hangs until the node is killed, and its other threads run on meanwhile.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revocation_holds_though_its_node_crashed_before_the_journal_had_it() {

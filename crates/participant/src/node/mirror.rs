@@ -69,6 +69,8 @@ struct Progress {
     /// Each with when it was journalled. It leaves once the object store has it.
     queue: Vec<(Retraction, Instant)>,
     has_overflowed: bool,
+    /// Since when the object store may lack what an earlier run has journalled, and the store now shows.
+    uncompared_since: Option<Instant>,
 }
 
 impl Mirror {
@@ -81,6 +83,9 @@ impl Mirror {
     pub fn note(&self, retractions: Vec<Retraction>, through: Offset, is_accounted_for: bool) {
         let has_work = !retractions.is_empty();
         self.progress.send_modify(|progress| {
+            if progress.journalled_through == Offset::ZERO {
+                progress.uncompared_since = Some(Instant::now());
+            }
             progress.journalled_through = through;
             if is_accounted_for {
                 progress.accounted_through = through;
@@ -100,7 +105,8 @@ impl Mirror {
     /// Returns once the journal has the retractions up to `offset`, and the object store has them or is late.
     pub async fn until_kept(&self, offset: Offset) {
         let mut progress = self.progress.subscribe();
-        let oldest = |it: &Progress| it.queue.first().filter(|it| it.0.at <= offset).map(|it| it.1);
+        let queued = |it: &Progress| it.queue.first().filter(|it| it.0.at <= offset).map(|it| it.1);
+        let oldest = |it: &Progress| queued(it).or(it.uncompared_since);
         let journalled = progress.wait_for(|it| it.journalled_through >= offset).await;
         if let Some(since) = journalled.ok().and_then(|it| oldest(&it)) {
             let mirrored = progress.wait_for(|it| oldest(it).is_none());
@@ -165,7 +171,10 @@ impl Mirror {
             let head = *self.first_head.get().expect("a batch follows a head");
             vault.start_retractions_after(whole_after.min(head)).await?;
         }
-        self.progress.send_modify(|it| drop(it.queue.drain(..covered)));
+        self.progress.send_modify(|it| {
+            it.queue.drain(..covered);
+            it.uncompared_since = None;
+        });
         Ok(())
     }
 }
