@@ -9,6 +9,8 @@ use crate::names::Name;
 pub const OWN_ROWS: u8 = u8::MAX;
 const REACH: [u8; 2] = [OWN_ROWS, b'r'];
 const LAST_CHANGE: [u8; 2] = [OWN_ROWS, b'c'];
+/// Takes the place of the last backup in a label that still names earlier ones.
+const NO_TIP: Name = Name { replica: 0, offset: Timestamp::ZERO, hash: [0; 20], key_epoch: 0 };
 
 /// Adds to a write that it takes the store to `offset`, which must be greater each time.
 pub fn record(changes: &mut Changes, offset: Timestamp) {
@@ -37,8 +39,8 @@ fn read_offset(db: &dyn Read, key: &[u8]) -> Result<Timestamp, StoreError> {
 }
 
 /// A store's label names the backup that it last made, or that it was restored from.
-pub fn label(tip: Option<Name>) -> Vec<u8> {
-    tip.map(|it| postcard::to_stdvec(&it).expect("a name is plain data")).unwrap_or_default()
+pub fn label(tip: Name) -> Vec<u8> {
+    postcard::to_stdvec(&tip).expect("a name is plain data")
 }
 
 /// The label of a store whose replica is known to have made the backup `tip` itself, and those `earlier`.
@@ -48,13 +50,14 @@ pub fn label_as_made(tip: Name, earlier: &[Name]) -> Vec<u8> {
 
 /// `None` unless the replica is known to have made the backup that the label names. Any other may be a forgery.
 pub fn last_made(label: &[u8]) -> Option<Name> {
-    all_made(label).pop()
+    all_made(label).pop().filter(|it| read_label(label).is_ok_and(|tip| tip == *it))
 }
 
 /// The same, after the earlier backups that the replica is known to have made.
 pub fn all_made(label: &[u8]) -> Vec<Name> {
     let made = postcard::from_bytes::<(Name, Vec<Name>)>(label);
-    made.map(|(tip, earlier)| [earlier, vec![tip]].concat()).unwrap_or_default()
+    let names = made.map(|(tip, earlier)| [earlier, vec![tip]].concat()).unwrap_or_default();
+    names.into_iter().filter(|it| *it != NO_TIP).collect()
 }
 
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {
@@ -63,7 +66,13 @@ pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {
 
 pub fn tip(store: &LsmStore) -> Result<Option<Name>, StoreError> {
     let label = store.label();
-    (!label.is_empty()).then(|| read_label(&label)).transpose()
+    let tip = (!label.is_empty()).then(|| read_label(&label)).transpose()?;
+    Ok(tip.filter(|it| *it != NO_TIP))
+}
+
+/// Nothing more is built on the store's last backup. It still knows which ones it has made.
+pub fn give_up_tip(store: &LsmStore) -> Result<(), StoreError> {
+    store.set_label(&label_as_made(NO_TIP, &all_made(&store.label())))
 }
 
 fn damaged() -> StoreError {

@@ -95,7 +95,7 @@ async fn try_backup<D: Disk + 'static>(
     let disk = Arc::new(empty_disk()?);
     let label = match vault.last_made == Some(name) {
         true => progress::label_as_made(name, &[]),
-        false => progress::label(Some(name)),
+        false => progress::label(name),
     };
     LsmStore::create_from(disk.clone(), &runs, &label)?;
     let store = LsmStore::open(disk.clone(), lsm::Limits::default(), None)?;

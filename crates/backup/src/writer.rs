@@ -171,7 +171,8 @@ impl Writer {
         }
         let mut checked = self.look(vault, store, Some(tip)).await?;
         let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
-        let stands = is_sound && tip.key_epoch == vault.key_epoch && !store.label().is_empty();
+        let stands =
+            is_sound && tip.key_epoch == vault.key_epoch && progress::tip(store)?.is_some();
         if checked.is_ok() && stands {
             checked = self.scrub(vault, store, tip).await?;
         }
@@ -353,7 +354,7 @@ impl Writer {
             return Ok(Err(damage));
         }
         // The survey may have found that it has been superseded.
-        let tip = tip.filter(|_| !store.label().is_empty());
+        let tip = progress::tip(store)?.and(tip);
         let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
         let ((backups, given_up), bytes) = (self.untidied, retention::bytes(runs));
         let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
@@ -398,7 +399,7 @@ impl Writer {
             Err(damage) => {
                 // A share that has just gone away is no reason to give up a backup.
                 vault.check().await?;
-                store.set_label(&progress::label(None))?;
+                progress::give_up_tip(store)?;
                 // An old disk may name a backup that its replica has since tidied away.
                 let listed = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
                 return Ok(if tip.is_superseded_in(&listed) { Ok(()) } else { Err(damage) });
@@ -534,9 +535,10 @@ impl Writer {
             old.iter().filter(|(part, _)| !new.contains_key(part)).map(|it| it.1).sum::<u64>();
         let new = new.into_keys().filter(|part| !old.contains_key(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
-        // A node that has just started has none yet, but needs no more of the log than it did before.
-        let ceiling = match last.filter(|_| self.ceiling == Timestamp::ZERO) {
-            Some(last) => vault.ceiling(&last).await?,
+        // A node that has just started has none yet, but needs no more of the log than the backup that
+        // its store was last at, which may be a twin's.
+        let ceiling = match progress::tip(store)?.filter(|_| self.ceiling == Timestamp::ZERO) {
+            Some(origin) => vault.ceiling(&origin).await?,
             None => self.ceiling,
         };
         let tip = match vault.put(progress::reach(view)?, ceiling, &runs, needed).await? {
@@ -563,7 +565,7 @@ impl Writer {
         let runs = self.catalog.as_deref().unwrap_or_default();
         if let Err(damage) = vault.get(&tip, runs).await? {
             vault.check().await?;
-            store.set_label(&progress::label(None))?;
+            progress::give_up_tip(store)?;
             return Ok(Err(damage));
         }
         let count = count_parts(runs);

@@ -646,6 +646,21 @@ fn a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_befor
     assert_eq!(replica.told, 4);
 }
 
+/// Bug 762. The first backup after such a restore is due at once.
+#[test]
+fn nor_does_one_that_is_taken_at_a_start_from_a_twins_backup() {
+    let (objects, mut twin, mut replica) = twins();
+    twin.ceiling = Timestamp(4);
+    twin.work(6).unwrap();
+    replica.node.restore_lazily();
+    replica.ceiling = Timestamp::ZERO;
+    assert_eq!(replica.work(0), Ok(0));
+    replica.ceiling = Timestamp::MAX;
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    assert!(replica.work(3).unwrap_err().contains("full"));
+    assert_eq!(replica.told, 4);
+}
+
 /// Bug 700. It has passed that backup over, as it does one that nobody vouches for, and reads the whole log.
 #[test]
 fn a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor() {

@@ -611,3 +611,55 @@ fn a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_f
         assert_eq!(wiped.restorable(), Some(6), "{is_running}");
     }
 }
+
+/// Bug 763. The node serves from here on, and is stopped before it has fetched the rest.
+#[test]
+#[should_panic(expected = "known issue 763")]
+fn a_node_without_a_record_outlives_a_rotation_that_comes_before_its_restore_has_ended() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(2);
+    node.vault = node.vault.without_record();
+    node.restore_lazily();
+    assert_eq!(position(&node.store), 6);
+    let vouchers = harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1));
+
+    let mut wiped = Node::new(&objects, 0);
+    wiped.vault = wiped.vault.with_vouchers(&vouchers.unwrap_or_default());
+    wiped.rotate();
+    assert_eq!(wiped.restorable(), Some(6), "known issue 763");
+}
+
+/// Bug 761. The replica reads the rotation, or else `new-keys` has read its disk.
+#[test]
+fn a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher() {
+    for (reads_the_rotation, is_found_at_a_start) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let objects = Objects::new();
+        let (mut lost, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+        lost.work(3);
+        objects.write(&objects.ending_in("backup")[2], vec![0; 40]);
+        thief.read(7);
+        thief.back_up();
+        if is_found_at_a_start {
+            lost.restart_on(lost.copy_of_disk());
+        }
+        assert!(matches!(lost.advance().unwrap(), Advanced::Found(_)));
+        lost.restart_on(lost.copy_of_disk());
+
+        let mut resumed = Node::new(&objects, 0);
+        if reads_the_rotation {
+            lost.rotate();
+            lost.work(1);
+        } else {
+            let vouchers =
+                harbourline_backup::voucher_for_last_backup(&lost.store.label(), &node::keys(1));
+            resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap_or_default());
+        }
+        resumed.rotate();
+        let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+        resumed.vault = resumed.vault.without(&[range]);
+        assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}, {is_found_at_a_start}");
+    }
+}
