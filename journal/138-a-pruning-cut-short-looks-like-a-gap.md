@@ -15,3 +15,5 @@ A leader that takes over just then has nothing by which to tell pruning from a l
 It now stops the real job after each change to the store in turn, and fails after the first without the fix. `an_archive_that_is_far_over_its_room_is_pruned_all_the_same` covers the store that refuses the marker even so.
 
 **What it cost.** A full store has a piece of its reserve written again in each round of pruning.
+
+**A second reader** accepted the changed test, which now stops the real job at each step and demands no gap after any. The simulator's excuse is narrower than before, but still wider than its reason: any object that is refused while there is no reserve earns it, and not only a marker.

@@ -12,4 +12,4 @@ with the archive away so that the rotation could be lost. Without it the node wa
 
 **What it cost.** The label has another format, in version 3, and some 30 bytes for each backup that is kept. `keys/vouchers` gets a line for each. After a start, a replica stores its vouchers for backups under retired keys once more.
 
-**A second reader** followed the names through a restart, an old disk, a restore and a damaged catalog, by reading. They are lost if the newest catalog is found damaged and the node restarts before it has stored another. The earlier backups then get no voucher, as after a restore, so the node waits and restores nothing wrong.
+**A second reader** followed the names through a restart, an old disk, a restore and a damaged catalog, by reading. They were lost if the newest catalog was found damaged and the node restarted before it had stored another, which was [761](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md).

@@ -30,3 +30,5 @@ All the while, each of three members gets up to ten late instructions a second. 
 | No instruction is late (`CONTROL=1`), once | None was |
 
 So in the script the full disks are neither needed nor enough. It takes a true overload, and late instructions after it.
+
+**A second reader** accepted the changed test. It demanded that four late calls a second keep an overload marked, which is thinner than the trickle of the script. Its two cases without a mark are harder at forty calls a second.

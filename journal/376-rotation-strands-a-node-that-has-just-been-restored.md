@@ -31,5 +31,5 @@ That was tried in the test of the backups, before this fix: a node with a record
 **Which tests show it.** `new_keys_vouch_for_that_backup_though_the_node_may_not_write_beside_its_seed` in `harbourline/tests/governance/forged_backups.rs` was an expected failure. It now also waits for the restore to end, and checks the balance.
 It and `a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_forgery` in `backup/tests/promises/main.rs` fail without the fix.
 
-**What is left.** A node serves before its restore has ended. If it is stopped in that time, has its keys rotated, and loses its disk again, no disk has named a backup of its own, and it waits for its operator. That is among the README's limits.
+**What is left.** A node serves before its restore has ended. If it is stopped in that time, has its keys rotated, and loses its disk again, no disk has named a backup of its own, and it waits for its operator. That is [bug 763](763-a-rotation-during-a-restore-strands-a-node.md).
 Vouching for the restored backup itself would end that too. It was built and not kept, since a forgery would then be restored after the rotation though the node had never backed it up.

@@ -12,4 +12,4 @@ A client that had lost its answer, and looked there, would have relied on someth
 **What it cost.** Just after a revocation or a cancellation at their node, those answers come one upload later, and up to 2 s later when the object store has just gone away. Trades and balances do not wait.
 
 **A second reader** found no other call that shows a party its own revocation or cancellation. But a store that shows a batch can also sync it, which was [701](701-a-revocation-was-stored-before-it-was-journalled.md).
-By reading, an answer can still come a moment before the copy if the node has restarted between the journal and the upload. It uploads what is missing as it starts.
+And an answer could still come before the copy if the node had restarted between the journal and the upload, which was [760](760-a-restarted-node-showed-a-revocation-too-soon.md).

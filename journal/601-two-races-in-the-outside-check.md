@@ -24,3 +24,8 @@ It now waits for both to raise it, within the same 20 s, and still demands the l
 
 A later governance run, with seed 11107, gave no verdict on C12, because the rule missed its forgery. That makes one side of the first commit with named sides show an abort. There the commit had only one side,
 so it ceased to be a commit. The forgery now takes one with two sides or more, and the same record was judged again. Undoing a forgery now also removes any field that it added, which had stayed for the later rules.
+
+## A second reading
+
+Somebody who wrote none of these changes read them, and accepted all three. In F3, a rotation that had no offset, in any later episode, still excused a node whose own offset was zero. It no longer does.
+The scenario of traffic was changed on the same day. Its search for a recurring block finds single repeats that its test of compression missed, and in short parts too. It would not notice bytes that are only biased.

@@ -11,3 +11,5 @@ A node that does turn work away is overloaded by the documents' own definition. 
 Two tests there had expected the code of overload for a trade that had never been offered. Each now has that trade turned away first, and asserts what it did.
 
 **What it cost.** A side that comes late to a node which has turned nothing away is told `EXPIRED`, even if the trade's issuer was overloaded.
+
+**A second reader** accepted the two changed tests. They asserted the bug, their assertions are unchanged, and the new test demands the other answer for their old case.

@@ -9,3 +9,5 @@
 **Which test shows it.** `the_code_of_a_refusal_stays_the_same_however_many_overloads_follow`, in `simulator/tests/overload.rs`.
 
 **What it cost.** The store's format changed, so the format version is now 4 and clusters must be made anew. Each such overload leaves a row of about 40 bytes for ever.
+
+**A second reader** read the change, and found no way for a row to shrink so far that the table is not asked, nor for two replicas to differ.

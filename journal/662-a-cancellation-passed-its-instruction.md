@@ -13,3 +13,5 @@ An `Instruct` that has no answer may also be on its way to the node, be held the
 **Which test shows it.** `a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_slow_coordinator`, in `simulator/tests/waiting.rs`. `work_that_is_kept_back_for_a_reader_is_known_to_be_on_its_way_and_held_up` checks the real outbox.
 
 **What it cost.** Such a cancellation waits until the instruction has been sequenced or its send has lapsed, which takes 10 s at most. It cannot settle before then.
+
+**A second reader** looked for the same with mandates, by reading. A grant that a revocation has passed is not sequenced as it was sent, since the log takes only one change after each.

@@ -9,3 +9,5 @@
 **Which test shows it.** `an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused`, in `simulator/tests/waiting.rs`.
 
 **What it cost.** Nothing.
+
+**A second reader** compared the abort's test with that of the answer, by reading. Both ask the same function, and an abort comes later than any offset at which `REFUSED` was said.

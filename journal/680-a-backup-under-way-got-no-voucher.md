@@ -12,3 +12,5 @@ ended after. The node promised it all the same, and the log was pruned past the 
 **What it cost.** Nothing. The file is read as often as it was.
 
 **What is left.** A node whose object store takes the backup and then refuses the voucher still promises that backup, with `BACKUP_FAILING` raised, since pruning is what gives the store room again. If it loses its disk then, its operator must name the backup.
+
+**A second reader** went through both orders of the seed and the label, with a crash between the steps, by reading, and found nothing more.

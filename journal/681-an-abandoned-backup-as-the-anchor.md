@@ -10,3 +10,5 @@ So it named a backup that the first disaster had given up, and the log before th
 **Which test shows it.** `a_backup_of_an_abandoned_history_is_never_named_as_the_anchor`, in `backup/tests/promises/keeping.rs`, fails without the second listing. The wait until the node has caught up is in the shell, and has no test of its own.
 
 **What it cost.** A node that has started names no anchor until it has caught up, so the archive keeps that member's envelopes meanwhile.
+
+**A second reader** asked whether a node that is serving can hear how far the resumed log is archived before it hears that its own history is abandoned. By reading it cannot, since the leader welcomes no outbox that is based on such a history.

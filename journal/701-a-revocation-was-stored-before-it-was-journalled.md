@@ -11,3 +11,5 @@ so neither the journal nor the object store ever had the revocation, and both st
 **Which test shows it.** `a_revocation_holds_though_its_node_crashed_before_the_journal_had_it` in `harbourline/tests/recovery/retractions.rs` failed without the fix.
 
 **What it cost.** Nothing. It is the same sync, a moment sooner.
+
+**A second reader** followed a batch that begins a hold, one that is read again, and a crash after each step, by reading, and found no way into the store that passes the journal. The upload after a restart was [760](760-a-restarted-node-showed-a-revocation-too-soon.md).

@@ -10,3 +10,5 @@ The page said "Not accepted", and took the id off its list of unconfirmed sends.
 **Which test shows it.** `another_trade_under_its_id_does_not_settle_a_send_that_was_not_confirmed` in `harbourline/tests/console/participant.rs` failed without the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** read the change and found nothing. A send under mandates and an instruction under the same id are listed apart, so an answer to one leaves the other on the list, which errs on the safe side.

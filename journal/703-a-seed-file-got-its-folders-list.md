@@ -9,3 +9,5 @@
 **Which test shows it.** `a_seed_file_without_an_access_control_list_does_not_get_its_folders` in `cluster/tests/seed_file.rs` failed without the fix. It tests nothing on a file system without such lists.
 
 **What it cost.** Nothing.
+
+**A second reader** read the change and found nothing. The folder's list is removed before the mode is widened.

@@ -9,3 +9,5 @@
 **Which test shows it.** `a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_before` in `backup/tests/promises/keeping.rs` failed without the fix.
 
 **What it cost.** One more read for such a backup.
+
+**A second reader** found that the same held for the first backup after a twin's, which was [762](762-a-backup-after-a-twins-held-the-whole-log.md).

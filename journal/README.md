@@ -119,6 +119,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
 - 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
+- 760: [a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
 
 **A client was told something untrue.**
 
@@ -256,6 +257,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 - 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)
 - 723: [a snapshot that was stuck in its connection kept the leader from stepping down](723-a-stuck-snapshot-kept-the-lead.md)
+- 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
+- 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
+- 763: [a rotation during a restore strands a node that has no record](763-a-rotation-during-a-restore-strands-a-node.md)
 
 **A stranger, a member or a thief could harm others.**
 

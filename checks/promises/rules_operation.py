@@ -141,7 +141,7 @@ def _hung_up_on(books, entry):
     began = max(fault["at"] for fault in books.events["fault"] if fault["at"] < entry["at"])
     health, rotation = entry["health"] or {}, ["rotate-keys", MEMBER.get(entry["node"])]
     changes = [change for change in books.events["governed"] if change["words"][:2] == rotation and began < change["at"]]
-    rotated = any(health.get("offset", 0) <= int(change["offset"] or 0) < entry["at"] * 1e6 for change in changes)
+    rotated = any(health.get("offset", 0) <= int(change["offset"] or -1) < entry["at"] * 1e6 for change in changes)
     return entry["words"] == "leader" and rotated and health.get("waiting_for") == "a sequencer"
 
 
