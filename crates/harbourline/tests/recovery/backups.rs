@@ -128,6 +128,7 @@ async fn a_replica_keeps_its_longer_history_though_it_restores_the_backup_of_a_f
     let receipt = client.receipt(&TradeQuery::new(&me, &key)).await;
     assert_eq!(receipt.err().map(|it| it.code), Some(Code::HistoryPruned));
 
+    business.outrun_the_sequencers_memory().await;
     business.pruned_past(business.more_commits(20).await.max(earliest)).await;
     let restores = business.times_logged(MINDFUL, "restored a backup");
     test.bring_up(MINDFUL).await;

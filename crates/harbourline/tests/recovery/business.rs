@@ -130,6 +130,11 @@ impl Business {
         .await;
     }
 
+    /// A sequencer serves the last three segments or so from memory, even once the archive is pruned.
+    pub async fn outrun_the_sequencers_memory(&self) {
+        self.pruned_past(self.more_commits(40).await).await;
+    }
+
     pub async fn health_when(
         &self,
         node: &str,

@@ -12,6 +12,7 @@ async fn a_mediator_that_the_log_has_left_behind_starts_afresh_and_decides() {
         nodes.kill(sequencer).unwrap();
         business.test.bring_up(sequencer).await;
     }
+    business.outrun_the_sequencers_memory().await;
     let missed = business.more_commits(10).await;
     business.pruned_past(missed).await;
 

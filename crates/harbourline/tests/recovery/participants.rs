@@ -49,9 +49,8 @@ async fn until_pruned(business: &Business) -> (Offset, Books) {
     (at, books)
 }
 
-/// A sequencer serves the last three segments or so from memory, even once the archive is pruned.
 async fn until_pruned_at_the_sequencers_too(business: &Business) -> (Offset, Books) {
-    business.pruned_past(business.more_commits(40).await).await;
+    business.outrun_the_sequencers_memory().await;
     until_pruned(business).await
 }
 
@@ -157,7 +156,7 @@ async fn an_absent_store_stops_no_trade_and_is_not_taken_for_an_empty_one(object
 
 async fn a_damaged_backup_is_reported_and_never_restored(objects: Objects) {
     let business = Business::open(objects, consortium()).await;
-    let (at, books) = until_pruned(&business).await;
+    let (at, books) = until_pruned_at_the_sequencers_too(&business).await;
     business.test.nodes.kill(NODE).unwrap();
     wipe(&business.cluster().data_dir(NODE));
     let mut parts = backups_of_node(&business);
