@@ -12,4 +12,4 @@ The time had been counted from the end of the round, so a snapshot from the midd
 **Which test shows it.** `a_leader_that_is_put_back_into_its_check_of_the_log_waits_for_the_replica_that_has_more`, in `sequencer/src/tests/reverted.rs`, fails without the fix.
 
 **What it cost.** If replicas lose touch between a start of most of them and the election, that election takes up to a second longer. If one of three is then lost too, the other two need a witness before the election, where they needed one after it.
-The members can be that witness only for a candidate that has applied the registry.
+At first the members could not be that witness for a candidate that had just started, which was [782](782-no-witness-for-a-replica-that-had-just-started.md).

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stream::Timestamp;
+use stream::{Class, Policy, Timestamp};
 
 use super::Replica;
 use super::audit::{Shown, WAIT_FOR_MEMBERS};
@@ -38,8 +38,12 @@ pub struct Candidacy {
     pub shown: Shown,
     /// Pre-votes that wait, by voter, each with the time at which it came.
     held: BTreeMap<u8, (PeerMessage, Duration)>,
+    /// When each voter's last pre-vote came, even if that did not have to wait.
+    voted_at: BTreeMap<u8, Duration>,
     /// When it first held one since the last commit or survey.
     waiting_since: Option<Duration>,
+    /// The same, but since it last let any through.
+    unvouched_since: Option<Duration>,
     /// It or one of the voters for which it has waited since then has lost time.
     has_lost_time: bool,
 }
@@ -70,6 +74,7 @@ impl Replica {
             return self.consensus.receive(now, from, message, true);
         }
         self.consensus.note_contact(now.monotonic, from, &message);
+        self.candidacy.voted_at.insert(from, now.monotonic);
         let is_in_touch =
             !message.is_out_of_touch && !self.consensus.is_out_of_touch(now.monotonic, from);
         let is_floor_current = self.consensus.is_floor_current(now.monotonic, from);
@@ -84,6 +89,7 @@ impl Replica {
         let has_heard = |since| self.consensus.have_heard_each_other(now.monotonic, from, since);
         if !self.candidacy.waiting_since.is_some_and(has_heard) {
             self.candidacy.waiting_since = Some(now.monotonic);
+            self.candidacy.unvouched_since = None;
             self.candidacy.shown = Shown::default();
             self.candidacy.held.clear();
             self.candidacy.has_lost_time = false;
@@ -111,10 +117,13 @@ impl Replica {
             }
         }
         let Some(since) = candidacy.waiting_since else { return };
-        candidacy.held.retain(|from, (_, at)| {
-            now.monotonic < *at + WORD_LASTS
-                && self.consensus.have_heard_each_other(now.monotonic, *from, since)
-        });
+        let counts = |from: u8, at: Duration| {
+            since <= at
+                && now.monotonic < at + WORD_LASTS
+                && self.consensus.have_heard_each_other(now.monotonic, from, since)
+        };
+        candidacy.held.retain(|from, (_, at)| counts(*from, *at));
+        candidacy.voted_at.retain(|from, at| counts(*from, *at));
         let found = self.audit.archive_end().into_iter().flatten();
         for position in found.flat_map(|end| end.positions()) {
             candidacy.witness(position.offset);
@@ -123,27 +132,40 @@ impl Replica {
         if candidacy.held.is_empty() {
             return;
         }
-        let (policy, voters) = (&self.history.policy, 1 + self.candidacy.held.len());
-        // One that has just started may have yet to apply an admission.
-        let knows_registry =
-            self.history.head.registry_count == self.consensus.last_stamp().registry_count;
-        let knows_members = knows_registry && !policy.terms.is_empty();
-        let is_store_enough =
-            !self.candidacy.has_lost_time || (knows_registry && policy.terms.is_empty());
+        let unvouched_since = *candidacy.unvouched_since.get_or_insert(now.monotonic);
+        let (policy, voters) = (self.latest_policy(), 1 + self.candidacy.voted_at.len());
+        let has_members = !policy.terms.is_empty();
+        let is_store_enough = !self.candidacy.has_lost_time || !has_members;
         // More than one machine may have been put back, so the store is given a moment to object.
         let has_waited = now.monotonic >= since + WAIT_FOR_MEMBERS;
         let has_looked = has_waited || self.audit.archive_end().is_some();
         let is_vouched_for = (has_looked
             && self.consensus.seat().are_enough_despite_a_snapshot(voters))
-            || (knows_members && self.candidacy.shown.silent(policy).next().is_none())
+            || (has_members && self.candidacy.shown.silent(&policy).next().is_none())
             || (is_store_enough && has_waited && self.store_vouches());
         if is_vouched_for && !self.is_short() {
+            self.candidacy.unvouched_since = None;
             for (from, (message, _)) in std::mem::take(&mut self.candidacy.held) {
                 self.consensus.receive(now, from, message, true);
             }
-        } else if now.monotonic >= since + ASK_ALL_AFTER {
+        } else if now.monotonic >= unvouched_since + ASK_ALL_AFTER {
             self.consensus.survey_all();
         }
+    }
+
+    /// At the end of its log. One that has just started may have yet to apply an admission.
+    fn latest_policy(&self) -> Policy {
+        let (mut policy, mut count) =
+            (self.history.policy.clone(), self.history.head.registry_count);
+        for entry in self.consensus.entries_after(self.history.applied_index) {
+            let Some(stamp) = entry.stamp() else { continue };
+            if std::mem::replace(&mut count, stamp.registry_count) != stamp.registry_count {
+                let records = entry.records().into_iter().flatten();
+                let changes = records.filter(|record| record.class == Class::Registry);
+                changes.for_each(|change| policy.amend(&change.submission()));
+            }
+        }
+        policy
     }
 
     /// What it waits for before it campaigns, in words.
