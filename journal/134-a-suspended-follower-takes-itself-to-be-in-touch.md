@@ -23,3 +23,6 @@ With a bare majority, ordering halts until every participant's nodes have been h
 A link that recovers after it has been 0.3 s slow for five minutes or more can still pass for a jump, and a peer's clock that was set back lately can hide one of up to 5 s.
 
 **A second reading** looked for a halt that does not end. In 1,000 storms one replica was dead, and the others' clocks stepped amid pauses, suspensions and cuts. Ordering went on each time once the faults had ended, with every participant up. The changed tests are as strict.
+
+**A third reading** kept one participant away, and tried 120 mixes of slow links, slow disks, a store that hangs and clocks that jump. It found two halts with four replicas of five up, [780](780-votes-in-touch-were-not-counted.md) and [781](781-a-candidate-voided-its-own-canvass.md),
+and one just after a start of all, [782](782-no-witness-for-a-replica-that-had-just-started.md). With those fixed, ordering went on within 30 s in every mix.

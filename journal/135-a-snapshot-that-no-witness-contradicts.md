@@ -45,3 +45,10 @@ The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the co
 
 `a_snapshot_that_looks_like_a_pause_loses_no_commit_that_the_store_has_missed` and `a_snapshot_that_no_clock_shows_loses_no_commit` are the two runs S, and are expected to fail.
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.
+
+**A second reading** found no gap in the induction. But the proof shows only that a fix must give up availability which these documents promise.
+Case 1 can be closed by one line, by which the store never vouches for an election (`is_store_enough`, in `replica/candidacy.rs`). That was tried, and the first of the two runs S then loses nothing.
+Three tests of going on then fail, since a pause or a slow link halts two replicas of three while any participant's node is away. So it was not kept. It does nothing for case 2.
+
+By reading, two more cases fall under this bug although a clock shows them. A peer's step is ignored during the restart rule, so a snapshot from the middle of its second round may pass for a pause. Fifteen such snapshots lost nothing.
+And if all machines are put back by less than a second, no witness is asked, as [640](640-all-machines-run-on-from-snapshots.md) goes by a gap of a second. That was not run.

@@ -19,3 +19,6 @@ So do `a_snapshot_takes_the_place_of_another_entry_with_its_id` and `a_follower_
 **What it cost.** While one of five replicas is down or retired, a jump of a clock causes an election.
 
 **A second reading** found nothing. In 1,200 storms of one disaster, with clocks that jump and machines that are suspended, no commit was overwritten. Those put no machine back to a snapshot of its memory.
+
+**A third reading**, of the code alone, looked for a commit that `overwrite` takes away. A follower may hold one without knowing it, but a later leader can then have another entry under that id only in what is left of [135](135-a-snapshot-that-no-witness-contradicts.md).
+That follower used to end with `LOG_FORKED`, and so keep the entry. It now gives it up in silence.

@@ -10,3 +10,5 @@ If that sequencer was started once more, as after a reboot, the leader refilled 
 **Which test shows it.** `a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harms_no_other`, in `sequencer/src/tests/put_back.rs`, now starts the replica three times. It failed at the second before the fix.
 
 **What it cost.** Nothing but that write. What is left is in [628](628-an-unmarked-commit-is-overwritten.md).
+
+**A second reading**, of the code alone, found nothing. If the two writes are merged, the marks are deleted before they are written back. If the disk takes no write, the replica does not end, but it takes no entry and does not campaign.

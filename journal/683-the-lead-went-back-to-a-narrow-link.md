@@ -9,3 +9,5 @@
 **Which test shows it.** `a_leader_that_limps_does_not_hand_over_to_one_whose_entries_reached_nobody`, in `sequencer/src/tests/unfit.rs`. Without the fix that replica leads again.
 
 **What it cost.** A probe has one more byte, in format version 4. A leader that limps may keep the lead for up to ten minutes after the only other candidate has been mended, unless that one is restarted.
+
+**A second reading**, of the code alone, found nothing. Any leader that has stepped down for want of delivery is passed over for those ten minutes, even if the fault was not its own. That can only keep a slow leader, and holds back no election.

@@ -18,3 +18,5 @@ Clients of the other branch would have to be told an earlier offset than that of
 
 **What it cost.** The marks on disk and in messages have one more field, in format version 4. Up to 24 entries may now be given up although they were committed, if nothing shows that. They are after the offset that is named.
 That can also happen after an ordinary loss of power, if the only survivor of a later disaster was cut off just after the first election.
+
+**A later reading** of the fix, of the code alone, found nothing. An entry that a mark or a witness covers is kept whatever the note says, and the note counts only while the log still ends in the entry that it names.

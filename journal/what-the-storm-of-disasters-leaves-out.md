@@ -25,3 +25,5 @@ A second reader accepted the change to the judge: the old one was wrong, and the
 The judge now notes what each replica has applied beyond doubt. Where members are there, it lets an order name an offset before the archive's end only if such commits left the kept log at exactly that offset, no earlier order has given them up, and the kept log reaches the archive's end.
 Such an order excuses no loss of anything that a member has read, up to the end of the kept log. Both seeds meet all that, so they were false alarms, and `an_order_may_name_a_fork_of_which_no_member_knows` runs them.
 Seeds 0 to 1,999 pass. The judge objects to a sequencer that was changed to name a fork one microsecond early, and to one that was changed never to go on from the archive.
+Another reader accepted this change too, by reading. The old judge was wrong to hold that no fork goes unnoticed while members are there. The new one allows more only for a fork that it has seen, and excuses fewer losses after it.
+It places that fork with the sequencer's own `lineage`, so it would share a fault there. Its check of what members have read does not depend on that.
