@@ -1,17 +1,29 @@
 # Bug 602: a full archive stayed full
 
-**This bug is open. No fix was tried.**
+**The case that was seen is fixed. The bug stays open for [what is left](#what-is-left).**
 
 **How it showed.** A harsh run of the outside check broke promise S11 at `69a560d`, with seed 11204, on a starved machine. The archive filled its disk while a member was down, whose keys were rotated twice meanwhile.
 The member came back, the archive was pruned once, and trades went on. Within two seconds the archive was full again. For the next 80 s every upload failed for lack of room, and by the count of the leader's warnings so did every pruning.
 Every member was up, and `PRUNING_HELD` was not raised. New trades were refused until the check gave the archive room. Nothing was lost.
 
-**What causes it.** That run's archive was not kept, and its episode held in eight further runs. In the script below, which ends in the same way, the reserve is whole, and `archive/kept` holds 4.4 MB of the 6.
+**What caused it.** That run's archive was not kept, and its episode held in eight further runs. In the script below, which ends in the same way, the reserve is whole, and `archive/kept` holds 4.4 MB of the 6.
 The archive keeps what a member was sent after its anchor. An anchor moves only when the archive's end passes a later backup, and the end cannot move without room. Three things fill it:
 
 - The member that was down has no backup between its outage and the head of the log, so all that it was sent stays. That was more than half, and the design needs it.
-- The others had a backup of each second within the archive, but their anchors stayed 7 s before its end. `backup/src/anchor.rs` has one candidate at a time, and takes the newest backup for it, which lies beyond the whole backlog.
+- The others had a backup of each second within the archive, but their anchors stayed 7 s before its end. `backup/src/anchor.rs` had one candidate at a time, and took the newest backup for it, which lay beyond the whole backlog.
 - Kept objects overlapped, so some envelopes were stored twice.
 
-**Which test shows it.** `checks/breaches/602-a-full-archive-stays-full.py` is expected to fail, and takes about a minute. It failed in all of four runs each at `ac11f11` and `e343f1d`, so the bug is older than the fix of 138.
-Without the rotation it failed in two of three.
+**How it was fixed.** A replica already pinned its newest backup within the archive. That one now becomes a candidate as soon as the archive reaches it, unless it has been tidied away by then.
+It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)), after one that is being read already. So the anchor follows the archive's end through a backlog, and the archive deletes what it kept for the members that were up.
+
+**Which tests show it.** `the_anchor_follows_the_archives_end_through_a_backlog`, in `backup/tests/promises/keeping.rs`, failed without the fix. A second test there checks that a backup that was tidied away is neither named nor reported as damage.
+`checks/breaches/602-a-full-archive-stays-full.py` failed in all of four runs each at `ac11f11` and `e343f1d`, so the bug is older than the fix of 138. With the fix it held in all of 21 runs, beside two without it that failed.
+
+**What it cost.** The anchor moves more often, and each move reads the backup's catalog twice, and the parts that the newest has given up. No more backups are pinned than before.
+
+## What is left
+
+- A busy replica keeps only its last few backups. If it has tidied away those within the backlog, its anchor still waits for the one candidate. Pinning them all would fill the backups' room instead, as in [305](305-archive-crowds-out-backups.md).
+  `the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups` shows the lag, and is expected to fail. No halt has been seen from it.
+- Kept objects still overlap. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
+  It ends once that member's anchor passes them. No fix was tried, and it has no test of its own.

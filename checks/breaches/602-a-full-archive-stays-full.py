@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """docs/runbook.md: "A full store is pruned by itself". The archive fills while a member is down, which is sent a little all the time, and whose keys
-are rotated. It comes back, and every member takes backups. It shows in most runs, also without the rotation. It needs root, for a small tmpfs."""
+are rotated. It comes back, and every member takes backups. It showed in most runs, also without the rotation. It needs root, for a small tmpfs.
+This case is fixed."""
 from harness import *
 import contextlib
 

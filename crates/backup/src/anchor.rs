@@ -9,8 +9,9 @@
 //! The writer scrubs only the newest backup, and the disk cannot mend an older one. So an older one takes the
 //! anchor's place only once its catalog has been read back, and every part that the newest has given up.
 //!
-//! The anchor may lag behind the newest backup within the archive. That is pinned too, since a twin that
-//! lacks room gives up its own anchor for it.
+//! The newest backup within the archive is pinned too, since a twin that lacks room gives up its own anchor for it.
+//! Unless it was tidied away before the archive reached it, it is the next anchor: the candidate may lie
+//! beyond a whole backlog, which a full archive cannot take in while it keeps all that follows the anchor.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -38,8 +39,10 @@ pub struct Anchors {
     /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
     candidates: VecDeque<Backup>,
     newest_within: Timestamp,
-    /// The offset of each backup beyond the archive, oldest first.
-    beyond: VecDeque<Timestamp>,
+    /// That backup, until it has been considered as a candidate.
+    reached: Option<Backup>,
+    /// Each backup beyond the archive, oldest first. Some may have been tidied away.
+    beyond: VecDeque<Backup>,
     /// The backup that is being read back, and the tables that are still to be read.
     reading: Option<(Name, Vec<Table>)>,
     /// The last that has been met since the keeper asked.
@@ -52,7 +55,8 @@ impl Anchors {
         Self {
             present: None,
             newest_within: Timestamp::ZERO,
-            beyond: backups.iter().map(|it| it.name.offset).collect(),
+            reached: None,
+            beyond: backups.clone().into(),
             candidates: backups.into(),
             reading: None,
             damage: None,
@@ -67,9 +71,25 @@ impl Anchors {
         tip: Option<Name>,
         scrubbed: &[Run],
     ) -> Result<(), Error> {
-        let within = self.beyond.partition_point(|offset| *offset <= archived_through);
-        self.newest_within = self.beyond.drain(..within).next_back().unwrap_or(self.newest_within);
         let is_within = |it: &Backup| it.name.offset <= archived_through;
+        let within = self.beyond.partition_point(is_within);
+        if let Some(newest) = self.beyond.drain(..within).next_back() {
+            self.newest_within = newest.name.offset;
+            let is_earlier = |it: &Backup| it.name.offset < newest.name.offset;
+            let mut known =
+                self.present.iter().chain(self.candidates.iter().filter(|it| is_within(it)));
+            self.reached = known.all(is_earlier).then_some(newest);
+        }
+        // One that is being read back goes first, or a large one would be overtaken for ever.
+        if !self.candidates.iter().any(is_within)
+            && let Some(reached) = self.reached
+        {
+            let is_gone = matches!(vault.open(&reached.name).await?, Err(Damage::Missing(_)));
+            if !is_gone {
+                self.candidates.push_front(reached);
+            }
+            self.reached = None;
+        }
         while let Some(place) = self.candidates.iter().rposition(is_within) {
             let name = self.candidates[place].name;
             match self.read_on(vault, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
@@ -121,11 +141,11 @@ impl Anchors {
     /// Takes note of the newest backup, and returns how far the anchor covers the log.
     pub fn backed_up(&mut self, newest: Backup, archived_through: Timestamp) -> Timestamp {
         let offset = newest.name.offset;
-        if self.beyond.back().is_none_or(|last| *last < offset) {
-            self.beyond.push_back(offset);
+        if self.beyond.back().is_none_or(|last| last.name.offset < offset) {
+            self.beyond.push_back(newest);
         }
         if offset <= archived_through {
-            (self.present, self.candidates) = (Some(newest), VecDeque::new());
+            (self.present, self.reached, self.candidates) = (Some(newest), None, VecDeque::new());
         } else if self.candidates.is_empty() {
             self.candidates.push_back(newest);
         }

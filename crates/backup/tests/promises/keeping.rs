@@ -671,3 +671,36 @@ fn a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor() {
     fresh.work(0).unwrap();
     assert_eq!((fresh.work(9), fresh.anchor), (Ok(9), 0));
 }
+
+/// Bug 602. The archive works off a backlog, and has to keep apart all that follows the anchor.
+#[test]
+fn the_anchor_follows_the_archives_end_through_a_backlog() {
+    let (_, mut replica, _) = twins();
+    replica.archived_through = Timestamp(3);
+    // So few that none is tidied away.
+    (0..8).for_each(|_| _ = replica.work(3).unwrap());
+    for backup in (6..24).step_by(3) {
+        replica.archived_through = Timestamp(backup + 1);
+        replica.work(3).unwrap();
+        assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (backup, Some(backup)));
+    }
+}
+
+/// Bug 602.
+#[test]
+fn a_backup_that_was_tidied_away_before_the_archive_reached_it_is_neither_anchor_nor_damage() {
+    let (_, mut replica, _) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(10);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (6, Some(6)));
+    assert_eq!(replica.keeper.take_older_damage(), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue 602")]
+fn the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups() {
+    let (_, mut replica, _) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(450);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(replica.anchor > 6, "known issue 602: the anchor is still at the backlog's start");
+}
