@@ -178,6 +178,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
 - 721: [a resumed log can have trades before its offset that no client was told of](721-a-resumed-log-keeps-what-was-never-committed.md) (open)
+- 724: [a client of old disks can miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md) (open)
 - 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
 - 702: [the console took another trade under the same id for the answer to an unconfirmed send](702-another-trade-settled-an-unconfirmed-id.md)
 
