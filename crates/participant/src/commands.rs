@@ -33,6 +33,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const LOOK_AGAIN_WHEN_OLD: Duration = Duration::from_secs(1);
 /// A call that has waited this long on an offset that stands still is sent to try elsewhere.
 const MAX_STANDSTILL: Duration = Duration::from_secs(3);
+/// A longer gap between two steps means that the node itself stood still, which says nothing of the log.
+const MAX_GAP: Duration = Duration::from_secs(2);
 
 /// What a command needs of the node at which it runs.
 pub trait Node {
@@ -92,15 +94,16 @@ pub enum Poll<T> {
 pub struct PendingCommand<C> {
     command: C,
     began: Duration,
-    /// The highest offset that it has seen, and when it first saw that.
+    /// The highest offset that it has seen, and when it first saw that, but for the node's own pauses since.
     reached: (Offset, Duration),
+    stepped_at: Duration,
     /// Set once no client is listening: when it may next take a step.
     retry_at: Option<Duration>,
 }
 
 impl<C: Command> PendingCommand<C> {
     pub fn new(command: C, now: Duration) -> Self {
-        Self { command, began: now, reached: (Offset::ZERO, now), retry_at: None }
+        Self { command, began: now, reached: (Offset::ZERO, now), stepped_at: now, retry_at: None }
     }
 
     pub fn topic(&self) -> Topic {
@@ -134,6 +137,10 @@ impl<C: Command> PendingCommand<C> {
         rng: &mut impl CryptoRng,
     ) -> Result<Poll<C::Answer>, Problem> {
         let age = now - self.began;
+        let gap = now.saturating_sub(std::mem::replace(&mut self.stepped_at, now));
+        if gap > MAX_GAP {
+            self.reached.1 += gap - LOOK_AGAIN;
+        }
         let offset = match self.command.step(node, age, rng) {
             Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
             Ok(Step::WaitingAt(offset)) => offset,
@@ -153,5 +160,67 @@ impl<C: Command> PendingCommand<C> {
             return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
         }
         Ok(Poll::Pending((age / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stands for a node whose offset does not move, and for a call that waits there.
+    struct Stuck;
+
+    impl Node for Stuck {
+        fn ask<T>(&mut self, _: impl FnOnce(&Desk) -> Result<T, DeskError>) -> Result<T, Problem> {
+            unreachable!()
+        }
+
+        fn admit(&mut self, _: &Submission, _: Work) -> Result<(), Shut> {
+            unreachable!()
+        }
+
+        fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
+            unreachable!()
+        }
+
+        fn is_sending(&mut self, _: OnceTag) -> bool {
+            unreachable!()
+        }
+
+        fn send(&mut self, _: Submission) -> Result<(), Problem> {
+            unreachable!()
+        }
+    }
+
+    impl Command for Stuck {
+        type Answer = ();
+
+        fn topic(&self) -> Topic {
+            unreachable!()
+        }
+
+        fn was_sent(&self) -> bool {
+            true
+        }
+
+        fn step(
+            &mut self,
+            _: &mut impl Node,
+            _: Duration,
+            _: &mut impl CryptoRng,
+        ) -> Result<Step<()>, Problem> {
+            Ok(Step::WaitingAt(Offset::ZERO))
+        }
+    }
+
+    fn polls_until_it_gives_up(gap: Duration) -> Option<u32> {
+        let mut call = PendingCommand::new(Stuck, Duration::ZERO);
+        (1..100).find(|polls| call.poll(&mut Stuck, gap * *polls, &mut rand::rng()).is_err())
+    }
+
+    #[test]
+    fn a_call_does_not_blame_the_log_for_its_own_nodes_pause() {
+        assert_eq!(polls_until_it_gives_up(LOOK_AGAIN_WHEN_OLD), Some(4));
+        assert_eq!(polls_until_it_gives_up(Duration::from_secs(60)), Some(13));
     }
 }
