@@ -1,6 +1,6 @@
 # Bug 135: a snapshot loses a commit that no witness in reach knows of (open in part)
 
-These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. For the rest, no fix is possible.
+These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. For the rest, no fix is possible that keeps the promised availability.
 
 **How it showed.** On the cores. One follower misses a commit, which one member reads. The leader and that member go away, and the other follower is put back to a snapshot of its memory. The two followers went on without the commit in two cases:
 

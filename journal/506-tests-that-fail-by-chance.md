@@ -43,7 +43,7 @@ Both are fixed, and the tests are unchanged. A node that gets no processor for l
 A test of twins once found that a replica had no need to restore. Its 20 trades are about as much as a sequencer keeps on its own disk, which is the likely cause, so it now makes 60.
 The test of a disk that is older than the log failed once in the same way, and now waits in the same way. What both tests assert is unchanged.
 A second reader confirmed from the code that a sequencer keeps up to three segments in memory and serves them before the archive, so the old tests did not make sure of their premise. The tests of a mediator that is left behind and of a replica's longer history rest on the same premise, and have not been seen to fail.
-The test of a damaged backup did fail once, on a busy machine: the node passed over every damaged backup and then rightly read the whole log, which the sequencers still had in memory. All three now wait in the same way, and assert what they did.
+The test of a damaged backup did fail once, on a busy machine: the node passed over every damaged backup and then rightly read the whole log, which the sequencers still had in memory. All three now wait in the same way, and assert what they did. A second reader found them as strict.
 
 ## The alarm, and peers that are as slow
 

@@ -27,3 +27,5 @@ It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)
   `the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups` shows the lag, and is expected to fail. No halt has been seen from it.
 - Kept objects still overlap. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
   It ends once that member's anchor passes them. No fix was tried, and it has no test of its own.
+
+**One risk, from reading alone.** A deletion of a catalog that has timed out, and lands much later, could remove a backup that has since become the anchor. That would be reported as `BACKUP_DAMAGED`. A restart already had this window, and the fix widens it a little.

@@ -305,6 +305,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 488: [a token's connections were not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 - 604: [an object server logged a routine refusal as an error](604-a-refused-put-was-logged-as-an-error.md)
+- 605: [a waiting call blamed the log for its own node's pause](605-a-call-blamed-the-log-for-its-own-pause.md)
 - 740: [a thief's open connection outlasted a sequencer's new key](740-a-thiefs-connection-outlasted-the-key.md)
 - 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
 - 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
