@@ -13,3 +13,6 @@ so neither the journal nor the object store ever had the revocation, and both st
 **What it cost.** Nothing. It is the same sync, a moment sooner.
 
 **A second reader** followed a batch that begins a hold, one that is read again, and a crash after each step, by reading, and found no way into the store that passes the journal. The upload after a restart was [760](760-a-restarted-node-showed-a-revocation-too-soon.md).
+
+**Its test once failed by chance.** It moved the journal aside and then made a pipe in its place, and the running node began a new journal in between, as it should. The pipe now takes the journal's place in one rename.
+Nothing else in the test has changed.

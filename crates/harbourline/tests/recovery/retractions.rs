@@ -383,9 +383,11 @@ async fn a_revocation_holds_though_its_node_crashed_before_the_journal_had_it() 
     trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
     begin_the_loss(&test).await;
     let journal = test.cluster().data_dir("bank-a").join("retractions");
-    let aside = journal.with_extension("aside");
-    std::fs::rename(&journal, &aside).unwrap();
-    assert!(Command::new("mkfifo").arg(&journal).status().unwrap().success());
+    let (aside, pipe) = (journal.with_extension("aside"), journal.with_extension("pipe"));
+    // The pipe takes the journal's place in one step, as a running node that finds none begins another.
+    std::fs::hard_link(&journal, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::fs::rename(&pipe, &journal).unwrap();
     let (client, me) = (test.client("bank-a").await, party("bank-a"));
     let revocation = [Revocation { grantee: party("bank-c"), instruments: Vec::new() }];
     let _ = tokio::time::timeout(SEVERAL_SYNCS, client.set_mandates(&me, &[], &revocation)).await;
