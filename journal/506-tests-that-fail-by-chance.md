@@ -72,5 +72,4 @@ Neither excuse comes from the system under test, and neither covers a refusal, a
 The flood that calls itself `Finishes` had failed in two full runs, each time for one held call that then committed. To see whether a fix had caused that, it was run 37 times at `544b398` and 37 times at `313ece2`, side by side, at a load average of about 125.
 All passed, and no call was held. Half of the trades took under 134 ms in both, and 99 in 100 under 453 ms before and 450 ms after.
 
-**A line of the log after a node's error.** On a starved machine, `a_node_does_not_start_with_a_provider_that_could_be_forged` once failed because the last line of standard error was from the log, and not the error.
-A node's other threads could still log after the error had been printed. The process now keeps standard error locked from then on. The test is unchanged, and no test brings that race about on purpose.
+**A line of the log after a node's error** once failed a test on a starved machine. That is [bug 840](840-a-line-of-the-log-followed-the-error.md).

@@ -11,3 +11,4 @@
 **What it cost.** A command that is cut short at its very last step, and is repeated, goes through the archive once more.
 
 **A second reader** found that a file from a still earlier replacement was taken up all the same. That is [bug 748](748-an-older-leftover-brought-a-stolen-key-back.md), whose fix replaces this one.
+So it is that fix which the test now depends on. If the file is given its one former name again, the tests of both bugs fail.

@@ -254,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 393: [a sequencer that was started on a full disk ended](393-sequencer-ends-when-started-on-a-full-disk.md)
 - 667: [a busy member hung up on a leader that it had only not listened to](667-a-busy-member-hung-up-on-its-leader.md)
 - 668: [a mediator that waited for its own threads passed for silent](668-a-busy-mediator-passed-for-silent.md)
+- 840: [a line of the log followed the error with which a node ended](840-a-line-of-the-log-followed-the-error.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 - 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)

@@ -59,8 +59,10 @@ impl Failure {
         json!({ "error": { "code": code, "message": message, "retryable": retryable } })
     }
 
-    /// Prints to standard error, so that standard output holds only results.
+    /// Prints to standard error, so that standard output holds only results. No other thread can
+    /// print there afterwards, since scripts read the last line and a node may still be logging.
     pub fn report(self, output: Output) -> ExitCode {
+        std::mem::forget(io::stderr().lock());
         let Self { code, message, retryable, exit_code } = &self;
         match output {
             Output::Json => eprintln!("{}", self.json()),
@@ -82,5 +84,31 @@ impl From<cluster::ClusterError> for Failure {
 impl From<Problem> for Failure {
     fn from(problem: Problem) -> Self {
         Self::new(problem.code.as_str(), problem.message).retryable(problem.code.retryable())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::time::Duration;
+    use std::{env, thread};
+
+    use super::*;
+
+    /// Bug 840. It runs itself again, as the process that ends. A slow machine can only hide a late line.
+    #[test]
+    fn no_line_of_the_log_follows_the_error_with_which_a_process_ends() {
+        const IS_ENDING: &str = "IS_THE_PROCESS_THAT_ENDS";
+        let failure = Failure::new("BAD_CONFIG", "its last words");
+        if env::var_os(IS_ENDING).is_some() {
+            failure.report(Output::Json);
+            thread::spawn(|| eprintln!("a line of the log"));
+            thread::sleep(Duration::from_millis(300));
+            std::process::exit(1);
+        }
+        let mut itself = Command::new(env::current_exe().unwrap());
+        let ended = itself.args(["no_line_of_the_log", "--nocapture"]).env(IS_ENDING, "1").output();
+        let said = String::from_utf8(ended.unwrap().stderr).unwrap();
+        assert_eq!(said.lines().last(), Some(&*failure.json().to_string()));
     }
 }

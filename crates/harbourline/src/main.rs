@@ -46,11 +46,7 @@ fn main() -> ExitCode {
             (Err(Failure::of_usage(&error, output)), output)
         }
     };
-    result.unwrap_or_else(|failure| {
-        // Scripts read the last line, and a node's other threads may still be logging.
-        std::mem::forget(std::io::stderr().lock());
-        failure.report(output)
-    })
+    result.unwrap_or_else(|failure| failure.report(output))
 }
 
 #[cfg(test)]
