@@ -119,7 +119,7 @@ pub struct Problem {
     pub message: String,
     pub retry_after: Option<Duration>,
     /// With [`Code::HistoryPruned`], the lowest offset for which the node can still answer the call.
-    /// With [`Code::OffsetAbandoned`], the last offset before the history that was lost.
+    /// With [`Code::OffsetAbandoned`], the last offset that the lost history is known to share with the log.
     pub earliest_offset: Option<Offset>,
 }
 

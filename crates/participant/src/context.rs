@@ -34,7 +34,7 @@ impl Context {
     /// A client that names an abandoned offset may believe in commits that the ledger no longer has.
     pub fn check_not_abandoned(&self, offset: Offset) -> Result<(), Problem> {
         match self.abandoned.iter().find(|range| range.contains(offset)) {
-            Some(range) => Err(Problem::offset_abandoned(offset, range.after)),
+            Some(range) => Err(Problem::offset_abandoned(offset, range.shared_through)),
             None => Ok(()),
         }
     }

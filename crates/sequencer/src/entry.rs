@@ -44,6 +44,9 @@ pub struct Stamp {
     pub sequenced_bytes: u64,
     pub registry_count: u64,
     pub epoch_count: u64,
+    /// If this epoch goes on from entries that no majority had before a start, the offset before those.
+    /// Were the disks old copies, then the true log may never have had them.
+    pub unproven_after: Option<Timestamp>,
     pub resumed: Resumed,
     /// The leader decides, so that every replica cuts the log in the same places.
     pub closes_segment: bool,
@@ -53,7 +56,9 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resumed {
     pub at: Timestamp,
-    /// Where the history that was given up had left this log.
+    /// The offset that the order names. The history that was given up was the same as this log up to here.
+    pub shared_through: Timestamp,
+    /// After which offset of this log that history's own offsets begin. It is later if it lacked some of this log.
     pub lost_after: Timestamp,
     /// Where this log ended then. It is later if old disks had gone on unnoticed.
     pub kept_through: Timestamp,
@@ -86,7 +91,7 @@ impl Stamp {
     /// What to draft the first entry of a spell of leadership from.
     pub fn in_new_epoch(self, id: u64) -> Self {
         let position = Position { epoch: id.to_le_bytes(), ..self.position };
-        Self { position, epoch_count: self.epoch_count + 1, ..self }
+        Self { position, epoch_count: self.epoch_count + 1, unproven_after: None, ..self }
     }
 
     /// Whether a leader of this ledger made `position`, on this log or on one that has been lost.

@@ -20,8 +20,17 @@ pub struct Epoch {
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,
+    /// If so, up to where that history was the same as this log. Until then, how far any other must be.
+    shared_through: Timestamp,
     /// The order with which it began, if it is the first after one.
     resumption: Option<Resumed>,
+}
+
+impl Epoch {
+    fn give_up_rival(&mut self, shared_through: Timestamp) {
+        let earlier = if self.follows_loss { self.shared_through } else { self.after };
+        (self.follows_loss, self.shared_through) = (true, shared_through.min(earlier));
+    }
 }
 
 /// Where a position stands to the log.
@@ -95,12 +104,14 @@ pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
     let follows_loss = next.resumed != previous.resumed;
     if follows_loss {
         let forked = epochs.iter_mut().filter(|it| it.after == next.resumed.lost_after);
-        forked.for_each(|epoch| epoch.follows_loss = true);
+        forked.for_each(|epoch| epoch.give_up_rival(next.resumed.shared_through));
     }
     let (after, Position { offset: first, epoch: id, .. }) =
         (previous.position.offset, next.position);
     let resumption = follows_loss.then_some(next.resumed);
-    epochs.push(Epoch { id, after, first, follows_loss, resumption });
+    let named = resumption.filter(|it| it.lost_after == after).map(|it| it.shared_through);
+    let shared_through = named.into_iter().chain(next.unproven_after).fold(after, Timestamp::min);
+    epochs.push(Epoch { id, after, first, follows_loss, shared_through, resumption });
 }
 
 /// The log that is made of `epochs` and ends at `head`.
@@ -128,16 +139,17 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
                 let order = resumptions(epochs).into_iter().find(|it| it.spans(position.offset));
                 let before = Timestamp(position.offset.0.saturating_add(1));
                 return order.map_or(Placement::Missing { after }, |order| {
-                    Placement::Abandoned(Abandoned { after: order.lost_after, before })
+                    let Resumed { lost_after: after, shared_through, .. } = order;
+                    Placement::Abandoned(Abandoned { after, before, shared_through })
                 });
             }
             after_gap => after_gap,
         },
     };
     match successor {
-        Some(&Epoch { after, first, follows_loss: true, .. }) => {
+        Some(&Epoch { after, first, follows_loss: true, shared_through, .. }) => {
             let before = first.max(Timestamp(position.offset.0.saturating_add(1)));
-            Placement::Abandoned(Abandoned { after, before })
+            Placement::Abandoned(Abandoned { after, before, shared_through })
         }
         _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
     }
@@ -173,6 +185,18 @@ pub fn fork(epochs: &[Epoch], head: &Stamp, others: &[Epoch]) -> Option<Timestam
     (!is_given_up).then_some(after)
 }
 
+/// The last offset that a log has in common with another, which is made of `others`. `None` if it has all of those epochs.
+pub fn parting(epochs: &[Epoch], head: &Stamp, others: &[Epoch]) -> Option<Timestamp> {
+    let shared = epochs.iter().zip(others).take_while(|(own, other)| own.id == other.id).count();
+    let own = epochs.get(shared).map_or(head.position.offset, |next| next.after);
+    Some(others.get(shared)?.after.min(own))
+}
+
+/// How much of a log another must have that has held an election of its own in the gap `after` this offset.
+pub fn shared_before_gap(epochs: &[Epoch], after: Timestamp) -> Timestamp {
+    epochs.iter().find(|it| it.after == after).map_or(after, |it| it.shared_through)
+}
+
 /// Whether that log has the envelope. If not, that proves no loss, as it may never have been committed.
 pub fn has_premise(epochs: &[Epoch], head: &Stamp, premise: Premise) -> bool {
     let own = epochs.iter().rposition(|epoch| epoch.id == premise.epoch);
@@ -198,11 +222,15 @@ pub fn resumptions(epochs: &[Epoch]) -> Vec<Resumed> {
 /// then empty, and only tells members from where they must account for what was lost.
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {
     let after_losses = epochs.iter().filter(|epoch| epoch.follows_loss);
-    let mut ranges =
-        Vec::from_iter(after_losses.map(|it| Abandoned { after: it.after, before: it.first }));
-    for Resumed { lost_after: after, .. } in resumptions(epochs) {
+    let range = |&Epoch { after, first, shared_through, .. }| Abandoned {
+        after,
+        before: first,
+        shared_through,
+    };
+    let mut ranges = Vec::from_iter(after_losses.map(range));
+    for Resumed { lost_after: after, shared_through, .. } in resumptions(epochs) {
         if let Err(at) = ranges.binary_search_by_key(&after, |it| it.after) {
-            ranges.insert(at, Abandoned { after, before: Timestamp(after.0 + 1) });
+            ranges.insert(at, Abandoned { after, before: Timestamp(after.0 + 1), shared_through });
         }
     }
     ranges

@@ -377,7 +377,7 @@ fn a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_an
     let (held, governance) = (stage.keyring(mint), keys(MemberId::GOVERNANCE).public());
     let disk = Arc::new(stage.disk("mint"));
     let mut core = Participant::open(mint, held.keychain().clone(), governance, disk).unwrap();
-    core.on_abandoned(vec![stream::Abandoned { after, before }]);
+    core.on_abandoned(vec![stream::Abandoned::between(after, before)]);
     core.on_head(before);
     let mut read = |offset| {
         let resumed = stage.log.iter().filter(|it| (before..=offset).contains(&it.timestamp));

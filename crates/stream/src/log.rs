@@ -262,9 +262,17 @@ pub struct Position {
 pub struct Abandoned {
     pub after: Timestamp,
     pub before: Timestamp,
+    /// Up to here that history was the same as the log. It is before `after` if the log has entries that the
+    /// history may have lacked. Those stand, but whoever has read the history must go back for them.
+    pub shared_through: Timestamp,
 }
 
 impl Abandoned {
+    /// Of a history that had all of the log up to `after`.
+    pub fn between(after: Timestamp, before: Timestamp) -> Self {
+        Self { after, before, shared_through: after }
+    }
+
     pub fn contains(&self, offset: Timestamp) -> bool {
         self.after < offset && offset < self.before
     }

@@ -135,7 +135,7 @@ impl TryFrom<v1::PublicKeys> for ConsortiumKeys {
         let abandoned = message
             .abandoned
             .iter()
-            .map(|it| stream::Abandoned { after: Offset(it.after), before: Offset(it.before) });
+            .map(|it| stream::Abandoned::between(Offset(it.after), Offset(it.before)));
         Ok(Self {
             eras: eras.collect::<Result<_, Problem>>()?,
             directory,

@@ -426,7 +426,7 @@ fn a_backup_of_an_abandoned_history_is_never_named_as_the_anchor() {
             replica.restart();
         }
         replica.work(0).unwrap();
-        let range = stream::Abandoned { after: Timestamp(2), before: Timestamp(5) };
+        let range = stream::Abandoned::between(Timestamp(2), Timestamp(5));
         replica.node.vault = replica.node.vault.clone().without(&[range]);
         replica.archived_through = Timestamp(5);
         replica.work(9).unwrap();
@@ -583,7 +583,7 @@ fn with_a_candidate_that_the_newest_backup_has_left() -> (Arc<Objects>, Replica,
 
 /// What a node would restore if the log went on from the archive's end.
 fn restorable_after_a_loss(replica: &mut Replica) -> Option<u64> {
-    let lost = Abandoned { after: replica.archived_through, before: Timestamp::MAX };
+    let lost = Abandoned::between(replica.archived_through, Timestamp::MAX);
     let vault = replica.node.vault.clone();
     replica.node.vault = vault.clone().without(&[lost]);
     let restorable = replica.node.restorable();

@@ -461,7 +461,7 @@ fn a_backup_under_keys_of_an_abandoned_history_does_not_stop_the_tidying() {
     lost.rotate();
     lost.work(1);
     let abandoned = objects.ending_in("backup").pop().unwrap();
-    let range = Abandoned { after: Timestamp(3), before: Timestamp(9) };
+    let range = Abandoned::between(Timestamp(3), Timestamp(9));
     resumed.vault = resumed.vault.without(&[range]);
     resumed.read(6);
     resumed.work(600);
@@ -502,7 +502,7 @@ fn a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_
     lost.work(1);
     let mut resumed = Node::new(&objects, 0);
     resumed.rotate();
-    let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+    let range = Abandoned::between(Timestamp(8), Timestamp(100));
     resumed.vault = resumed.vault.without(&[range]);
     assert_eq!(resumed.restorable(), Some(6));
 }
@@ -530,7 +530,7 @@ fn so_is_one_from_before_a_restart_within_the_abandoned_history() {
             resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap());
         }
         resumed.rotate();
-        let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+        let range = Abandoned::between(Timestamp(8), Timestamp(100));
         resumed.vault = resumed.vault.without(&[range]);
         assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}");
     }
@@ -549,7 +549,7 @@ fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation
     node.work(1);
     let mut resumed = Node::new(&objects, 0);
     resumed.rotate();
-    let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+    let range = Abandoned::between(Timestamp(8), Timestamp(100));
     resumed.vault = resumed.vault.without(&[range]);
     assert_eq!(resumed.restorable(), None);
 }
@@ -658,7 +658,7 @@ fn a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher() {
             resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap_or_default());
         }
         resumed.rotate();
-        let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+        let range = Abandoned::between(Timestamp(8), Timestamp(100));
         resumed.vault = resumed.vault.without(&[range]);
         assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}, {is_found_at_a_start}");
     }

@@ -139,7 +139,7 @@ impl FateSearch {
         match self.undone {
             Some((earlier, range)) if earlier.heir.is_some() != heir.is_some() => {
                 let after = Offset(self.announced_at.0 - 1);
-                Err(Fault::ReadByAbandonedFate(Abandoned { after, ..range }))
+                Err(Fault::ReadByAbandonedFate(Abandoned::between(after, range.before)))
             }
             _ => Ok(KeyFate { keys: self.keys, heir, announced_at: self.announced_at, decided_at }),
         }

@@ -537,6 +537,7 @@ impl Consensus {
         kept: LogId,
         archived: Option<Base>,
         resumed: Resumed,
+        unproven_after: Option<Timestamp>,
         time: Timestamp,
     ) {
         let survey = self.halt().expect("only a halted replica is resumed");
@@ -561,7 +562,8 @@ impl Consensus {
             assert!(self.node.raft.restore(snapshot), "it is beyond every log");
             self.snapshot = Some(base);
         }
-        let previous = Stamp { resumed, ..previous.in_new_epoch(self.fresh_epoch()) };
+        let previous =
+            Stamp { resumed, unproven_after, ..previous.in_new_epoch(self.fresh_epoch()) };
         // It closes a segment, so that the archive soon knows what has been given up.
         let data = Draft::new(previous, resumed.at).finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };

@@ -147,8 +147,8 @@ pub struct Leader {
 }
 
 impl Leader {
-    /// `history` must have applied the whole of this leader's log.
-    pub fn new(term: u64, epoch: u64, history: &History, retention: Retention) -> Self {
+    /// `history` must have applied the whole of this leader's log, and `tip` is its head in a new epoch.
+    pub fn new(term: u64, tip: Stamp, history: &History, retention: Retention) -> Self {
         Self {
             term,
             delays: Delays::default(),
@@ -172,7 +172,7 @@ impl Leader {
             policy: history.policy.clone(),
             quotas: history.quotas.clone(),
             written: history.written.clone(),
-            tip: history.head.in_new_epoch(epoch),
+            tip,
             retention,
             open_segment_weight: history.open.weight(),
             open_segment_began_at: history.open.began_at(),

@@ -5,7 +5,8 @@
 //! **Invariant.** Every commit up to that offset is kept, and nothing after it. It holds because the
 //! log is cut after the last entry that a majority is known to have had. What follows may be a
 //! deposed leader's, and later in time than commits of its successor. The one exception is a real
-//! fork, where old disks had gone on: both branches cannot be kept, and the fork is what is named.
+//! fork, where old disks had gone on: both branches cannot be kept, and the last offset that both
+//! are known to have is what is named, so that a client of either misses nothing if it goes on from there.
 //! So is the offset of an earlier order that never succeeded.
 //!
 //! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
@@ -33,6 +34,8 @@ struct Choice<'a> {
     archived: Option<&'a Base>,
     end: Timestamp,
     lost_after: Timestamp,
+    /// What the order names.
+    shared_through: Timestamp,
 }
 
 fn waiting(what: &str) -> Reply {
@@ -55,11 +58,13 @@ impl Replica {
             return waiting("its own disk");
         }
         let last = self.consensus.last_stamp().resumed;
-        let has_order = last != Resumed::default() && confirmed == Some(last.lost_after);
+        let has_order = last != Resumed::default() && confirmed == Some(last.shared_through);
         if let Some(at) = self.consensus.chosen_at() {
             return match has_order {
                 true => Reply::Resumption(Resumption::Begun { at }),
-                false => waiting(&format!("the others to go on from offset {}", last.lost_after)),
+                false => {
+                    waiting(&format!("the others to go on from offset {}", last.shared_through))
+                }
             };
         }
         self.audit.note_halt(now.monotonic, self.consensus.halt().is_some());
@@ -86,15 +91,16 @@ impl Replica {
             Ok(found) => found,
             Err(what) => return waiting(&what),
         };
-        let Choice { kept, archived, end, lost_after } = self.choose(survey, found);
+        let Choice { kept, archived, end, lost_after, shared_through } = self.choose(survey, found);
         if end == Timestamp::ZERO {
             return waiting("a disk or an archive that holds any of the log");
         }
-        if confirmed != Some(lost_after) {
-            let from_archive = archived.is_some();
+        if confirmed != Some(shared_through) {
+            let (lost_after, from_archive) = (shared_through, archived.is_some());
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
         }
-        if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
+        let order = Order::ResumeLog { lost_after: shared_through };
+        if let Err(refusal) = self.authorise(now, order, approval) {
             return *refusal;
         }
         let loss = survey.loss();
@@ -118,8 +124,11 @@ impl Replica {
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
-        let resumed = Resumed { at, lost_after, kept_through: end };
-        self.consensus.resume(kept, archived.cloned(), resumed, time);
+        let resumed = Resumed { at, shared_through, lost_after, kept_through: end };
+        // The lost history may have had another leader, although no witness has shown one yet.
+        let unproven_after = self.unproven_after(&self.witnessed(found));
+        let unproven_after = unproven_after.filter(|it| archived.is_none() && *it < end);
+        self.consensus.resume(kept, archived.cloned(), resumed, unproven_after, time);
         Reply::Resumption(Resumption::Begun { at })
     }
 
@@ -185,15 +194,29 @@ impl Replica {
         }
     }
 
+    /// Every one of these was committed.
+    fn witnessed(&self, found: &End) -> Vec<Position> {
+        found.positions().chain([self.read_by_members]).collect()
+    }
+
+    fn is_shown_committed(&self, id: LogId, entry: Position, witnessed: &[Position]) -> bool {
+        self.consensus.is_marked(id)
+            || witnessed.iter().any(|it| it.epoch == entry.epoch && it.offset >= entry.offset)
+    }
+
+    /// If its log ends in entries that only an election among old disks may have committed, the offset before those.
+    pub(super) fn unproven_after(&self, witnessed: &[Position]) -> Option<Timestamp> {
+        let first = self.consensus.first_unproven()?;
+        let (_, proven) = self.last_entry_where(|id, stamp| {
+            id.index < first || self.is_shown_committed(id, stamp.position, witnessed)
+        });
+        Some(proven.position.offset)
+    }
+
     fn choose<'a>(&self, survey: &Survey, found: &'a End) -> Choice<'a> {
-        let witnessed = found.positions().chain([self.read_by_members]);
-        let witnessed = Vec::from_iter(witnessed);
-        let is_committed = |id: LogId, Stamp { position, .. }: &Stamp| {
-            self.consensus.is_marked(id)
-                || witnessed
-                    .iter()
-                    .any(|it| it.epoch == position.epoch && it.offset >= position.offset)
-        };
+        let witnessed = self.witnessed(found);
+        let is_committed =
+            |id: LogId, stamp: &Stamp| self.is_shown_committed(id, stamp.position, &witnessed);
         let (_, committed) = self.last_entry_where(is_committed);
         // If the lost history has had another leader, clients of that may never have been told of these.
         let unproven = self.consensus.first_unproven().filter(|_| {
@@ -233,20 +256,27 @@ impl Replica {
 
         // A proof may have been of other disks than this one, so it is held against the chosen log.
         let own = Some(committed.position).filter(|it| it.offset > committed.resumed.at);
-        let proofs = witnessed.into_iter().chain(own);
+        let proofs = witnessed.iter().copied().chain(own);
         let proofs = proofs.filter(|it| it.offset > head.resumed.at);
         let proofs = proofs.chain(survey.loss().and_then(|loss| loss.proof));
+        // What the log that is not chosen is made of.
+        let others = match archived {
+            Some(_) => own.and(own_epochs.get(..committed.epoch_count as usize)),
+            None => found.base.as_ref().map(|it| &it.epochs[..]),
+        };
         let fork = match archived {
-            Some(_) => own.and_then(|_| {
-                lineage::fork(epochs, head, own_epochs.get(..committed.epoch_count as usize)?)
-            }),
+            Some(_) => others.and_then(|others| lineage::fork(epochs, head, others)),
             None => found.fork_from(epochs, head),
         };
+        // For each, where its own offsets begin, and up to where it has the chosen log.
         let forks = proofs.filter_map(|proof| match lineage::place(epochs, head, proof) {
             Placement::Missing { after } if lineage::lacks_epoch(epochs, proof) => {
-                Some(fork.filter(|fork| *fork < proof.offset).unwrap_or(after))
+                let after = fork.filter(|fork| *fork < proof.offset).unwrap_or(after);
+                let others = others.filter(|others| !lineage::lacks_epoch(others, proof));
+                let parting = others.and_then(|others| lineage::parting(epochs, head, others));
+                Some((after, parting.unwrap_or_else(|| lineage::shared_before_gap(epochs, after))))
             }
-            Placement::Missing { after } => Some(after),
+            Placement::Missing { after } => Some((after, after)),
             _ => None,
         });
         // An order that the archive lacks has not succeeded. Nobody has been told of it, and other disks may
@@ -255,8 +285,11 @@ impl Replica {
             found.base.as_ref().map_or(Timestamp::MAX, |it| it.checkpoint.stamp.resumed.at);
         let untold = lineage::resumptions(epochs).into_iter().filter(|it| it.at > recorded);
         let end = head.position.offset;
-        let lost_after = forks.chain(untold.map(|it| it.lost_after)).fold(end, Timestamp::min);
-        Choice { kept, archived, end, lost_after }
+        let losses =
+            Vec::from_iter(forks.chain(untold.map(|it| (it.lost_after, it.shared_through))));
+        let lost_after = losses.iter().map(|(after, _)| *after).fold(end, Timestamp::min);
+        let shared_through = losses.iter().map(|(_, it)| *it).fold(lost_after, Timestamp::min);
+        Choice { kept, archived, end, lost_after, shared_through }
     }
 
     /// It looks no further back than an entry that must have been committed: one of an earlier epoch,

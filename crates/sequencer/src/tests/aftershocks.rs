@@ -244,7 +244,7 @@ impl Storm {
         let (epochs, head) = branches.find(|(_, head)| head.resumed.at == at)?;
         let parts_there = |commit: &Position| {
             let placement = lineage::place(&epochs, &head, *commit);
-            matches!(placement, Placement::Abandoned(it) if it.after == lost_after)
+            matches!(placement, Placement::Abandoned(it) if it.shared_through == lost_after)
                 && !lineage::was_running_at(&epochs, &head, Timestamp(lost_after.0 + 1))
                 && !self.may_be_lost(commit.offset)
         };

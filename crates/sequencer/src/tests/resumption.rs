@@ -542,7 +542,6 @@ fn a_resumed_log_has_nothing_before_its_offset_that_the_lost_one_lacked() {
 
 /// Bug 721.
 #[test]
-#[should_panic(expected = "known issue 721")]
 fn nor_has_it_if_the_old_disks_have_gone_on_unnoticed() {
-    assert!(agrees_after_copies_from_a_failover(false, true), "known issue 721");
+    assert!(agrees_after_copies_from_a_failover(false, true));
 }

@@ -302,7 +302,7 @@ fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
     stage.pass_to(after.plus(Duration::from_secs(20)));
     let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
     let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("a"))).unwrap();
-    core.on_abandoned(vec![stream::Abandoned { after, before: stage.now() }]);
+    core.on_abandoned(vec![stream::Abandoned::between(after, stage.now())]);
 
     let (db, context) = core.state().view();
     let desk = participant::Desk::new(&*db, &context).unwrap();
@@ -313,4 +313,22 @@ fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
     let earliest = pruned.earliest_offset.unwrap();
     assert_eq!(context.check_not_abandoned(earliest), Ok(()));
     assert_eq!(desk.balances(&own, earliest).unwrap().len(), 1);
+}
+
+/// Bug 721.
+#[test]
+fn a_client_of_a_lost_branch_is_sent_back_for_what_the_log_has_kept_without_it() {
+    let stage = Scene::new().stage;
+    let [shared_through, kept, after, lost, before] =
+        [0, 1, 2, 3, 4].map(|seconds| stage.now().plus(Duration::from_secs(seconds)));
+    let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
+    let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("a"))).unwrap();
+    core.on_abandoned(vec![stream::Abandoned { after, before, shared_through }]);
+
+    let refusal = core.context().check_not_abandoned(lost).unwrap_err();
+    assert_eq!(
+        (refusal.code, refusal.earliest_offset),
+        (Code::OffsetAbandoned, Some(shared_through))
+    );
+    assert_eq!(core.context().check_not_abandoned(kept), Ok(()));
 }

@@ -168,7 +168,7 @@ fn after_a_loss(replicas: usize) -> (Scene, Abandoned) {
     let after = scene.stage.now();
     wait(&mut scene);
     let before = scene.stage.now();
-    (scene, Abandoned { after, before })
+    (scene, Abandoned::between(after, before))
 }
 
 fn come_back(scene: &Scene, range: Abandoned, replica: u8, whole_after: Offset) -> Participant {
@@ -257,7 +257,7 @@ fn a_revocation_is_made_again_though_the_resumed_log_has_used_its_offset() {
     let retractions = read_from(&mut reader, &lost).retractions;
     wait(&mut scene);
     let ranges = [after, scene.stage.now()]
-        .map(|after| Abandoned { after, before: after.plus(Duration::from_micros(1)) });
+        .map(|after| Abandoned::between(after, after.plus(Duration::from_micros(1))));
     wait(&mut scene);
 
     let mut core = copy_of_a(&scene);
