@@ -127,6 +127,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 202: [a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
 - 203: [the library said "this send did not go out" of a send that settled](203-not-sent-was-said-after-a-send.md)
 - 204: [a token that ran out hid a trade that had gone out](204-an-expired-token-hid-a-trade.md)
+- 870: [a member's id was taken for another member's name](870-an-id-was-taken-for-a-name.md)
+- 871: [`--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
+- 872: [a command whose reader had gone exited with 0](872-a-closed-pipe-meant-success.md)
+- 873: [a command that had made up its id invited a second payment](873-advice-that-would-pay-twice.md)
 - 205: [an issuer's read at a reported offset missed a commit before it](205-a-read-missed-a-commit.md)
 - 206: [a read of a receipt condemned a sound store](206-a-receipt-condemned-a-sound-store.md)
 - 207: [the receipt of a commit that was given up still verified](207-a-receipt-of-a-commit-that-was-given-up.md)
@@ -316,6 +320,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
 - 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
 - 748: [a file from an earlier replacement brought a stolen archive key back](748-an-older-leftover-brought-a-stolen-key-back.md)
+- 874: [`rekey-archive` took a stalled sequencer for stopped](874-a-stalled-sequencer-passed-for-stopped.md)
 - 703: [a seed file was given its folder's access control list](703-a-seed-file-got-its-folders-list.md)
 
 **The tests could not see these.**

@@ -172,11 +172,23 @@ impl Governance {
     }
 
     /// A participant's name, given either that or its id, such as `member-7`, as alarms have it.
-    pub fn name_of(&self, member: &str) -> String {
+    /// If it is one member's name and another's id, `name:` or `id:` before it must say which.
+    pub fn name_of(&self, member: &str) -> Result<String, ClusterError> {
+        if let Some(name) = member.strip_prefix("name:") {
+            return Ok(name.to_owned());
+        }
         let roster = &self.governor.registry().roster;
-        let mut members = roster.members.iter().filter(|_| roster.named(member).is_none());
-        let by_id = members.find(|(id, _)| id.to_string() == member);
-        by_id.map_or(member, |(_, listed)| &listed.name).to_owned()
+        let id = member.strip_prefix("id:").unwrap_or(member);
+        let mut participants = roster.members.range(MemberId::FIRST_PARTICIPANT..);
+        let by_id = participants.find(|(it, _)| it.to_string() == id);
+        let name = by_id.map_or(member, |(_, listed)| &listed.name);
+        if name != member && roster.named(member).is_some() {
+            return Err(ClusterError::config(format!(
+                "{member} is one member's name, and the id of {name}. Give name:{member}, or \
+                 id:{member} if an alarm has named it as an id."
+            )));
+        }
+        Ok(name.to_owned())
     }
 
     pub fn set_decision_timeout(&self, timeout: Duration) -> Result<Motion, ClusterError> {
@@ -200,7 +212,7 @@ impl Governance {
             bytes_per_s: bytes_per_s.map_or_else(|| default().map(|it| it.bytes_per_s), Ok)?,
             burst_bytes: burst_bytes.map_or_else(|| default().map(|it| it.burst_bytes), Ok)?,
         };
-        Ok(Change::SetQuota { name: self.name_of(member), quota }.into())
+        Ok(Change::SetQuota { name: self.name_of(member)?, quota }.into())
     }
 
     /// With this governor's signature alone, which must be a quorum.

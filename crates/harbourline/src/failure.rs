@@ -5,7 +5,7 @@ use std::io;
 use std::process::ExitCode;
 
 use clap::error::ContextKind;
-use ledger::Problem;
+use ledger::{Problem, TradeId};
 use serde_json::json;
 
 use crate::output::Output;
@@ -16,17 +16,34 @@ pub struct Failure {
     code: String,
     message: String,
     retryable: bool,
+    /// The trade's id, if the command has made it up. The same command would make up another.
+    own_id: Option<TradeId>,
     exit_code: u8,
 }
 
 impl Failure {
     /// A failure that running the same command again will not cure. It exits with 1.
     pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into(), retryable: false, exit_code: 1 }
+        Self {
+            code: code.into(),
+            message: message.into(),
+            retryable: false,
+            own_id: None,
+            exit_code: 1,
+        }
     }
 
     pub fn retryable(self, retryable: bool) -> Self {
         Self { retryable, ..self }
+    }
+
+    pub fn under_own_id(self, own_id: Option<TradeId>) -> Self {
+        Self { own_id, ..self }
+    }
+
+    /// Begins the message with a sentence on what the command had done by then.
+    pub fn after(self, sentence: &str) -> Self {
+        Self { message: format!("{sentence} {}", self.message), ..self }
     }
 
     pub fn exit_code(self, exit_code: u8) -> Self {
@@ -63,11 +80,19 @@ impl Failure {
     /// print there afterwards, since scripts read the last line and a node may still be logging.
     pub fn report(self, output: Output) -> ExitCode {
         std::mem::forget(io::stderr().lock());
-        let Self { code, message, retryable, exit_code } = &self;
+        let Self { code, message, retryable, own_id, exit_code } = &self;
         match output {
             Output::Json => eprintln!("{}", self.json()),
             Output::Text => {
-                let advice = if *retryable { "can help" } else { "will not help" };
+                let advice = match (retryable, own_id) {
+                    (false, _) => "will not help".to_owned(),
+                    (true, None) => "can help".to_owned(),
+                    (true, Some(id)) => {
+                        format!(
+                            "can help, but only with --id {id}. Without it, that is another trade"
+                        )
+                    }
+                };
                 eprintln!("error[{code}]: {message}\nTrying the same again {advice}.");
             }
         }

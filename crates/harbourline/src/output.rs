@@ -22,16 +22,27 @@ impl Output {
     }
 
     /// Prints one result in the chosen form. JSON takes exactly one line.
+    ///
+    /// A reader that has gone, such as `head`, has all that it wants. The exit code is still the command's own.
     pub fn print(self, text: impl Display, json: serde_json::Value) -> Result<(), Failure> {
+        self.write(text, json).map(drop)
+    }
+
+    /// For a command that would go on for ever. It ends once its reader has gone.
+    pub fn print_or_end(self, text: impl Display, json: serde_json::Value) -> Result<(), Failure> {
+        if self.write(text, json)? { Ok(()) } else { std::process::exit(0) }
+    }
+
+    /// Whether there is still a reader.
+    fn write(self, text: impl Display, json: serde_json::Value) -> Result<bool, Failure> {
         let mut stdout = io::stdout().lock();
         let written = match self {
             Self::Text => writeln!(stdout, "{text}"),
             Self::Json => writeln!(stdout, "{json}"),
         };
         match written {
-            Ok(()) => Ok(()),
-            // The reader, such as `head`, has all that it wants.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+            Ok(()) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
             Err(error) => Err(Failure::new(
                 "OUTPUT_FAILED",
                 format!("Cannot write the result: {error}. Send it somewhere else."),

@@ -8,6 +8,8 @@ use sequencer::archive::{Key, Rekeyed, rekey};
 use shell::Identity;
 use shell::secret::Secret;
 use shell::tls::Tls;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::files::{self, Readers};
 use crate::{ClusterError, NodeFile, RoleConfig};
@@ -29,8 +31,7 @@ pub async fn rekey_archive(
     let (path, ledger) = (&folder.join(&config.archive_key), &config.ledger);
     let (_alone, tls) = (files::lock_folders_of([path])?, Tls::load(&config.tls)?);
     for (replica, address) in (0..).zip(&config.replicas) {
-        let handshake = tls.connect(address, Identity::Sequencer(replica));
-        if let Ok(Ok(_)) = tokio::time::timeout(HANDSHAKE_PATIENCE, handshake).await {
+        if is_running(&tls, replica, address).await {
             let message = format!("sequencer-{replica} is running. Stop every sequencer first.");
             return Err(ClusterError::config(message));
         }
@@ -59,4 +60,14 @@ pub async fn rekey_archive(
     files::replace(path, &Secret::read(&next)?.to_file(), Readers::Owner)?;
     fs::remove_file(&next).map_err(ClusterError::io("remove", &next))?;
     Ok((path.clone(), rekeyed))
+}
+
+/// A process that has stalled finishes no handshake, but its machine still takes connections for it.
+async fn is_running(tls: &Tls, replica: u8, address: &str) -> bool {
+    match timeout(HANDSHAKE_PATIENCE, tls.connect(address, Identity::Sequencer(replica))).await {
+        Ok(handshake) => handshake.is_ok(),
+        Err(_) => {
+            matches!(timeout(HANDSHAKE_PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)))
+        }
+    }
 }

@@ -35,8 +35,8 @@ pub struct Instructing {
     #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at"])]
     settle_within: Option<Duration>,
-    /// The same, until a time such as 2027-03-01T16:00:00Z
-    #[arg(long, value_parser = humantime::parse_rfc3339_weak, value_name = "TIME")]
+    /// The same, until a time in UTC, such as 2027-03-01T16:00:00Z
+    #[arg(long, value_parser = time_in_utc, value_name = "TIME")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at", "settle_within"])]
     settle_by: Option<SystemTime>,
     #[command(flatten)]
@@ -107,10 +107,12 @@ impl WholeTrade {
         output: Output,
     ) -> Result<(), Failure> {
         let random = || format!("t-{:016x}", rand::random::<u64>()).parse();
+        let is_given = self.id.is_some();
         let id = self.id.map_or_else(random, Ok)?;
+        let own_id = (!is_given).then(|| id.clone());
         let trade = Trade { key: TradeKey { submitter: connection.party()?.clone(), id }, legs };
         let order = if self.plain { Order::Plain(trade) } else { Order::Sealed(trade) };
-        self.sending.send(order, connection, output).await
+        self.sending.send(order, connection, output).await.map_err(|it| it.under_own_id(own_id))
     }
 }
 
@@ -179,6 +181,13 @@ fn advise(mut problem: Problem, key: &TradeKey, deadline: impl Display) -> Probl
     problem
 }
 
+/// The library's parser passes over some other zones, and so would move the time by hours.
+fn time_in_utc(text: &str) -> Result<SystemTime, &'static str> {
+    let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00")).unwrap_or(text);
+    let time = humantime::parse_rfc3339_weak(bare).ok().filter(|_| !bare.contains(['+', 'Z']));
+    time.ok_or("give a time in UTC, such as 2027-03-01T16:00:00Z")
+}
+
 /// As `--settle-by` takes it. No later time can be written so.
 fn exact_time(offset: Offset) -> impl Display {
     const LATEST: Duration = Duration::from_secs(253_402_300_799);
@@ -193,6 +202,8 @@ pub fn show(
     output: Output,
 ) -> Result<(), Failure> {
     let json = render::status_json(key, expires_at, status);
-    output.print(render::status_text(key, expires_at, status), json)?;
+    let text = render::status_text(key, expires_at, status);
+    // The first line has the id and the outcome, and no memo.
+    output.print(&text, json).map_err(|it| it.after(text.lines().next().unwrap_or_default()))?;
     status.state.problem().map_or(Ok(()), |problem| Err(problem.into()))
 }

@@ -1,6 +1,9 @@
 //! The client's commands, as a person and a script use them.
 
 use std::io::{BufRead, BufReader};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
@@ -159,4 +162,58 @@ async fn a_script_gets_json_and_exit_codes() {
     ] {
         assert_eq!(failure(&mut command(&test, words, legs)).0, code, "{words}");
     }
+}
+
+/// Bug 871.
+#[tokio::test]
+async fn a_settle_by_time_in_another_zone_is_not_taken_for_utc() {
+    let test = TestCluster::init(&crate::support::consortium(3));
+    let exit_code = |time: &str| {
+        let words = "coordinate bank-a bank-b --id t1 --as registrar --timeout 1ms --settle-by";
+        command(&test, words, &[&format!("2127-03-01T{time}")]).output().unwrap().status.code()
+    };
+    for time in ["16:00:00.000+02:00", "16:00:00+02:00", "16:00:00.000-05:00", "16:00:00Z+0200"] {
+        assert_eq!(exit_code(time), Some(2), "{time}");
+    }
+    // These are read, and then no node answers.
+    for time in ["16:00:00Z", "16:00:00.000Z", "16:00:00+00:00", "16:00:00.000+00:00", "16:00:00"] {
+        assert_eq!(exit_code(time), Some(1), "{time}");
+    }
+}
+
+/// Bug 872. A socket that is shut down for writing is a broken pipe, whoever else has inherited it.
+#[tokio::test]
+async fn a_reader_that_has_gone_changes_no_exit_code() {
+    let test = market().await;
+    let exit_code = |words, legs| {
+        let (unread, _peer) = UnixStream::pair().unwrap();
+        unread.shutdown(Shutdown::Write).unwrap();
+        command(&test, words, legs).stdout(OwnedFd::from(unread)).output().unwrap().status.code()
+    };
+    assert_eq!(exit_code("balances --as bank-a", &[]), Some(0));
+    assert_eq!(exit_code("updates --follow --as bank-a", &[]), Some(0));
+    assert_eq!(exit_code("submit --as bank-a", &["10_001 EUR from bank-a to bank-b"]), Some(1));
+    test.nodes.kill_all();
+    assert_eq!(exit_code("status", &[]), Some(3));
+}
+
+/// Bug 873.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_command_that_has_made_up_its_id_invites_no_second_payment() {
+    let test = market().await;
+    let pay = || command(&test, "submit --as bank-a", &["1 EUR from bank-a to bank-b"]);
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let (code, message) = failure(pay().stdout(full_disk));
+    assert_eq!(code, "OUTPUT_FAILED");
+    assert!(message.starts_with("Trade t-") && message.contains(" committed at "), "{message}");
+
+    test.nodes.kill_all();
+    let last_line = |command: &mut Command| {
+        let said = command.args(["--timeout", "1s"]).output().unwrap().stderr;
+        String::from_utf8(said).unwrap().lines().last().unwrap().to_owned()
+    };
+    let advice = last_line(&mut pay());
+    assert!(advice.contains("but only with --id t-"), "{advice}");
+    assert_eq!(last_line(pay().args(["--id", "t1"])), "Trying the same again can help.");
 }

@@ -17,7 +17,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use client::Holdings;
-use cluster::Role;
+use cluster::{Consortium, LocalParticipant, Role};
 use ledger::{Code, Offset, Outcome, TradeState};
 use market::{Market, outcome};
 use support::trading::{balance, fund, leg, party, trade, trust};
@@ -233,4 +233,39 @@ async fn no_change_is_made_without_this_ledgers_governance_key() {
     assert_eq!(market.buyer.refresh_registry().await.unwrap(), registry);
     assert_eq!((market.cluster(), fs::read(member_keys.join("seed")).unwrap()), (cluster, seeds));
     market.close().await;
+}
+
+/// Bug 870. Participants' ids begin at 2, so the first of these has the id `member-2`.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_from_an_alarm_is_not_taken_for_another_members_name() {
+    let participants = ["member-1", "member-2"].map(|name| LocalParticipant::new(name, &[name]));
+    let consortium = Consortium::local(3, participants, Vec::new()).unwrap();
+    let test = TestCluster::start_with(&consortium).await;
+    let govern = |words: &str| {
+        let mut command = support::harbourline();
+        command.arg("govern").args(words.split(' ')).env("HARBOURLINE_DIR", test.dir());
+        command
+    };
+    for words in [
+        "release-archive member-2",
+        "waive-legs member-2 --request 1",
+        "suspend --member member-2",
+        "set-quota member-2",
+    ] {
+        let (_, why) = failure(&mut govern(words));
+        assert!(why.contains("id:member-2") && why.contains("name:member-2"), "{why}");
+    }
+    for (given, meant) in [
+        ("id:member-2", "member-1"),
+        ("name:member-2", "member-2"),
+        ("member-3", "member-2"),
+        ("member-1", "member-1"),
+    ] {
+        let mut proposing = govern(&format!("suspend --member {given} --propose"));
+        let review = success(proposing.arg(test.dir().join("proposal")));
+        assert!(
+            review["words"].as_str().unwrap().contains(&format!("member {meant},")),
+            "{review}"
+        );
+    }
 }

@@ -310,6 +310,19 @@ async fn nor_does_one_that_an_earlier_replacement_has_left_bring_a_stolen_key_ba
     }
 }
 
+/// Bug 874.
+#[tokio::test]
+async fn the_archives_key_is_not_replaced_under_a_sequencer_that_has_only_stalled() {
+    let market = market().await;
+    market.nodes.pause("sequencer-1").unwrap();
+    for node in market.cluster().nodes.iter().filter(|it| it.name != "sequencer-1") {
+        market.nodes.kill(&node.name).unwrap();
+    }
+    let node_file = market.cluster().node_file("sequencer-0");
+    let (_, why) = failure(harbourline().arg("rekey-archive").arg(node_file));
+    assert!(why.starts_with("sequencer-1 is running"), "{why}");
+}
+
 /// Bug 460.
 #[tokio::test]
 async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_key_back() {

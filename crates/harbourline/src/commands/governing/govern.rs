@@ -326,17 +326,17 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             governed.change(output, |it| it.set_quota(&member, bytes_per_s, burst_bytes))
         }
         Action::ReleaseArchive { member, undo, governed } => governed.change(output, |it| {
-            Ok(Change::ReleaseArchive { name: it.name_of(&member), is_released: !undo }.into())
+            Ok(Change::ReleaseArchive { name: it.name_of(&member)?, is_released: !undo }.into())
         }),
         Action::WaiveLegs { member, request, governed } => governed.change(output, |it| {
-            Ok(Change::WaiveLegs { name: it.name_of(&member), requested_at: Offset(request) }
+            Ok(Change::WaiveLegs { name: it.name_of(&member)?, requested_at: Offset(request) }
                 .into())
         }),
         Action::Suspend { subject, governed } => {
-            governed.change(output, |it| Ok(subject.motion(it, true)))
+            governed.change(output, |it| subject.motion(it, true))
         }
         Action::Restore { subject, governed } => {
-            governed.change(output, |it| Ok(subject.motion(it, false)))
+            governed.change(output, |it| subject.motion(it, false))
         }
         Action::SetGovernors { add, remove, threshold, governed } => {
             let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
@@ -385,11 +385,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 impl Suspended {
-    fn motion(self, governance: &Governance, is_suspended: bool) -> Motion {
-        let member = self.member.map(|it| Subject::Member(governance.name_of(&it)));
+    fn motion(self, governance: &Governance, is_suspended: bool) -> Result<Motion, ClusterError> {
+        let member =
+            self.member.map(|it| governance.name_of(&it).map(Subject::Member)).transpose()?;
         let subject =
             member.or(self.party.map(Subject::Party)).or(self.instrument.map(Subject::Instrument));
-        Change::Suspend { subject: subject.expect("one of them is required"), is_suspended }.into()
+        Ok(Change::Suspend { subject: subject.expect("one of them is required"), is_suspended }
+            .into())
     }
 }
 

@@ -87,7 +87,7 @@ fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failur
     let allegements = Value::from_iter(batch.allegements.iter().map(allegement_json));
     let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
     let instructions = Value::from_iter(batch.instructions.iter().map(change_json));
-    output.print(
+    output.print_or_end(
         text + footer,
         json!({ "offset": batch.offset, "updates": updates, "allegements": allegements, "instructions": instructions }),
     )

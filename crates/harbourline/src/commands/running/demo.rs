@@ -41,7 +41,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let powers = Arc::new(Powers::new(Supervisor::new(&binary, cluster.clone())));
         let console = Server::start(arguments.port.unwrap_or(0), powers.clone())?;
         if output == Output::Text {
-            output.print(report::welcome(&console.address), serde_json::Value::Null)?;
+            output.print_or_end(report::welcome(&console.address), serde_json::Value::Null)?;
         }
 
         let show_and_stay = async {
@@ -52,7 +52,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let text = report::text(&cluster, &settled, &evidence, &binary, dir, &console.address);
             powers.first_trade.get_or_init(|| settled.trade.key.clone());
             console.open();
-            output.print(text, report::json(&console.address, &settled, &evidence))?;
+            output.print_or_end(text, report::json(&console.address, &settled, &evidence))?;
             Ok(powers.traffic.run(&cluster).await?)
         };
         let ended: Result<(), Failure> = tokio::select! {
