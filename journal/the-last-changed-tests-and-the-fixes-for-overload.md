@@ -64,3 +64,6 @@ Another reader then found each of the three wider than its reason, and narrowed 
 | A replica ends with `LOG_ABANDONED` | A sound disk that is turned away, which its operator would then empty | The disk has an entry that the true log lacks, or one from before the disaster that the order gives up |
 
 Tests in `simulator/src/witness/log.rs` show the first and the third refusing what they had allowed. The second has no test of its own.
+
+The first no longer asks that the jump begin in the first half of the instruction's time, and a third reader checked that this lost nothing. The power fails at most 3.5 s after the first instruction is planned:
+0.36 s for twenty round trips, and 3 s for the retirement, or else the run fails. Half of an instruction's time is 6 s, and the others are planned later. So the new condition implies the old.

@@ -209,9 +209,10 @@ struct Volumes {
     stand_in: Option<Arc<InMemory>>,
     copy: InMemory,
     capacity_bytes: Option<u64>,
-    was_full_without_reserve: bool,
-    /// The end of the last segment that was deleted after that, which no marker need cover yet.
-    deleted_through: Timestamp,
+    /// From when pruning is refused a marker or a copy, with no reserve to give up, until a marker is stored.
+    must_delete_first: bool,
+    /// The segments that were deleted at such a time, and before their marker.
+    deleted_first: Vec<Range<Timestamp>>,
     /// Each object as a fault has left it.
     damaged: Vec<(String, Vec<u8>)>,
     lost_through: Timestamp,
@@ -273,27 +274,39 @@ impl Bucket {
 
     /// Of an archive: nothing later than this has been pruned or lost.
     pub fn gone_through(&self) -> Timestamp {
-        let deleted_through = self.volumes().deleted_through;
-        self.latest("pruned").unwrap_or_default().max(deleted_through).max(self.lost_through())
+        let deleted_through = self.volumes().deleted_first.iter().map(|it| it.end).max();
+        self.latest("pruned").max(deleted_through).unwrap_or_default().max(self.lost_through())
+    }
+
+    /// Of an archive: the end of a gap that it has a note of, unless that is where pruning had to
+    /// delete a segment first. The next leader takes those for lost, which is known issue 850.
+    pub fn unexplained_gap(&self) -> Option<Timestamp> {
+        let (gaps, volumes) = (self.times("gaps"), self.volumes());
+        let is_explained =
+            |end| volumes.deleted_first.iter().any(|it| it.start < end && end <= it.end);
+        gaps.into_iter().find(|end| !is_explained(*end))
+    }
+
+    fn note_refused(&self, path: &Path) {
+        let is_for_pruning = ["pruned/", "kept/"].iter().any(|it| path.as_ref().starts_with(it));
+        if is_for_pruning && self.latest("reserve").is_none() {
+            self.volumes().must_delete_first = true;
+        }
     }
 
     /// A segment is named for its beginning, so it ends where the next begins, or where the archive does.
     fn note_deleted(&self, path: &Path) {
         let began = path.as_ref().strip_prefix("segments/").and_then(|it| it.parse().ok());
-        let Some(began) = began.filter(|_| self.was_full_without_reserve()) else { return };
-        let next = self.times("segments").into_iter().filter(|it| *it > Timestamp(began)).min();
-        let end = next.or_else(|| self.latest("ends")).unwrap_or_default();
-        let mut volumes = self.volumes();
-        volumes.deleted_through = volumes.deleted_through.max(end);
+        let Some(began) = began.map(Timestamp) else { return };
+        if self.volumes().must_delete_first && self.latest("pruned") <= Some(began) {
+            let next = self.times("segments").into_iter().filter(|it| *it > began).min();
+            let end = next.or_else(|| self.latest("ends")).unwrap_or_default();
+            self.volumes().deleted_first.push(began..end);
+        }
     }
 
     pub fn lost_through(&self) -> Timestamp {
         self.volumes().lost_through
-    }
-
-    /// Of an archive: whether it has ever refused an object while it had no reserve to give up.
-    pub fn was_full_without_reserve(&self) -> bool {
-        self.volumes().was_full_without_reserve
     }
 
     /// A request on its way there, or an answer on its way back. Returns what is mounted then.
@@ -331,11 +344,13 @@ impl ObjectStore for Bucket {
         let mounted = self.travel().await?;
         let capacity = self.volumes().capacity_bytes;
         if capacity.is_some_and(|it| used_bytes(&mounted) + data.content_length() as u64 >= it) {
-            let has_no_reserve = self.latest("reserve").is_none();
-            self.volumes().was_full_without_reserve |= has_no_reserve;
+            self.note_refused(at);
             return Err(object_store::Error::Generic { store: "simulated", source: "full".into() });
         }
         let result = mounted.put_opts(at, data, how).await;
+        if result.is_ok() && at.as_ref().starts_with("pruned/") {
+            self.volumes().must_delete_first = false;
+        }
         self.travel().await?;
         result
     }
@@ -427,5 +442,74 @@ impl<T> Errands<T> {
         let delay = delay + stall.take();
         env.schedule.step_after(delay, self.process, Step::Objects(number));
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A bucket blocks on requests of its own, so this cannot.
+    fn finish<T>(request: impl Future<Output = T>) -> T {
+        let mut request = std::pin::pin!(request);
+        std::iter::repeat_with(|| request.as_mut().now_or_never()).flatten().next().unwrap()
+    }
+
+    fn put(archive: &Bucket, name: &str, has_room: bool) {
+        archive.volumes().capacity_bytes = (!has_room).then_some(0);
+        assert_eq!(finish(archive.put(&name.into(), "bytes".into())).is_ok(), has_room);
+    }
+
+    fn delete(archive: &Bucket, name: &str) {
+        finish(archive.delete(&name.into())).unwrap();
+    }
+
+    fn archive_without_a_reserve() -> Bucket {
+        let archive = Objects::default().bucket();
+        for began in [10, 20, 30, 40] {
+            put(&archive, &format!("segments/{began}"), true);
+        }
+        archive
+    }
+
+    /// Bug 682.
+    #[test]
+    fn a_mediator_may_begin_after_a_segment_that_had_to_go_before_its_marker() {
+        for refused in ["pruned/20", "kept/2-10-20"] {
+            let archive = archive_without_a_reserve();
+            put(&archive, refused, false);
+            delete(&archive, "segments/10");
+            assert_eq!(archive.gone_through(), Timestamp(20));
+        }
+    }
+
+    #[test]
+    fn no_other_refusal_excuses_a_deletion() {
+        for (has_a_reserve, refused) in [(false, "segments/50"), (true, "pruned/20")] {
+            let archive = archive_without_a_reserve();
+            if has_a_reserve {
+                put(&archive, "reserve/0", true);
+            }
+            put(&archive, refused, false);
+            delete(&archive, "segments/10");
+            put(&archive, "gaps/20", true);
+            assert_eq!(archive.gone_through(), Timestamp::ZERO);
+            assert_eq!(archive.unexplained_gap(), Some(Timestamp(20)));
+        }
+    }
+
+    #[test]
+    fn a_refusal_excuses_no_deletion_after_the_next_marker() {
+        let archive = archive_without_a_reserve();
+        put(&archive, "pruned/20", false);
+        delete(&archive, "segments/10");
+        put(&archive, "gaps/20", true);
+        put(&archive, "pruned/20", true);
+        assert_eq!(archive.unexplained_gap(), None);
+
+        delete(&archive, "segments/20");
+        put(&archive, "gaps/30", true);
+        assert_eq!(archive.gone_through(), Timestamp(20));
+        assert_eq!(archive.unexplained_gap(), Some(Timestamp(30)));
     }
 }

@@ -573,24 +573,10 @@ impl ParticipantNode {
     /// a voucher that can be theirs. It goes by names alone, so that a backup which is wrongly refused fails the run.
     fn waits_for_its_twin(&self, env: &Environment, kept: Option<&str>, key_epoch: usize) -> bool {
         let Phase::Restoring(at_least) = self.phase else { return false };
-        let mut stored = self.stored();
-        stored.retain(|name| !self.stored_before[key_epoch - 1].contains(name));
-        let counts = |name: &str| {
-            let fields =
-                Vec::from_iter(name.rsplit('/').take(1).flat_map(|it| it.split(['-', '.'])));
-            let offset = match fields[..] {
-                [_, offset, ..] if name.contains("vouchers/") => offset,
-                [offset, _, epoch, .., "backup"] if epoch == key_epoch.to_string() => offset,
-                _ => return false,
-            };
-            offset.parse().is_ok_and(|offset| Timestamp(offset) >= at_least)
-        };
+        let (stored, earlier) = (self.stored(), &self.stored_before[key_epoch - 1]);
+        let names = stored.iter().map(String::as_str).chain(kept.unwrap_or_default().lines());
         env.scenario.twins.get(self.node.participant.0 as usize) > Some(&1)
-            && !stored
-                .iter()
-                .map(String::as_str)
-                .chain(kept.unwrap_or_default().lines())
-                .any(counts)
+            && furthest_trusted(names, earlier, key_epoch) < Some(at_least)
     }
 
     /// The names of the member's objects.
@@ -761,5 +747,43 @@ impl Process for ParticipantNode {
             Phase::Reading(it) if !it.store.is_whole() => Err("the rest of its backup".into()),
             Phase::Reading(it) => Ok(it.core.position().offset),
         }
+    }
+}
+
+/// The offset of the furthest backup that `names` show to be under the keys of `key_epoch`, or to have their
+/// voucher. What was stored `earlier` than their seed was made can be neither.
+fn furthest_trusted<'a>(
+    names: impl Iterator<Item = &'a str>,
+    earlier: &[String],
+    key_epoch: usize,
+) -> Option<Timestamp> {
+    let offset = |name: &str| {
+        let fields = Vec::from_iter(name.rsplit('/').take(1).flat_map(|it| it.split(['-', '.'])));
+        match fields[..] {
+            [_, offset, ..] if name.contains("vouchers/") => offset.parse().ok(),
+            [offset, _, epoch, .., "backup"] if epoch == key_epoch.to_string() => {
+                offset.parse().ok()
+            }
+            _ => None,
+        }
+    };
+    names
+        .filter(|name| !earlier.iter().any(|it| it == name))
+        .filter_map(offset)
+        .max()
+        .map(Timestamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 682.
+    #[test]
+    fn a_voucher_from_before_the_present_seed_does_not_end_the_wait_for_a_twin() {
+        let [old, new] = ["member-2/vouchers/1-50-aa", "member-2/vouchers/1-50-bb"];
+        let earlier = [old.to_owned()];
+        assert_eq!(furthest_trusted([old].into_iter(), &earlier, 2), None);
+        assert_eq!(furthest_trusted([old, new].into_iter(), &earlier, 2), Some(Timestamp(50)));
     }
 }
