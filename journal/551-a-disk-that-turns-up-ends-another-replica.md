@@ -17,3 +17,6 @@ A first attempt went by the candidate's own clock. In 3 of 1,400 storms a fast o
 **A second reading** looked for a second vote in one term, and for terms that outgrow those of an order, and found neither.
 
 **A second reader** accepted the change to the seed's test, which runs the same seed and must now pass. Seeds have shifted since, so only the directed test still stands for this bug.
+
+**Two more seeds,** 55094000213 and 55000010054, failed with `LOG_FORKED` at `eb728f2`, and have been traced there. In each a leader was elected just before the disaster, the old disks elected one for the same term (4 and 3),
+and that leader ended when a real disk was put back. With this fix alone added, the second runs through the same disaster at the same time and passes. The first passes too, but takes another course.
