@@ -90,6 +90,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 136: [one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
 - 137: [a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
 - 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
+- 850: [a pruning that must delete before its marker looks like a gap](850-deleting-before-the-marker-looks-like-a-gap.md) (open)
 - 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)

@@ -343,9 +343,9 @@ fn segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_v
     assert!(sent.iter().any(|it| it.common == "vote"));
 }
 
-/// Bug 138. A leader prunes segments that every anchor covers, and dies after any of its requests.
-#[test]
-fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
+/// A leader prunes segments that every anchor covers, and dies after any of its requests. The store
+/// has `room` for so much of what it holds.
+fn cut_a_pruning_short(room: fn(u64) -> u64, blame: &str) {
     for changes in 1.. {
         let mut world = World::new(3, SMALL, 0);
         let active = world.join_from_the_beginning(2, 0);
@@ -355,17 +355,28 @@ fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
         let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
         let anchors = backups.clone();
         let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
-        let has_ended = review_cut_short(at, &mut world, pruning, full, changes);
+        let has_ended = review_cut_short(at, &mut world, pruning, room(full), changes);
         assert!(!has_ended || stored_bytes(&world) < full / 2, "the archive is still full");
         // Member 3 is away, so it does not repeat its promise to the next leader.
         let leader = world.leader();
         world.lose_power(leader);
         world.run_ms(5000);
-        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None, "after {changes} changes");
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP"), None, "{blame}, after {changes} changes");
         if has_ended {
             break;
         }
     }
+}
+
+#[test]
+fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
+    cut_a_pruning_short(|full| full, "bug 138");
+}
+
+#[test]
+#[should_panic(expected = "known issue 850")]
+fn a_pruning_of_an_archive_far_over_its_room_that_was_cut_short_is_not_taken_for_a_gap() {
+    cut_a_pruning_short(|full| full / 2, "known issue 850");
 }
 
 /// Its quota has been lowered, so that the room of the reserve is not enough for the marker.
