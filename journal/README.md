@@ -335,7 +335,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 600: [sizes told parties apart](600-sizes-tell-parties-apart.md)
 - 601: [two races in the outside check](601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](602-a-full-archive-stayed-full.md)
-- 603: [elections prolong an overload](603-elections-prolong-an-overload.md)
+- 603: [elections prolonged an overload](603-elections-prolong-an-overload.md)
 - [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
 - 682: [the simulator failed sound runs with a full object store in two ways](682-sound-runs-with-a-full-store.md)

@@ -168,7 +168,8 @@ impl Diary {
         context: &Context,
         send: impl FnOnce(Submission, Work) -> Result<(), Shut>,
     ) -> Result<(), StoreError> {
-        match Desk::new(db, context).and_then(|it| it.report_overload(self.reporter.reports())) {
+        let (reports, seen_at) = (self.reporter.reports(), self.reporter.congestion.through);
+        match Desk::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
             Ok(report) => {
                 send(report, Work::Unpaced).iter().for_each(|()| self.reporter.were_sent())
             }

@@ -33,8 +33,8 @@ pub enum Notice {
     Coordination { coordination: Coordination, settle_by: Offset },
     /// From the coordinator's host to itself, and to the hosts of these sides.
     ToSides { key: TradeKey, to: BTreeSet<Party>, word: Word },
-    /// From a node to itself, each second while it meets overload.
-    Overload(crate::overload::Reports),
+    /// From a node to itself, each second while it meets overload. It may wait long for a leader, so it says when that was.
+    Overload { reports: crate::overload::Reports, seen_at: Offset },
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
     /// The same, and to the hosts of the issuers, which must reserve nothing on its word any more.

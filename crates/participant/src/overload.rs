@@ -19,7 +19,7 @@ use std::time::Duration;
 use ledger::{Code, InstructionState, Obstacle, Offset, Outcome, TradeState};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
-use stream::{Congestion, LASTING_OVERLOAD, MemberId, OverloadMark};
+use stream::{Congestion, LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark};
 
 use crate::Context;
 use crate::schema::{Life, OVERLOADS, PAST_OVERLOADS};
@@ -30,6 +30,8 @@ const MARGIN: Duration = Duration::from_secs(4);
 /// Those who were turned away come back the later, the longer an overload has lasted. So it also
 /// counts for half as long again, up to this.
 const AFTERMATH: Duration = Duration::from_secs(12);
+/// Nothing counts for longer after its last sign, however late the log has learnt of that.
+const LONGEST_AFTER_A_SIGN: Duration = MARGIN.saturating_add(AFTERMATH);
 /// The first sign of an overload comes about this long after it has begun to hold trades up.
 const UNNOTICED_FOR: Duration = Duration::from_millis(500);
 /// After this long, the leader has marked an overload as lasting, unless it was a hiccup.
@@ -164,12 +166,12 @@ pub fn note_mark(
     mark: &OverloadMark,
     now: Offset,
 ) -> Result<(), StoreError> {
-    for &(member, since) in &mark.members {
+    for &MarkedOverload { member, since, seen_at } in &mark.members {
         let counts_from = since.minus(UNNOTICED_FOR).max(Offset(mark.after.0 + 1)).min(now);
         let from = since.plus(LASTING_OVERLOAD);
         if from <= now {
             let report = (Bottleneck::Member(member), Report::From(from));
-            note_since(db, me, &[report], counts_from, now)?;
+            note_since(db, me, &[report], seen_at, counts_from, now)?;
             continue;
         }
         let onset = Bottleneck::Onset(member);
@@ -187,9 +189,10 @@ pub fn note(
     db: &mut Transaction,
     me: MemberId,
     reports: &Reports,
+    seen_at: Offset,
     now: Offset,
 ) -> Result<(), StoreError> {
-    note_since(db, me, reports, now, now)
+    note_since(db, me, reports, seen_at, now, now)
 }
 
 /// It changes nothing about any time before `untold`, of which a client may have been told.
@@ -197,9 +200,11 @@ fn note_since(
     db: &mut Transaction,
     me: MemberId,
     reports: &[(Bottleneck, Report)],
+    seen_at: Offset,
     untold: Offset,
     now: Offset,
 ) -> Result<(), StoreError> {
+    let latest = seen_at.plus(LONGEST_AFTER_A_SIGN);
     for (bottleneck, report) in reports {
         let mut episodes = OVERLOADS.get(db, bottleneck)?.unwrap_or_default();
         match (*report, episodes.back_mut().filter(|it| untold <= it.until)) {
@@ -210,13 +215,14 @@ fn note_since(
             (Report::From(from), Some(_)) if from > now => {}
             (Report::From(_), Some(last)) => {
                 (last.counts_from, last.has_lasted) = (last.counts_from.min(untold), true);
-                last.until = now.plus(MARGIN + AFTERMATH.min(now.since(last.from) / 2));
+                let until = now.plus(MARGIN + AFTERMATH.min(now.since(last.from) / 2));
+                last.until = last.until.max(until.min(latest));
             }
             (Report::From(from), None) => {
                 episodes.push_back(Episode {
                     from,
                     counts_from: if from <= now { untold } else { from },
-                    until: now.plus(MARGIN),
+                    until: now.plus(MARGIN).min(latest),
                     has_lasted: from <= now,
                 });
             }

@@ -269,7 +269,8 @@ impl Stage {
     /// The log stands still until `time`. Its next entry then marks these members as overloaded since it stopped.
     pub fn stall_and_mark(&mut self, time: Timestamp, overloaded: &[MemberId], reader: &str) {
         let after = std::mem::replace(&mut self.now, time);
-        let members = overloaded.iter().map(|member| (*member, after)).collect();
+        let marked = |&member| stream::MarkedOverload { member, since: after, seen_at: time };
+        let members = overloaded.iter().map(marked).collect();
         let mark = stream::OverloadMark { after, members };
         self.send(MemberId::SEQUENCER, mark.submission([member(reader)].into_iter()));
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::{Code, Instruction, InstructionState, Obstacle, Offset, Problem, Term, TradeState};
-use stream::{MemberId, OverloadMark};
+use stream::{MarkedOverload, MemberId, OverloadMark};
 
 const DEADLINE: Option<Duration> = Some(Duration::from_secs(3));
 const STEP: Duration = Duration::from_millis(10);
@@ -261,9 +261,10 @@ fn the_leaders_mark_serves_a_node_that_gets_no_word_into_the_log_and_only_for_tr
     ] {
         let mut stage = funded();
         stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
-        let members = vec![(marked, stage.now())];
+        let since = stage.now();
         stage.delay("a");
         pass(&mut stage, 130);
+        let members = vec![MarkedOverload { member: marked, since, seen_at: stage.now() }];
         let mark = OverloadMark { after: stage.now(), members };
         stage.send(MemberId::SEQUENCER, mark.submission([member("a")].into_iter()));
         pass(&mut stage, 180);
@@ -277,8 +278,9 @@ fn the_overload_of_a_node_that_the_trade_does_not_need_or_a_forged_mark_leaves_a
     let mut stage = funded();
     stage.pace("registrar", Some(20));
     stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
-    let mark =
-        OverloadMark { after: stage.now(), members: vec![(MemberId::SEQUENCER, stage.now())] };
+    let now = stage.now();
+    let members = vec![MarkedOverload { member: MemberId::SEQUENCER, since: now, seen_at: now }];
+    let mark = OverloadMark { after: now, members };
     pass(&mut stage, 130);
     stage.send(member("mallory"), mark.submission([member("a")].into_iter()));
     pass(&mut stage, 180);
@@ -407,4 +409,49 @@ fn the_code_of_a_refusal_stays_the_same_however_many_overloads_follow() {
             assert_eq!(told.unwrap().state, state, "{end}");
         }
     }
+}
+
+/// What `a` is told of a trade of its own that missed the log by `end`, once that has passed.
+fn told_later(stage: &mut Stage, end: Offset) -> TradeState {
+    stage.pass_to(end.max(stage.now()));
+    let status = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/t"), Some(end)));
+    status.expect("the node answers").state
+}
+
+/// Bug 603. The last mark is a new leader's, which has seen no sign itself.
+#[test]
+fn an_overload_counts_for_sixteen_seconds_after_its_last_sign_however_late_it_is_last_marked() {
+    for handed_on_after_s in [2, 10] {
+        let mut stage = funded();
+        let since = stage.now();
+        let seen_at = since.plus(Duration::from_secs(40));
+        let marked_after_s = (2..=40).chain([40 + handed_on_after_s]);
+        for time in marked_after_s.map(|it| since.plus(Duration::from_secs(it))) {
+            stage.pass_to(time);
+            let seen_at = seen_at.min(time);
+            let members = vec![MarkedOverload { member: MemberId::SEQUENCER, since, seen_at }];
+            let mark = OverloadMark { after: stage.now(), members };
+            stage.send(MemberId::SEQUENCER, mark.submission([member("a")].into_iter()));
+        }
+        let end = seen_at.plus(Duration::from_secs(16));
+        assert_eq!(told_later(&mut stage, end), TradeState::Overloaded);
+        assert_eq!(told_later(&mut stage, end.plus(STEP)), TradeState::Refused);
+    }
+}
+
+/// Bug 603. The node's last reports wait for a leader.
+#[test]
+fn nor_does_it_count_for_longer_if_the_nodes_own_report_is_late() {
+    let mut stage = funded();
+    stage.pace("a", Some(20));
+    pass(&mut stage, 4000);
+    stage.delay("a");
+    pass(&mut stage, 150);
+    stage.pace("a", None);
+    let ended_at = stage.now();
+    pass(&mut stage, 800);
+    stage.let_through("a");
+    let after = |seconds| ended_at.plus(Duration::from_secs(seconds));
+    assert_eq!(told_later(&mut stage, after(14)), TradeState::Overloaded);
+    assert_eq!(told_later(&mut stage, after(16).plus(STEP)), TradeState::Refused);
 }

@@ -34,7 +34,7 @@ pub use door::{Outline, Shut, Work};
 pub use fail_slow::{Limp, Sample};
 pub use link::{Driver, Receiver, Sender, ask_once, connect, connect_near, open};
 pub use log::*;
-pub use mark::{LASTING_OVERLOAD, OverloadMark};
+pub use mark::{LASTING_OVERLOAD, MarkedOverload, OverloadMark};
 pub use outbox::{Busy, Congestion, Outbox};
 pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};
 pub use policy::{Pins, Policy, Terms};

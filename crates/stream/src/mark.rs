@@ -21,8 +21,16 @@ const PREFIX: &[u8] = b"\xff\xffoverload";
 pub struct OverloadMark {
     /// The offset of the entry before the mark's own.
     pub after: Timestamp,
-    /// Each with when its overload began. [`MemberId::SEQUENCER`] stands for the ledger as a whole.
-    pub members: Vec<(MemberId, Timestamp)>,
+    pub members: Vec<MarkedOverload>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkedOverload {
+    /// [`MemberId::SEQUENCER`] stands for the ledger as a whole.
+    pub member: MemberId,
+    pub since: Timestamp,
+    /// When there was last a sign of it. That is long before the mark if a new leader only hands it on.
+    pub seen_at: Timestamp,
 }
 
 impl OverloadMark {
@@ -48,12 +56,13 @@ impl OverloadMark {
 
     /// Whether it names no overload that the `earlier` one did not.
     pub fn repeats(&self, earlier: &Self) -> bool {
-        self.members.iter().all(|it| earlier.members.contains(it))
+        let key = |it: &MarkedOverload| (it.member, it.since);
+        self.members.iter().all(|it| earlier.members.iter().any(|old| key(old) == key(it)))
     }
 
     /// The members whose overload has lasted by that time.
     pub fn lasting(&self, time: Timestamp) -> impl Iterator<Item = MemberId> {
-        let lasting = self.members.iter().filter(move |(_, it)| it.plus(LASTING_OVERLOAD) <= time);
-        lasting.map(|(member, _)| *member)
+        let lasting = self.members.iter().filter(move |it| it.since.plus(LASTING_OVERLOAD) <= time);
+        lasting.map(|it| it.member)
     }
 }

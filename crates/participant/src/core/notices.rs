@@ -62,8 +62,14 @@ impl Step<'_> {
                 Notice::ToSides { key, to, word } if speaks_for(&key.submitter) => {
                     self.on_word(key, to, *word, delivery.timestamp)?;
                 }
-                Notice::Overload(reports) if delivery.sender == self.context.me() => {
-                    overload::note(&mut self.db, delivery.sender, reports, delivery.timestamp)?;
+                Notice::Overload { reports, seen_at } if delivery.sender == self.context.me() => {
+                    overload::note(
+                        &mut self.db,
+                        delivery.sender,
+                        reports,
+                        *seen_at,
+                        delivery.timestamp,
+                    )?;
                 }
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {

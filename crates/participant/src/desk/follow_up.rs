@@ -48,9 +48,9 @@ impl Desk<'_> {
         self.tell_sides(&case.1, sides.iter().chain([&case.0]), word)
     }
 
-    pub(crate) fn report_overload(&self, reports: Reports) -> Answer<Submission> {
+    pub(crate) fn report_overload(&self, reports: Reports, seen_at: Offset) -> Answer<Submission> {
         let report = self.note_to_self(
-            Notice::Overload(reports.clone()),
+            Notice::Overload { reports: reports.clone(), seen_at },
             &("overload", reports, self.offset),
             Offset::MAX,
         )?;

@@ -332,7 +332,7 @@ impl Leader {
         self.unanswered.extend((now >= inlet.reported_at + ANSWER_AFTER).then_some(connection));
         self.roll.hear(now, inlet.member, inlet.lag);
         if !self.roll.is_present(inlet.member) {
-            self.overloads.prolong(now, inlet.member);
+            self.overloads.prolong(now, head, inlet.member);
         }
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
@@ -571,7 +571,7 @@ impl Leader {
             (self.paces, self.paced_at) = (new, now);
             let whole = (self.backlog != Backlog::Clear).then_some(MemberId::SEQUENCER);
             for member in self.paces.iter().map(|pace| pace.reader).chain(whole) {
-                self.overloads.note(now, time, member);
+                self.overloads.note(now, time..time, member);
             }
             self.overloads.review(now);
         }
@@ -649,7 +649,7 @@ impl Leader {
         });
         let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
         if has_waited(SHED_AFTER) {
-            self.overloads.note(now, time, inlet.member);
+            self.overloads.note(now, time..time, inlet.member);
         }
         let status = Status {
             settled: inlet.settled,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use stream::{LASTING_OVERLOAD, MemberId, OverloadMark, Submission, Timestamp};
+use stream::{LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark, Submission, Timestamp};
 
 use super::history::History;
 
@@ -48,7 +48,10 @@ impl Saturations {
 
 struct Overload {
     since: Timestamp,
+    /// It is moved on over a change of leader, and while the leader is held up.
     last_sign_at: Duration,
+    /// The log's time at the last sign, which nothing else moves.
+    seen_at: Timestamp,
     /// If a mark has named it, whether it had lasted by then.
     marked_as_lasting: Option<bool>,
 }
@@ -67,14 +70,17 @@ pub struct Overloads {
 }
 
 impl Overloads {
-    pub fn note(&mut self, now: Duration, since: Timestamp, member: MemberId) {
-        let first = Overload { since, last_sign_at: now, marked_as_lasting: None };
+    /// `signs` is from the first to the last, in the log's time.
+    pub fn note(&mut self, now: Duration, signs: Range<Timestamp>, member: MemberId) {
+        let Range { start: since, end: seen_at } = signs;
+        let first = Overload { since, last_sign_at: now, seen_at, marked_as_lasting: None };
         let overload = self
             .members
             .entry(member)
             .or_insert_with(|| self.ended.remove(&member).unwrap_or(first));
         overload.since = overload.since.min(since);
         overload.last_sign_at = overload.last_sign_at.max(now);
+        overload.seen_at = overload.seen_at.max(seen_at);
     }
 
     /// Call it before each entry is stamped with `time`. It acts only before the leader's first.
@@ -96,23 +102,23 @@ impl Overloads {
         // Not by the mark's own time, or leaders that follow each other quickly would hand it on.
         let is_recent = is_open(history.overload_seen_at.plus(MARKS_APART.1));
         let mark = history.last_mark.as_ref().filter(|_| is_recent);
-        let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (it.0, it.1, *at)));
+        let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (*it, *at)));
         let said = saturations.0.iter().filter(|(_, it)| is_open(time.minus(now - it.end)));
-        let members = marked.clone().map(|it| it.0).chain(said.clone().map(|it| *it.0));
+        let members = marked.clone().map(|it| it.0.member).chain(said.clone().map(|it| *it.0));
         // Then no sign has been missed, and a hiccup must not be made into more than it was.
         let is_orderly = time.since(head) < LASTING_OVERLOAD
             && BTreeSet::from_iter(members).len() < WIDESPREAD.0;
-        for (member, since, at) in marked {
+        for (MarkedOverload { member, since, seen_at }, at) in marked {
             let is_hiccup = is_orderly && at < since.plus(LASTING_OVERLOAD);
             let age = if is_hiccup { time.since(at) } else { Duration::ZERO };
-            self.note(now.saturating_sub(age), since, member);
+            self.note(now.saturating_sub(age), since..seen_at, member);
         }
         for (member, said) in said {
-            let since = time.minus(now - said.start);
+            let [since, seen_at] = [said.start, said.end].map(|it| time.minus(now - it));
             match is_orderly {
-                true => self.note(said.end, since.max(head), *member),
+                true => self.note(said.end, since.max(head)..seen_at, *member),
                 // It may have told the other replicas first.
-                false => self.note(now, since.minus(LASTING_OVERLOAD).max(head), *member),
+                false => self.note(now, since.minus(LASTING_OVERLOAD).max(head)..seen_at, *member),
             }
             self.add_reader(now, *member);
         }
@@ -122,8 +128,10 @@ impl Overloads {
     }
 
     /// A member that is too far behind to be sent work has no pace, and has not recovered either.
-    pub fn prolong(&mut self, now: Duration, member: MemberId) {
-        self.members.entry(member).and_modify(|it| it.last_sign_at = now);
+    pub fn prolong(&mut self, now: Duration, time: Timestamp, member: MemberId) {
+        if let Some(overload) = self.members.get_mut(&member) {
+            (overload.last_sign_at, overload.seen_at) = (now, overload.seen_at.max(time));
+        }
     }
 
     pub fn add_reader(&mut self, now: Duration, member: MemberId) {
@@ -148,14 +156,15 @@ impl Overloads {
     fn note_whole_ledger(&mut self) {
         let others = self.members.iter().filter(|(member, _)| **member != MemberId::SEQUENCER);
         let (mut began, mut signs): (Vec<_>, Vec<_>) =
-            others.map(|(_, it)| (it.since, it.last_sign_at)).unzip();
+            others.map(|(_, it)| (it.since, (it.last_sign_at, it.seen_at))).unzip();
         began.sort_unstable();
         signs.sort_unstable();
         let enough = (self.readers.len() / 4).clamp(WIDESPREAD.0, WIDESPREAD.1);
         // It goes by the members' own signs, or it would outlast their overloads, and so make much of a hiccup.
-        if let Some((since, sign_at)) = began.get(enough - 1).zip(signs.iter().nth_back(enough - 1))
+        if let Some((since, (sign_at, seen_at))) =
+            began.get(enough - 1).zip(signs.iter().nth_back(enough - 1))
         {
-            self.note(*sign_at, *since, MemberId::SEQUENCER);
+            self.note(*sign_at, *since..*seen_at, MemberId::SEQUENCER);
         }
     }
 
@@ -179,7 +188,7 @@ impl Overloads {
         self.marked_at = Some(now);
         let members = named.into_iter().map(|(member, overload)| {
             overload.marked_as_lasting = Some(is_lasting(overload));
-            (*member, overload.since)
+            MarkedOverload { member: *member, since: overload.since, seen_at: overload.seen_at }
         });
         let mark = OverloadMark { after, members: members.collect() };
         Some(mark.submission(self.readers.keys().copied()))

@@ -359,14 +359,14 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
     let began = world.true_time().minus(Duration::from_millis(1500));
     for member in &world.members {
         let named = member.read.last().and_then(OverloadMark::of).unwrap().members;
-        assert!(named[0].1 < began, "{named:?}");
+        assert!(named[0].since < began, "{named:?}");
     }
     // The next mark says that it has lasted.
     world.run_ms(400);
     let last = world.members[WITNESS].read.last().unwrap();
     let named = OverloadMark::of(last).unwrap().members;
-    assert_eq!(Vec::from_iter(named.iter().map(|it| it.0)), [world.members[BUSY].id]);
-    let overload = named[0].1..last.timestamp;
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.member)), [world.members[BUSY].id]);
+    let overload = named[0].since..last.timestamp;
     assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
     assert!(overload.end.since(overload.start) > Duration::from_millis(1900), "{overload:?}");
 
@@ -526,8 +526,8 @@ fn a_new_leader_learns_from_the_log_since_when_the_whole_ledger_has_been_overloa
         world.close_connections_of(leader);
         world.run_ms(3000);
         let marks = world.members[SENDERS].read.iter().filter_map(OverloadMark::of);
-        let whole = marks.flat_map(|it| it.members).find(|it| it.0 == MemberId::SEQUENCER);
-        let is_early = whole.map(|(_, since)| since < began.plus(Duration::from_millis(500)));
+        let whole = marks.flat_map(|it| it.members).find(|it| it.member == MemberId::SEQUENCER);
+        let is_early = whole.map(|it| it.since < began.plus(Duration::from_millis(500)));
         assert_eq!(is_early, (saturated == 6).then_some(true));
     }
 }
@@ -564,7 +564,9 @@ fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_
         }
         let first = world.members[0].read.iter().find_map(OverloadMark::of);
         let is_in_time = first.map(|OverloadMark { after, members }| {
-            after < settle_by && members[0].0 == MemberId::SEQUENCER && members[0].1 < settle_by
+            after < settle_by
+                && members[0].member == MemberId::SEQUENCER
+                && members[0].since < settle_by
         });
         assert_eq!(is_in_time, (saturated > 0).then_some(true));
     }
@@ -605,7 +607,7 @@ fn an_overload_is_marked_from_its_first_sign() {
     world.members[BUSY].outbox.set_saturated(true);
     world.run_ms(150);
     let first = world.members[WITNESS].read.iter().find_map(OverloadMark::of);
-    assert_eq!(first.map(|it| it.members[0].0), Some(world.members[BUSY].id));
+    assert_eq!(first.map(|it| it.members[0].member), Some(world.members[BUSY].id));
 }
 
 #[test]
@@ -747,4 +749,7 @@ fn leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive() {
     let last = world.members[SENDERS].read.iter().rfind(|it| OverloadMark::of(it).is_some());
     let outlasted = last.unwrap().timestamp.since(ended_at);
     assert!(outlasted < Duration::from_secs(2), "{outlasted:?}");
+    let seen_at = last.and_then(OverloadMark::of).unwrap().members[0].seen_at;
+    assert!(ended_at < last.unwrap().timestamp && seen_at <= ended_at, "no leader saw it again");
+    assert!(ended_at.since(seen_at) < Duration::from_secs(2));
 }
