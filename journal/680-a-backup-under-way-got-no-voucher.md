@@ -11,6 +11,6 @@ ended after. The node promised it all the same, and the log was pruned past the 
 
 **What it cost.** Nothing. The file is read as often as it was.
 
-**What is left.** A node whose object store takes the backup and then refuses the voucher still promises that backup, with `BACKUP_FAILING` raised, since pruning is what gives the store room again. If it loses its disk then, its operator must name the backup.
+**What was left.** A node whose object store took the backup and then refused the voucher still promised that backup. That was [bug 893](893-a-backup-without-its-voucher-was-promised.md).
 
 **A second reader** went through both orders of the seed and the label, with a crash between the steps, by reading, and found nothing more.

@@ -245,6 +245,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 377: [a replica's old machine made the object store look like an older copy](377-an-old-machine-made-the-store-look-old.md)
 - 680: [a backup that was under way as new keys were made got no voucher](680-a-backup-under-way-got-no-voucher.md)
+- 893: [a backup was promised although its voucher had been refused](893-a-backup-without-its-voucher-was-promised.md)
 - 681: [a backup that had been given up was named as the anchor](681-an-abandoned-backup-as-the-anchor.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)

@@ -286,6 +286,10 @@ impl Vault {
         let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
         let name = Name { hash: hash(&ciphertext), ..name };
         let (serial, path) = (self.check().await?, self.path(name.to_path()));
+        // A store that has room for only one of the two must not end with a backup that a rotation would strand.
+        for voucher in self.vouchers_for(&name) {
+            self.touch(&self.path(voucher.to_path())).await?;
+        }
         self.objects.put(&path, ciphertext.into()).await?;
         self.check_label().await?;
         let probe = |name| async { self.read(&self.path(name), Some(0..1)).await };

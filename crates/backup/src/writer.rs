@@ -95,6 +95,8 @@ pub struct Writer {
     pub(crate) is_uploading: bool,
     /// Those that it has stored for the last backup.
     vouchers: Vec<Voucher>,
+    /// The last backup for which it has stored all that were due. Whoever adds keys after that vouches for it.
+    vouched: Option<Name>,
     /// The catalogs that it knows to be the replica's own, each with the latest keys under which it counts.
     /// The store's label has their names too.
     own_catalogs: Vec<(Name, u32)>,
@@ -126,6 +128,7 @@ impl Writer {
             ceiling: Timestamp::ZERO,
             is_uploading: false,
             vouchers: Vec::new(),
+            vouched: None,
             own_catalogs: Vec::new(),
         }
     }
@@ -171,8 +174,10 @@ impl Writer {
         }
         let mut checked = self.look(vault, store, Some(tip)).await?;
         let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
-        let stands =
-            is_sound && tip.key_epoch == vault.key_epoch && progress::tip(store)?.is_some();
+        let stands = is_sound
+            && tip.key_epoch == vault.key_epoch
+            && progress::tip(store)?.is_some()
+            && !self.lacks_voucher(vault, store, tip).await?;
         if checked.is_ok() && stands {
             checked = self.scrub(vault, store, tip).await?;
         }
@@ -311,8 +316,24 @@ impl Writer {
         for voucher in vouchers.iter().filter(|it| !self.vouchers.contains(it)) {
             vault.touch(&vault.path(voucher.to_path())).await?;
         }
-        self.vouchers = vouchers;
+        (self.vouchers, self.vouched) = (vouchers, Some(tip));
         Ok(())
+    }
+
+    /// Whether it has made this backup as a seed was added, and has had no room for the voucher since.
+    async fn lacks_voucher(
+        &self,
+        vault: &Vault,
+        store: &LsmStore,
+        tip: Name,
+    ) -> Result<bool, BackupError> {
+        let is_open = self.vouched != Some(tip) && progress::last_made(&store.label()) == Some(tip);
+        let due = if is_open { vault.vouchers_for(&tip) } else { Vec::new() };
+        if due.is_empty() {
+            return Ok(false);
+        }
+        let stored = vault.list_without_parts().await?.vouchers;
+        Ok(due.iter().any(|it| !stored.contains(it)))
     }
 
     /// Lets its backups from before a rotation be restored after it. It needs one if the history that has

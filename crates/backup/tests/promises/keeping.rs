@@ -453,6 +453,35 @@ fn a_backup_that_is_under_way_as_new_keys_are_made_is_vouched_for_before_it_is_p
     assert_eq!(restored.restorable(), Some(6));
 }
 
+/// Bug 893. The catalog takes the last of the room. The seed is added before that backup, or while it is under way.
+#[test]
+fn no_backup_is_promised_whose_voucher_has_been_refused() {
+    for (is_added_late, promised) in [(false, 6), (true, 0)] {
+        let (objects, mut replica, _) = twins();
+        replica.work(3).unwrap();
+        let (disk, before) = (replica.node.disk.clone(), replica.node.store.label());
+        let (store, filled) = (objects.clone(), std::sync::Once::new());
+        replica.node.vault = replica.node.vault.clone().with_next_keys(move || {
+            let is_stored = LsmStore::label_on(disk.clone()).unwrap() != before;
+            if is_stored {
+                filled.call_once(|| store.quota_bytes.store(0, Relaxed));
+            }
+            Vec::from_iter((is_stored || !is_added_late).then(|| keys(1)))
+        });
+        objects.is_jammed.store(true, Relaxed);
+        for entries in [3, 0] {
+            assert!(replica.work(entries).unwrap_err().contains("full"));
+            assert_eq!(replica.told, promised);
+            replica.restart();
+        }
+        let mut restored = Node::new(&objects, 0);
+        restored.rotate();
+        assert_eq!(restored.restorable().unwrap_or(0), promised);
+        objects.quota_bytes.store(u64::MAX, Relaxed);
+        assert_eq!(replica.work(0), Ok(6));
+    }
+}
+
 #[test]
 fn a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup() {
     let (objects, mut replica, _) = twins();
