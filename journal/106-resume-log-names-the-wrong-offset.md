@@ -12,4 +12,4 @@ inside the abandoned range, and the model refutes it.
 **Which tests show it.** `nothing_is_lost_that_was_committed_before_the_offset_that_an_operator_is_told`, in the sequencer's crate, failed before the fix.
 `a_commit_of_the_last_moment_is_kept_by_whichever_disk_survives` guards against cutting too much. The script holds, also with `PRUNED=1`.
 
-**What it cost.** If the only surviving disk is the leader's, or is one of five, it cannot always tell that its last entries were committed. Unless a running member has read them, they are given up, and the offset says so.
+**What it cost.** If the only surviving disk is the leader's, or is one of five, it cannot always tell that its last entries were committed. Unless a running member has read them, they are given up, and the offset says so. That is [bug 898](898-a-lone-disk-gives-up-its-last-commits.md).

@@ -11,4 +11,4 @@
 
 **What it cost.** If a log ran for a while after such an order, its commits are kept although they are after the offset, as with any fork. A store that has just been replaced knows of no orders, so this rule does not apply until it has a checkpoint.
 
-**A second reading** found no lost commit. By reading, a store that is put back to before an order that did succeed, and accepted, makes that order look untold until the next checkpoint. A second disaster in that time would name the earlier offset.
+**A second reading** found no lost commit. A store that is put back to before an order that did succeed made that order look untold, which was [bug 896](896-an-older-store-made-an-order-look-void.md).

@@ -19,4 +19,4 @@ Before, it passed for abandoned if the epoch that covered it had begun with any 
 **A second reading.** With only a note, the offset can be early by what had yet to be archived. That is cautious and true: nothing more is given up for it, and the command says only that later commits "may be lost".
 Step 6 of the way on said that they had not happened, which is untrue of the kept branch after any fork. It now says so.
 
-**A second reading** found no lost commit, and the changed tests are stricter. By reading, a member that was away, with a position later than the order's own time, now halts the log once more, where it used to be told that its history was given up. That takes a lost history that ran ahead of most clocks.
+**A second reading** found no lost commit, and the changed tests are stricter. A member that was away, with a position later than the order's own time, then halted the log once more. That is [bug 897](897-a-lost-position-beyond-the-order-halts-the-log.md).

@@ -13,3 +13,5 @@ Most of those that are up are not enough then, or the few who are left in a part
 **What it cost.** One small message a second from each node.
 
 **A second reading** found nothing. A denial is not replicated, so after an election the members that are up decide afresh.
+That is no bug. They deny it to each new leader, as `wrong_clocks_that_the_members_have_denied_move_no_time_after_an_election` shows. Time jumps only if every sequencer's clock is wrong, and so are those of most members that are up,
+which is among the README's limits with or without an election. A denial that outlasted elections would keep time behind for longer after a true suspension, and that is the error by which an expired mandate moves cash.

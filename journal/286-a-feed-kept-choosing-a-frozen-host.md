@@ -12,3 +12,4 @@ With one frozen host of two, it would by calculation have stood still for over t
 **What it cost.** Nothing.
 
 **A second reader** compared the copied settings with the address, and followed a timeout at each step, by reading. Nothing was found. The timeout still doubles with each frozen host, so the turn of the tenth comes after more than an hour.
+That is no bug: it takes nine frozen hosts at once, the feed loses nothing, and a timeout that did not double would cut off a large transaction for ever ([325](325-a-feed-never-caught-up.md)).

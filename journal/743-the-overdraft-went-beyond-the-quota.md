@@ -14,7 +14,7 @@ Other work is taken only while the bucket holds less than the rest of the burst.
 
 **What no fix can reach.** A burst of less than 8 MiB is still exceeded, by 4 MiB at most and in all. Two promises meet there: a member keeps to its quota, and no quota keeps a party from revoking.
 Under a burst of 10,000 bytes and one byte a second, the first allows twenty envelopes and then one in eight minutes, so the twenty-first revocation must break the one or the other. A smaller room only moves that number.
-A mandate that cannot be revoked loses money, and 4 MiB is the size of the one submission by which any quota could always be exceeded. So the revocation goes through. Governance chooses the quota, and has both promises with any burst of 8 MiB or more.
+A mandate that cannot be revoked loses money, and 4 MiB is the size of the one submission by which any quota could always be exceeded. So the revocation goes through. Governance chooses the quota, and has both promises with any burst of 8 MiB or more. The rest is listed as [bug 890](890-a-small-quota-is-exceeded-by-revocations.md).
 
 **A second reader** found, by reading, no cancellation or revocation that is now shut out. The largest that a node sends to itself alone is about 1.1 MB with [padding](600-sizes-tell-parties-apart.md), and others cannot prompt the use of its 2 MiB.
 They can prompt the use of the other half. So the slow rate may begin after some 4,000 cancellations, and other nodes are then told of them at that rate too.

@@ -83,6 +83,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 129: [`resume-log` said that a void order had succeeded](129-a-void-order-was-said-to-have-succeeded.md)
 - 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
+- 896: [an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
+- 897: [a lost position that is later than the order halts the log again](897-a-lost-position-beyond-the-order-halts-the-log.md)
+- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md)
+- 899: [a repeated revocation undoes a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
 - 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)
@@ -317,6 +321,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
 - 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
 - 743: [the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
+- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md)
+- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md)
+- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md)
 - 744: [reads that had waited together were all answered together](744-reads-that-waited-together-passed-together.md)
 - 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)

@@ -23,6 +23,9 @@ The second reader judged these five. In the second and the last, the code does n
 The other two were real changes, and have been undone. The certificate is [hidden again](742-a-first-message-named-its-node.md), and the overdraft is [a part of the quota](743-the-overdraft-went-beyond-the-quota.md), if the burst is 8 MiB or more.
 Under a smaller one no design can both keep to the quota and let a party revoke.
 
+A promise that is kept only in part is not reworded. So the page has its old words again, and three known issues say where they do not hold: [890](890-a-small-quota-is-exceeded-by-revocations.md) for a small burst, [891](891-a-revocation-can-be-told-from-other-notices.md) for what a notice's priority shows, and [892](892-a-waiver-waits-for-a-hostile-member.md) for the wait after a waiver.
+Each of the 187 promises that were listed at `544b398` is in [docs/promises.md](../docs/promises.md) under the same id, word for word.
+
 ## The holes that it admits
 
 | hole | outcome |

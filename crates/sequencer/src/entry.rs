@@ -48,6 +48,8 @@ pub struct Stamp {
     /// Were the disks old copies, then the true log may never have had them.
     pub unproven_after: Option<Timestamp>,
     pub resumed: Resumed,
+    /// The time of the last order that a leader has seen the archive record. An older copy of the store may lack it.
+    pub recorded_order_at: Timestamp,
     /// The leader decides, so that every replica cuts the log in the same places.
     pub closes_segment: bool,
 }

@@ -185,6 +185,13 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "known issue 890")]
+    fn what_is_urgent_keeps_within_a_small_quota_too() {
+        let sent: u64 = flood(Quota::new(10, 10_000)).iter().sum();
+        assert!(sent <= 10_000 + 10 * DAY_S + ONE_SUBMISSION_BYTES, "known issue 890: {sent}");
+    }
+
     /// Bug 743.
     #[test]
     fn a_smaller_quota_is_exceeded_by_one_overdraft_however_long_the_flood() {

@@ -399,6 +399,9 @@ impl Leader {
         self.queue.release(None);
         self.unread.begin_entry();
         self.choose_previews(history, connections);
+        if self.tip.resumed.at <= self.archived_through {
+            self.tip.recorded_order_at = self.tip.resumed.at;
+        }
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         if self.backlog < Backlog::Full

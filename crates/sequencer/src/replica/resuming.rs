@@ -279,10 +279,11 @@ impl Replica {
             Placement::Missing { after } => Some((after, after)),
             _ => None,
         });
-        // An order that the archive lacks has not succeeded. Nobody has been told of it, and other disks may
+        // An order that the archive has never had has not succeeded. Nobody has been told of it, and other disks may
         // have gone on with what it gave up. A store that is new says nothing of that.
         let recorded =
             found.base.as_ref().map_or(Timestamp::MAX, |it| it.checkpoint.stamp.resumed.at);
+        let recorded = recorded.max(head.recorded_order_at);
         let untold = lineage::resumptions(epochs).into_iter().filter(|it| it.at > recorded);
         let end = head.position.offset;
         let losses =

@@ -163,6 +163,43 @@ fn time_that_was_made_up_does_not_make_the_stores_last_note_too_old_to_vouch() {
     world.all_ready();
 }
 
+/// The store goes away while the log stands still under one leader, and so misses what follows. The copies that are
+/// put back look just like whole disks that lost power at that moment.
+#[test]
+fn a_note_from_before_a_stall_does_not_vouch_for_the_log_after_it() {
+    for is_rolled_back in [true, false] {
+        let (mut world, member) = running_with_two_members();
+        world.join_from_the_beginning(3, 0);
+        let (leader, sync_ms) = (world.leader(), world.machines[0].sync_ms);
+        let epoch = world.members[member].position.epoch;
+        world.machines.iter_mut().for_each(|machine| machine.sync_ms = 2500);
+        world.run_ms(2000);
+        world.store_is_away = true;
+        world.machines.iter_mut().for_each(|machine| machine.sync_ms = sync_ms);
+        world.run_ms(1200);
+        world.say(member, "after the stall");
+        assert_eq!((world.leader(), world.members[member].position.epoch), (leader, epoch));
+        let copies = copy_disks(&world);
+        world.members.last_mut().unwrap().is_frozen = true;
+        if is_rolled_back {
+            world.say(member, "lost");
+        }
+        world.members[member].is_frozen = true;
+        roll_back(&mut world, &copies, 0..3);
+        world.store_is_away = false;
+        world.run_ms(10_000);
+        assert!((0..3).all(|replica| !world.health(replica).ready));
+        world.members.iter_mut().for_each(|it| it.is_frozen = false);
+        if is_rolled_back {
+            world.until("it shows the loss", |world| world.members[member].broken.is_some());
+            world.members.iter_mut().for_each(|it| (it.broken, it.is_frozen) = (None, true));
+            stays_halted(&mut world);
+        } else {
+            world.all_ready();
+        }
+    }
+}
+
 #[test]
 fn governance_can_have_a_log_go_on_for_which_no_witness_can_vouch() {
     let (mut world, member) = running_with_two_members();

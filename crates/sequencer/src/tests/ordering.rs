@@ -159,6 +159,25 @@ fn lost_time_is_made_up_once_the_members_that_denied_it_have_set_their_clocks() 
     assert!(world.true_time().plus(Duration::from_secs(3599)) < stamped_at);
 }
 
+/// A denial is not replicated. The members give it to each new leader.
+#[test]
+fn wrong_clocks_that_the_members_have_denied_move_no_time_after_an_election() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "before");
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = HOUR_S);
+    world.say(member, "denied");
+    for round in 0..3 {
+        let leader = world.leader();
+        world.machines[leader].is_cut_off = true;
+        world.run_ms(5000);
+        world.machines[leader].is_cut_off = false;
+        world.say(member, &format!("after election {round}"));
+        assert_ne!(world.leader(), leader);
+        assert!(world.members[member].position.offset < world.true_time().plus(ONCE_WINDOW));
+    }
+}
+
 /// Bug 162. It wakes on the connection that it had, and so does not dial.
 #[test]
 fn nothing_is_stamped_at_the_old_time_for_a_member_that_wakes_later_than_the_sequencers() {

@@ -1,5 +1,7 @@
 //! What an order to resume the log goes on from, and what it may be taken for afterwards.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
@@ -194,6 +196,56 @@ fn a_void_order_gives_up_nothing_before_the_offset_of_the_next() {
         assert_eq!(lost_after >= paid, is_archived);
         assert_eq!(world.whole_log().contains(&"paid".to_owned()), is_archived);
     }
+}
+
+/// Bug 896. The store has been put back to before an order that succeeded, and the next disaster leaves one disk.
+#[test]
+fn an_order_that_an_older_store_lacks_is_not_named_again() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    let older = world.store.fork();
+    world.members[member].is_frozen = true;
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    let member = world.join_from_the_beginning(2, 0);
+    let paid = world.paid_at(member);
+    world.run_ms(3000);
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.store = older;
+    world.label_store(1);
+    world.start(0);
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    let lost_after = world.resume_log();
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+    assert!(lost_after >= paid, "a commit that is kept is after the offset");
+}
+
+/// The lost branch had followed clocks that were ahead, and only a member that was away at the order knows of it.
+#[test]
+#[should_panic(expected = "known issue 897")]
+fn a_member_whose_lost_position_is_later_than_the_order_does_not_halt_the_log_again() {
+    let (mut world, member) = running(3, Retention::default());
+    let copies = copy_disks(&world);
+    world.store_is_away = true;
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 25);
+    world.run_ms(5000);
+    let lost = world.paid_at(member);
+    assert!(lost > world.true_time().plus(Duration::from_secs(20)));
+    (world.members[member].is_frozen, world.store_is_away) = (true, false);
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 0);
+    roll_back(&mut world, &[copies[0].copy(), FakeDisk::default(), FakeDisk::default()], 0..3);
+    assert!(world.resume_log() < lost);
+    world.run_ms(40_000);
+    world.all_ready();
+    world.members[member].is_frozen = false;
+    world.until("it is told", |world| world.members[member].broken.is_some());
+    let told = world.members[member].broken.take();
+    world.members[member].is_frozen = true;
+    world.run_ms(5000);
+    let is_halted = (0..3).any(|it| world.health(it).alarms.contains_key("LOG_LOST"));
+    assert!(!is_halted, "known issue 897: {told:?}");
+    assert!(matches!(told, Some(StreamError::Abandoned(_))));
 }
 
 /// Bug 132. The branch that went on has archived a segment, so the real store passes for an older copy.

@@ -378,6 +378,18 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
     assert_in_agreement(stage);
 }
 
+#[test]
+#[should_panic(expected = "known issue 892")]
+fn a_waiver_alone_frees_a_node_though_a_hostile_member_never_answers() {
+    let mut scene = scene();
+    commit_unseen(&mut scene, "mallory/t1", "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
+    let stage = &mut scene.stage;
+    stage.wake("a");
+    waive_all(stage);
+    (0..60).for_each(|_| wait(stage, 60));
+    assert!(!is_held(stage, "a"), "known issue 892: it waits for mallory to be suspended");
+}
+
 fn waive_all(stage: &mut Stage) {
     stage.govern(&Change::WaiveLegs { name: "a".into(), requested_at: Offset::MAX }).unwrap();
 }

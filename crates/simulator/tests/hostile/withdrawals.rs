@@ -74,6 +74,20 @@ fn a_counterparty_hears_of_every_cancellation_once_it_has_room_even_after_a_rest
 }
 
 #[test]
+#[should_panic(expected = "known issue 891")]
+fn the_sequencer_cannot_tell_a_revocation_from_a_grant_by_its_class() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    let classes = |log: &[sequencer::Sequenced]| {
+        let sent = log.iter().filter(|it| it.sender == member("a"));
+        Vec::from_iter(sent.map(|it| it.submission.class))
+    };
+    let granted = classes(&scene.stage.log);
+    scene.stage.revoke("a", "mallory");
+    let revoked = classes(&scene.stage.log)[granted.len()];
+    assert!(granted.contains(&revoked), "known issue 891: {revoked:?} after {granted:?}");
+}
+
+#[test]
 fn a_revocation_holds_at_once_and_each_issuer_learns_of_it_as_soon_as_it_has_room() {
     let mut scene = Scene::where_a_trusts_mallory();
     let before = mandates(&scene);
@@ -156,6 +170,24 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
     assert_eq!(mandates(&resumed), before - 1);
     let state = resumed.stage.instruction("a", "mallory/t1").unwrap().state;
     assert_eq!(state, InstructionState::Cancelled);
+}
+
+/// A twin that has not read the revocation has sent the grant while the log stood still.
+#[test]
+#[should_panic(expected = "known issue 899")]
+fn a_repetition_leaves_a_grant_that_the_resumed_log_has_before_it() {
+    let [mut lost, mut resumed] = [(); 2].map(|()| Scene::where_a_trusts_mallory());
+    let mut core = copy_of_a(&lost);
+    lost.stage.revoke("a", "mallory");
+    let retractions = read(&mut core, &lost).retractions;
+
+    let (mut core, before) = (copy_of_a(&resumed), mandates(&resumed));
+    wait(&mut resumed);
+    resumed.stage.trust("a", "mallory", Amount::new(10).unwrap());
+    core.repeat(retractions.into_iter().collect(), Offset::ZERO);
+    core.on_head(resumed.stage.now());
+    assert!(run_for(10, &mut core, &mut resumed));
+    assert_eq!(mandates(&resumed), before, "known issue 899");
 }
 
 /// The node of `a` has a mandate and an instruction from before a history that has been given up.

@@ -1,0 +1,14 @@
+# Bug 896: an older copy of the object store made an order look void
+
+**How it showed.** A second reading of [131](131-a-void-order-lost-commits-before-the-next-offset.md) suspected it, and a test then showed it. An order had succeeded, and the log had gone on. The next disaster left one disk, and a copy of the store from before that order.
+`resume-log` named the first order's offset again. Nothing was lost, but members were told that commits which stand had not happened.
+
+**What caused it.** Only the store said whether an order had succeeded.
+
+**How it was fixed.** Once a leader has seen the archive record an order, each entry says so (`Stamp::recorded_order_at`). An order counts as void only if neither the store nor the log has that record.
+
+**Which test shows it.** `an_order_that_an_older_store_lacks_is_not_named_again`, in `sequencer/src/tests/resumption.rs`, failed without the fix.
+
+**What it cost.** One more byte in each entry, and eight once the log has been resumed, in format version 4.
+
+**What no fix can reach.** If the store is put back, and every disk that is left stopped before it heard that the archive had the order, then all that survives is just what a void order leaves. Its offset is named again, which is too early and loses nothing.

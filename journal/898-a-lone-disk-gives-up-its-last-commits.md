@@ -1,0 +1,14 @@
+# Bug 898: a lone disk gives up its last commits
+
+**This bug is open.** The journals of [106](106-resume-log-names-the-wrong-offset.md) and [721](721-a-resumed-log-keeps-what-was-never-committed.md) had it as a cost, but it breaks promises L2 and L8.
+
+**How it shows.** Most of the sequencers' disks are lost, and the one that is left is the leader's, or is one of five. It holds commits of its last moment that it has not marked, which the object store has not noted, and which no running member has read.
+`resume-log` gives those up, 24 entries at most. They are after the offset that it names, so nobody is misled.
+
+**Why it is not fixed.** Take the leader's disk just as it has synced an entry. In one run a follower has it too, and it is committed. In another the leader has been cut off, and a successor commits something else. Once the other disks are lost, all that is left is the same in both.
+Keeping the entry was the old behaviour, and was bug 106: in the second run it makes a commit of what never was one, at the place of commits that are then lost unannounced. `models::resumption` refutes it.
+To tell the runs apart, every commit would have to wait for a second sync, of its mark, as in [628](628-an-unmarked-commit-is-overwritten.md).
+
+**Which test shows it.** `the_leaders_disk_alone_keeps_a_commit_of_the_last_moment`, in `sequencer/src/tests/deposed.rs`, is expected to fail.
+
+**What to do.** Keep the members running until the log has been resumed. Whatever one of them has read is kept.
