@@ -13,3 +13,5 @@ The code was old. The script's pause lasts as long as an election after a restar
 **What it cost.** A node that wakes and really is cut off keeps a call for up to 3 s more.
 
 **A second reader** found no fault, by reading. A call that had already stood still for nearly 3 s can still give up on waking, which is true of the log too.
+
+**Another reader** found no gap that makes a call give up sooner than before, or never, by reading. The test was seen to fail with the fix taken out.

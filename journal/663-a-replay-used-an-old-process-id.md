@@ -9,3 +9,5 @@
 **Which test shows it.** `a_node_that_is_restarted_during_a_replay_is_metered_and_searched_as_it_is_now`, in `harbourline/tests/replay.rs`.
 
 **What it cost.** Nothing.
+
+**A second reader** checked every use of a node's process id in the driver, by reading. Each asks for it afresh, except the count of a stutterer's freezes, which lasts one fault and sends no signal.

@@ -9,3 +9,5 @@
 **Which test shows it.** `leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive`, in `sequencer/src/tests/overload.rs`.
 
 **What it cost.** If no leader lasts a second under a true overload, it is marked only from what members tell the replicas.
+
+**A second reader** found no fault, by reading. A replica that begins its history in the middle of an epoch can take an inherited mark for a sighting, which only happens once. The test was seen to fail with the fix taken out.

@@ -9,3 +9,5 @@
 **Which test shows it.** `work_that_waits_for_a_strangers_quota_makes_no_overload_of_a_slow_leader`, in `sequencer/src/tests/overload.rs`.
 
 **What it cost.** Nothing.
+
+**A second reader** found no fault, by reading. The test was seen to fail with the fix taken out.

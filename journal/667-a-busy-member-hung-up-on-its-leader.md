@@ -10,3 +10,5 @@ Nine honest members were struck off. Seven of them had just hung up on a sound l
 **Which test shows it.** `a_busy_member_does_not_hang_up_on_a_leader_whose_word_it_has_yet_to_read`, in `sequencer/tests/over_tls`.
 
 **What it cost.** One system call, when a member is about to hang up.
+
+**A second reader** looked for a member that stays with a frozen replica for ever, by reading. Each look at the socket is followed by a read of it, so what was waiting counts only until it has been read. The test was seen to fail with the fix taken out.

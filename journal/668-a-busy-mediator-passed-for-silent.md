@@ -12,3 +12,5 @@ We first cut the batch into steps of 128 requests. On starved cores each step th
 In seven floods each way, side by side on starved cores, the mediator was struck off four times without the fix and never with it. Every flood that came to its end passed either way.
 
 **What it cost.** A channel for each batch that is shared. It was not measured.
+
+**A second reader** found no fault, by reading. While it waits, the mediator reads no batch and takes no preview, so the order of its decisions is as before. The test was seen to fail with the fix taken out.

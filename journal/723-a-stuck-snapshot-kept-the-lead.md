@@ -12,3 +12,5 @@ A real connection whose peer took nothing, but still pulsed, was not given up wi
 **Which tests show it.** `a_leader_steps_down_once_the_connection_on_which_its_snapshot_is_stuck_has_closed` and `a_connection_that_pulses_but_delivers_nothing_is_given_up`, in the sequencer's crate, each failed before its half of the fix. No real network was made to drop large packets.
 
 **What it cost.** If one replica of three is down, and the other follower has had no probe since a connection closed, a leader may step down once in vain during a slow snapshot.
+
+**A second reader** found no fault, by reading. Both tests were seen to fail with the fix taken out.

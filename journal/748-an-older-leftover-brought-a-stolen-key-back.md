@@ -10,3 +10,5 @@ When it is next replaced at the first, `rekey-archive` reports success, and has 
 **Which test shows it.** `nor_does_one_that_an_earlier_replacement_has_left_bring_a_stolen_key_back` in `harbourline/tests/hostile/identity.rs` failed without the fix. It has the case of bug 746 too, under both names.
 
 **What it cost.** A replacement that an earlier build has begun should be finished with that build, since this one does not look for `archive-next.key`. It leaves that file as it is.
+
+**A second reader** followed a crash after each step, and a replacement that is begun at one sequencer and repeated at another, by reading, and found no way to lose a key or bring an old one back. The test was seen to fail with the fix taken out. A sequencer that had only stalled passed for stopped, which was [874](874-a-stalled-sequencer-passed-for-stopped.md).

@@ -10,3 +10,5 @@ After a start it listed the mandate as gone without waiting for the object store
 **Which test shows it.** `nor_does_a_node_that_has_restarted_between_its_journal_and_the_upload` in `harbourline/tests/recovery/retractions.rs` failed without the fix.
 
 **What it cost.** In the first 2 s after a start, the calls of 484 can come one listing of the object store later, or at the end of those 2 s if it is away. Trades and balances do not wait.
+
+**A second reader** found no call of 484 that passes the wait after a start, by reading. The test was seen to fail with the fix taken out.

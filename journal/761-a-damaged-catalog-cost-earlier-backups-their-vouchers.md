@@ -10,3 +10,5 @@ After a rotation, in a history that was then given up, it could restore nothing,
 **Which test shows it.** `a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher` in `backup/tests/promises/main.rs` failed without the fix. It has a forgery too, which gets no voucher.
 
 **What it cost.** A label can have a name of zeros in the place of the last backup, which is new in version 4.
+
+**A second reader** checked every reader of the label, and a label that is given up twice, by reading. None takes the name of zeros for a backup, and none vouches for a backup that the store was only restored from. The test was seen to fail with the fix taken out.

@@ -9,3 +9,5 @@
 **Which test shows it.** `nor_does_one_that_is_taken_at_a_start_from_a_twins_backup` in `backup/tests/promises/keeping.rs` failed without the fix.
 
 **What it cost.** One more read for such a backup. If that catalog is damaged, or the twin has deleted it meanwhile, the new one still says zero, which holds the log and loses nothing.
+
+**A second reader** found no fault, by reading: a store needs no more of the log than the backup that it was restored from. The test was seen to fail with the fix taken out.

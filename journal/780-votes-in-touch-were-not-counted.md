@@ -12,3 +12,5 @@ and were in touch with each other, so each got to three. The object store used t
 **Which test shows it.** `four_replicas_of_five_need_no_witness_though_two_are_in_touch_and_two_are_not`, in `sequencer/src/tests/reverted.rs`, fails without the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** tried to have a pre-vote count from before the wait, a commit, a survey or a break in the contact, by reading, and could not. One that is a second on its way counts as of its arrival, as it did before, which is a case of [135](135-a-snapshot-that-no-witness-contradicts.md). The test was seen to fail with the fix taken out.

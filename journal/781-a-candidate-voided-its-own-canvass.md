@@ -12,3 +12,5 @@ started the questions, and the last one, a moment later, started a canvass under
 **Which test shows it.** `four_replicas_of_five_that_are_far_apart_elect_a_leader_after_a_clock_has_jumped`, in `sequencer/src/tests/reverted.rs`, fails without the fix. Its case still halted with the fix of [780](780-votes-in-touch-were-not-counted.md) alone.
 
 **What it cost.** If an election that was vouched for fails, and the next is not vouched for, all replicas are asked up to a second later.
+
+**A second reader** found no fault, by reading. The second begins again only when an election has been vouched for, so one that is not still comes to ask all replicas. The test was seen to fail with the fix taken out.

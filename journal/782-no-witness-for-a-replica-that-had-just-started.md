@@ -12,3 +12,5 @@ The two said that they waited for every participant's nodes.
 **Which test shows it.** `two_replicas_that_have_just_started_hear_the_participants_after_a_clock_has_jumped`, in `sequencer/src/tests/reverted.rs`, fails without the fix. It also checks that the two wait while a participant is away.
 
 **What it cost.** A candidate that waits goes through the stamps of its unapplied entries in each turn.
+
+**A second reader** found no fault, by reading. An entry that is never committed can add members that must vouch, and takes none away. The test was seen to fail with the fix taken out.

@@ -136,6 +136,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 871: [`--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
 - 872: [a command whose reader had gone exited with 0](872-a-closed-pipe-meant-success.md)
 - 873: [a command that had made up its id invited a second payment](873-advice-that-would-pay-twice.md)
+- 875: [keys that were in force already were reported as new](875-old-keys-were-reported-as-new.md)
+- 876: [`resume-log` blamed the disks of a ledger that was running](876-resume-log-blamed-sound-disks.md)
 - 205: [an issuer's read at a reported offset missed a commit before it](205-a-read-missed-a-commit.md)
 - 206: [a read of a receipt condemned a sound store](206-a-receipt-condemned-a-sound-store.md)
 - 207: [the receipt of a commit that was given up still verified](207-a-receipt-of-a-commit-that-was-given-up.md)

@@ -50,6 +50,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const READING_PATIENCE: Duration = Duration::from_secs(5);
 /// For the archive to take a change. Governance must work while the object store is away.
 const ARCHIVING_PATIENCE: Duration = Duration::from_secs(3);
+/// A replacement that was cut short is repeated with the same file, so an old file cannot be refused.
+const NOT_NEW: &str = "the file's keys were in force before this command, so whoever had them still \
+    has them. If you are not repeating a command that was cut short, have `new-keys` make others.";
 
 /// One governor, connected to the log.
 pub struct Governance {

@@ -1,7 +1,7 @@
 //! The governors' orders, which go straight to the sequencer's replicas, because the log may be halted.
 //! The replicas decide everything. This only repeats an order until it has taken effect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -217,7 +217,7 @@ async fn resume_log(
     let count = replicas.count;
     let (deadline, request) = (Instant::now() + PATIENCE, Request::Resume { lost_after });
     let (mut replica, mut begun_at, mut not_halted) = (0, None, 0);
-    let mut obstacles = BTreeMap::new();
+    let (mut obstacles, mut going_on) = (BTreeMap::new(), BTreeSet::new());
     loop {
         let (asked, reply) = (replica, replicas.ask(replica, &request, approval).await);
         let obstacle = match reply {
@@ -234,6 +234,8 @@ async fn resume_log(
                 return Err(not_approved(threshold, None));
             }
             Some(Reply::Resumption(Resumption::NotHalted | Resumption::NotResumed)) => {
+                obstacles.remove(&asked);
+                going_on.insert(asked);
                 (replica, not_halted) = ((replica + 1) % count, not_halted + 1);
                 if not_halted == count {
                     let message = match begun_at {
@@ -283,7 +285,10 @@ async fn resume_log(
             let waits = obstacles
                 .iter()
                 .map(|(it, what)| format!("sequencer-{it} is waiting for {what}. "));
-            let message = String::from_iter(waits)
+            let going_on = going_on
+                .iter()
+                .map(|it| format!("sequencer-{it} has said that the log is not halted. "));
+            let message = String::from_iter(going_on.chain(waits))
                 + "Every sequencer that is not retired must be running, if only on an empty disk. \
                    Then give the same command again.";
             return Err(ClusterError::new("NOT_READY", message).retryable());

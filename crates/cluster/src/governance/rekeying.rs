@@ -12,7 +12,7 @@ use shell::secret::Secret;
 use shell::tls::{Tls, pinned_in};
 use shell::{Authority, DataDir, Identity, TlsFiles, TlsKey, TlsPublicKey};
 
-use super::{Credentials, sequencer_addresses};
+use super::{Credentials, NOT_NEW, sequencer_addresses};
 use crate::files::{self, Readers};
 use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
@@ -58,13 +58,13 @@ impl SequencerKey {
 }
 
 /// Without a `key` it makes one, which it can only in a cluster on one machine. It rewrites every copy of the
-/// pins that is at hand, and returns the paths of the replica's certificate and of the pins.
+/// pins that is at hand, and returns the paths of the replica's certificate and of the pins, and any warning.
 pub async fn rekey_sequencer(
     cluster: &Cluster,
     folder: &Path,
     name: &str,
     key: Option<SequencerKey>,
-) -> Result<[PathBuf; 2], ClusterError> {
+) -> Result<([PathBuf; 2], Option<&'static str>), ClusterError> {
     let credentials = Credentials::load(cluster, folder)?;
     let node = cluster.node(name)?;
     if node.role != Role::Sequencer {
@@ -100,6 +100,8 @@ pub async fn rekey_sequencer(
             "{name} makes its own key, with `harbourline new-keys`. Give what that prints for it."
         )));
     };
+    let was_pinned =
+        pinned_in(&files.authority, Identity::Sequencer(key.replica))? == Some(key.key.pin());
     let certificate = authority.certify(Identity::Sequencer(key.replica), &key.key)?;
     authority.pin_sequencer(&certificate);
 
@@ -109,7 +111,7 @@ pub async fn rekey_sequencer(
     for file in copies {
         files::replace(&file, &authority.certificate(), Readers::Anyone)?;
     }
-    Ok([keys.join("node.pem"), records.join(PINS)])
+    Ok(([keys.join("node.pem"), records.join(PINS)], was_pinned.then_some(NOT_NEW)))
 }
 
 /// Everybody is about to be given the records' pin for this other replica too. Records that have missed a

@@ -15,7 +15,7 @@ use shell::Fingerprint;
 use shell::secret::Secret;
 use stream::{MAX_PASSES, MemberId};
 
-use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
+use super::{Approve, Governance, Made, Motion, NOT_NEW, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
 use crate::processes::POLL_INTERVAL;
 use crate::token::{renew_profiles, write_api_authority};
@@ -239,6 +239,7 @@ impl Governance {
         name: &str,
         approve: Approve<'_>,
     ) -> Result<Made, ClusterError> {
+        let is_repeated = self.governor.draft(change)?.is_none();
         let made = self.make(change, approve).await?;
         let member = self.governor.registry().roster.named(name).expect("its keys were rotated");
         let announced = self.governor.registry().roster.keys(member).expect("it is a member");
@@ -251,8 +252,10 @@ impl Governance {
             )
         });
         Ok(Made {
-            warning: warning
+            warning: is_repeated
+                .then(|| NOT_NEW.to_owned())
                 .into_iter()
+                .chain(warning)
                 .chain(made.warning)
                 .reduce(|one, other| format!("{one} Also, {other}")),
             ..made

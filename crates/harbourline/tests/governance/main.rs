@@ -21,7 +21,7 @@ use cluster::{Consortium, LocalParticipant, Role};
 use ledger::{Code, Offset, Outcome, TradeState};
 use market::{Market, outcome};
 use support::trading::{balance, fund, leg, party, trade, trust};
-use support::{TestCluster, connect, failure, success};
+use support::{TestCluster, connect, failure, harbourline, success};
 
 const CHANGES: [&str; 6] = [
     "admit bank-d --parties bank-d",
@@ -87,7 +87,7 @@ async fn a_node_that_lags_does_not_deny_a_name_that_governance_has_added() {
 
         test.nodes.pause("bank-a").unwrap();
         let add = ["govern", "add-instrument", &name, "--kind", "cash", "--issuer", "bank-c"];
-        success(support::harbourline().args(add).arg("--dir").arg(test.dir()));
+        success(harbourline().args(add).arg("--dir").arg(test.dir()));
         let (read, sealed, ()) =
             tokio::join!(client.balances(&holdings), client.seal(&payment, Offset::MAX), async {
                 tokio::time::sleep(Duration::from_millis(50)).await;
@@ -137,7 +137,7 @@ async fn a_sequencer_whose_site_is_gone_is_moved_though_the_log_is_halted_withou
     impl Drop for Down {
         fn drop(&mut self) {
             self.0.nodes.kill_all();
-            let _ = support::harbourline().args(["down", "--dir"]).arg(self.0.dir()).output();
+            let _ = harbourline().args(["down", "--dir"]).arg(self.0.dir()).output();
         }
     }
     let test = &Down(TestCluster::start().await).0;
@@ -161,7 +161,7 @@ async fn a_sequencer_whose_site_is_gone_is_moved_though_the_log_is_halted_withou
         cluster.node("sequencer-0").unwrap().address.as_ref().unwrap().parse().unwrap();
     let new = SocketAddr::new(old.ip(), old.port() + 1000).to_string();
     let words = ["govern", "move-sequencer", "sequencer-0", &new, "--dir"];
-    let made = success(support::harbourline().args(words).arg(test.dir()));
+    let made = success(harbourline().args(words).arg(test.dir()));
     let recorded = cluster::Cluster::load(test.dir()).unwrap();
     assert_eq!(recorded.node("sequencer-0").unwrap().address, Some(new));
     let at = Offset(made["offset"].as_u64().unwrap());
@@ -190,9 +190,7 @@ async fn a_trade_times_out_by_the_new_timeout() {
     let test = TestCluster::start().await;
     fund(test.cluster(), "bank-a", "EUR", 100).await;
     trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
-    success(
-        support::harbourline().args(["govern", "set-timeout", "700ms", "--dir"]).arg(test.dir()),
-    );
+    success(harbourline().args(["govern", "set-timeout", "700ms", "--dir"]).arg(test.dir()));
     let payer = connect(test.cluster(), "bank-a").await;
     let timed_out =
         support::eventually("a trade is sent before the silence is noticed", async || {
@@ -242,7 +240,7 @@ async fn an_id_from_an_alarm_is_not_taken_for_another_members_name() {
     let consortium = Consortium::local(3, participants, Vec::new()).unwrap();
     let test = TestCluster::start_with(&consortium).await;
     let govern = |words: &str| {
-        let mut command = support::harbourline();
+        let mut command = harbourline();
         command.arg("govern").args(words.split(' ')).env("HARBOURLINE_DIR", test.dir());
         command
     };
@@ -268,4 +266,39 @@ async fn an_id_from_an_alarm_is_not_taken_for_another_members_name() {
             "{review}"
         );
     }
+}
+
+/// Bug 875. The file of the last replacement is given again, as it may be by mistake after a theft.
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_were_in_force_already_are_not_passed_off_as_new() {
+    let test = TestCluster::start().await;
+    for (node, words) in [
+        ("mediator-0", "rotate-keys mediator --trust-file"),
+        ("sequencer-1", "rekey-sequencer sequencer-1"),
+    ] {
+        let file = test.dir().join("new.keys");
+        let made = success(harbourline().arg("new-keys").arg(test.cluster().node_file(node)));
+        fs::write(&file, made["file"].as_str().unwrap()).unwrap();
+        let warns = || {
+            let mut command = harbourline();
+            command.arg("govern").args(words.split(' ')).arg("--to").arg(&file);
+            let made = success(command.env("HARBOURLINE_DIR", test.dir()));
+            made["warning"].to_string().contains("before this command")
+        };
+        assert_eq!([warns(), warns()], [false, true], "{words}");
+    }
+}
+
+/// Bug 876.
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_log_says_that_the_log_goes_on_though_one_sequencer_is_down() {
+    let test = TestCluster::start().await;
+    let statuses = cluster::status(test.cluster()).await.unwrap();
+    let leads = |it: &cluster::NodeStatus| it.health.as_ref().is_some_and(|it| it.leader);
+    let follower = statuses.iter().find(|it| it.node.role == Role::Sequencer && !leads(it));
+    test.nodes.kill(&follower.unwrap().node.name).unwrap();
+    let (code, why) =
+        failure(harbourline().args(["govern", "resume-log", "--dir"]).arg(test.dir()));
+    assert_eq!(code, "NOT_READY");
+    assert!(why.contains("has said that the log is not halted"), "{why}");
 }

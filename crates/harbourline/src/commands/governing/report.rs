@@ -66,17 +66,18 @@ pub fn relocation(node: &str, bundle: &Path, output: Output) -> Result<ExitCode,
 
 pub fn rekeying(
     node: &str,
-    [certificate, pins]: [std::path::PathBuf; 2],
+    ([certificate, pins], warning): ([std::path::PathBuf; 2], Option<&str>),
     output: Output,
 ) -> Result<ExitCode, Failure> {
-    let text = format!(
+    let mut text = format!(
         "{node} has a new certificate, {}. Its old key counts at no node that has {}.\n\
          On other machines, put the first in that replica's keys folder, and the second in every node's and every governor's.\n\
          A node ends its connections with the old key within a second of that. Then restart {node}.",
         certificate.display(),
         pins.display()
     );
-    output.print(text, json!({ "certificate": certificate, "pins": pins }))?;
+    text.extend(warning.map(|it| format!("\nWarning: {it}")));
+    output.print(text, json!({ "certificate": certificate, "pins": pins, "warning": warning }))?;
     Ok(ExitCode::SUCCESS)
 }
 
