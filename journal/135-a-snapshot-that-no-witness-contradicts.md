@@ -1,6 +1,6 @@
 # Bug 135: a snapshot loses a commit that no witness in reach knows of (open in part)
 
-These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. For the rest, no fix is possible that keeps the promised availability.
+These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. A pause counts as such a sign, at a cost in availability. Where nothing shows, any fix would let the death of a leader halt the ledger.
 
 **How it showed.** On the cores. One follower misses a commit, which one member reads. The leader and that member go away, and the other follower is put back to a snapshot of its memory. The two followers went on without the commit in two cases:
 
@@ -24,31 +24,41 @@ No real machine was put back, and a plain file stood in for the device.
 
 **What it cost.** The halt that 134 describes, and one system call in each turn where there is such a device. A machine that is restored without having run on meanwhile also goes through the restart rule, which needs every other replica.
 
+## A snapshot that looks like a pause
+
+**How it showed.** Call the replicas L, V and B. V's snapshot is taken at *t*, and B hears nothing from then until *u*. L and V commit an entry, which only a member M reads, and the store takes no note after *t*. At *u*, L and M go down,
+and V is put back with clocks that both go on to *u*. The store's note vouched for V and B, and they went on without the commit.
+
+**What caused it.** V and B see exactly what they would if V had merely been paused from *t* to *u*, and the ledger promised to go on after that if the store had a recent note. That promise is now given up for safety.
+
+**How it was fixed.** In every such run, V finds a gap between two of its own turns. A replica that finds one of 0.6 s counts as having lost time until it has every commit again, so the store does not vouch for an election in which it votes
+(`replica.rs`). To let the store vouch for no election at all would have been one line, but a cut or a slow link would then have halted the ledger too.
+A voter that is no longer heard is no longer held against the store.
+A second thread in the shell (`node/watchdog.rs`) covers the gap if the process has run meanwhile, so a long turn or a write to the log file that blocks is no pause.
+
+**Which tests show it.** `a_snapshot_that_looks_like_a_pause_loses_no_commit_that_the_store_has_missed` and `no_note_vouches_for_a_replica_that_has_been_paused` fail without the fix.
+`two_replicas_of_which_one_was_paused_go_on_once_every_participant_or_the_third_answers` shows the cost and its bounds.
+
+**What it cost.** Three faults together halt ordering: the replicas are down to a bare majority, one of those is paused for 0.6 s and has not caught up with a leader since, and some participant's node is away. The candidate names that participant,
+and ordering goes on by itself when it or another replica is back. The storm `a_majority_goes_on_whenever_the_others_die` has all three faults, and demanded that ordering go on. Six of its 30 seeds now halt.
+It now demands that such a halt follow a real pause, and end when the participant returns. Each sequencer also has one more thread, which wakes twenty times a second.
+
+Two more cases that had been found by reading are [820](820-a-snapshot-from-the-restart-rule.md) and [821](821-all-put-back-by-a-moment.md).
+
 ## Why the rest cannot be fixed
 
-A replica's acts are a function of its memory and disk, its random numbers, its readings of its clocks and of the generation, and the messages that reach it. Call the replicas L, V and B, and take a machine for V that shows no generation.
-For each case there is a run S with a snapshot and a run P without one. They are the same up to a moment *t*, at which V's snapshot is taken.
+A replica's acts are a function of its memory and disk, its random numbers, its readings of its clocks and of the generation, and the messages that reach it. Take a machine for V that shows no generation, and call the run above S.
+But let V's clocks both go back to *t*, and B's have stood still since *t*. In a run P without a snapshot, L and M go down at *t*, and nothing else happens. The store and the other members are slow to answer.
+The same holds, with messages that are a little late, if the clocks have run and *u* is less than 0.6 s after *t*.
 
-In S, B hears nothing from *t* to *u*. L and V commit an entry, which only a member M reads. The store takes no note after *t*. At *u*, L and M go down, and V is put back to *t*.
+V and B then have the same memory, disks and clocks in S as in P. Whatever could tell them of the entry is down, or is not heard before they act. By induction over their steps, the two act alike in S and in P.
+P is the death of a leader while one member is away. So in P the two commit something new after a finite time, without L or M. They do the same in S, where that takes the place of a commit.
+The argument is the same if several machines are put back together ([640](640-all-machines-run-on-from-snapshots.md)).
 
-1. **V's clocks both go on to *u*.** In P, B hears nothing from *t* to *u*, and V's process is paused for that time, so nothing is committed. The store takes no note after *t*. At *u*, L and M go down, and V wakes.
-2. **V's clocks both go back to *t*, and B's have stood still since *t*.** In P, L and M go down at *t*, and nothing else happens. The store and the other members are slow to answer. The same holds, with messages that are
-   a little late, if B's clocks have run and *u* is just after *t*.
-
-In each pair, V and B then have the same memory, disks and clocks in S as in P. Whatever could tell them of the entry is down, or is not heard before they act. By induction over their steps, the two act alike in S and in P.
-P has only pauses, delays, the death of one replica and that of one member, and the ledger promises to go on after those: in case 1 if the store has a recent note, and in case 2 with no witness at all.
-So in P the two commit something new after a finite time, without L or M. They do the same in S, where that takes the place of a commit. The argument is the same if several machines are put back together ([640](640-all-machines-run-on-from-snapshots.md)).
-
-So any fix would have to break the promise for P. For case 1, a pause of one sequencer would halt the ledger whenever another is down and any one of the participants' nodes is too. For case 2, so would every death of a leader, or else each commit would have to wait
+So with any fix, every death of a leader would halt the ledger while a participant's node is away. Or else each commit would have to wait
 for a write outside the sequencers' machines, and the ledger promises to outlive the object store. Waiting a bounded time for witnesses in every failover would slow each one, and S would only need them to be slower.
+A shorter limit than 0.6 s would narrow S, but a busy machine holds a process up for a tenth of a second as a matter of course, and the death of a leader must not halt the ledger then.
 The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the commit.
 
-`a_snapshot_that_looks_like_a_pause_loses_no_commit_that_the_store_has_missed` and `a_snapshot_that_no_clock_shows_loses_no_commit` are the two runs S, and are expected to fail.
+`a_snapshot_that_no_clock_shows_loses_no_commit` is the run S, and is expected to fail.
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.
-
-**A second reading** found no gap in the induction. But the proof shows only that a fix must give up availability which these documents promise.
-Case 1 can be closed by one line, by which the store never vouches for an election (`is_store_enough`, in `replica/candidacy.rs`). That was tried, and the first of the two runs S then loses nothing.
-Three tests of going on then fail, since a pause or a slow link halts two replicas of three while any participant's node is away. So it was not kept. It does nothing for case 2.
-
-By reading, two more cases fall under this bug although a clock shows them. A peer's step is ignored during the restart rule, so a snapshot from the middle of its second round may pass for a pause. Fifteen such snapshots lost nothing.
-And if all machines are put back by less than a second, no witness is asked, as [640](640-all-machines-run-on-from-snapshots.md) goes by a gap of a second. That was not run.

@@ -90,7 +90,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
 - 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)
-- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open where no fix is possible)
+- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open where no clock shows it)
 - 136: [one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
 - 137: [a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
 - 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
@@ -356,6 +356,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 780: [four replicas of five waited for a witness](780-votes-in-touch-were-not-counted.md)
 - 781: [a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
 - 782: [nobody could vouch for two replicas that had just started](782-no-witness-for-a-replica-that-had-just-started.md)
+- 820: [a snapshot from the middle of the restart rule went on from old answers](820-a-snapshot-from-the-restart-rule.md)
+- 821: [sequencers that were all put back by under a second asked no witness](821-all-put-back-by-a-moment.md)
 - 620: [an object store that was swapped in the middle of an order stopped the archive](620-a-swapped-store-stops-the-archive.md)
 - 621: [a fork with a slow clock undid revocations](621-a-fork-with-a-slow-clock-undid-revocations.md)
 - 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)

@@ -124,28 +124,6 @@ def each_witness_ends_the_wait():
 
 
 @scenario
-def two_that_lost_touch_are_vouched_for():
-    """NO_LEADER"""
-    c, cash, a = funded(SMALL)
-    for remedy in "the store", "the participant", "the sequencer", "an empty disk":
-        gone = leader(c)
-        others = [node for node in SEQUENCERS if node != gone]
-        time.sleep(3), take_store_away(c), c.kill("bank-b")
-        c.send_signal(signal.SIGSTOP, *others), c.kill(gone), time.sleep(2), c.send_signal(signal.SIGCONT, *others)
-        waits_for(c, others, "another replica or a witness"), status_says(c, "NO_LEADER")
-        if remedy == "the store":
-            put_store_back(c)
-        elif remedy == "the participant":
-            c.start("bank-b")
-        else:
-            remedy == "an empty disk" and c.wipe(gone), c.start(gone)
-        must(until(lambda: all(c.health(node)["ready"] for node in others), 30), "after", remedy, unready(c))
-        remedy == "the store" or put_store_back(c)
-        c.start(*[node for node in c.nodes if node not in c.processes]), goes_on(c, remedy)
-    return "the store, the participant, the sequencer and its replacement each ended the wait"
-
-
-@scenario
 def clocks_confirm_lost_time():
     """NO_LEADER, N1. It needs a C compiler."""
     c, cash, a = funded()

@@ -80,6 +80,34 @@ def alarmed(c, code):
 
 
 @scenario
+def two_that_lost_touch_are_vouched_for():
+    """NO_LEADER"""
+    c, cash, a = funded(SMALL)
+    link = Link(c)
+    for node in SEQUENCERS:
+        link.carry(node, *(it for it in SEQUENCERS if it != node)), restart(c, node)
+    for remedy in "the store", "the participant", "the sequencer", "an empty disk":
+        gone = leader(c)
+        others = [node for node in SEQUENCERS if node != gone]
+        time.sleep(3), take_store_away(c), c.kill("bank-b")
+        if remedy == "the store":
+            link.cut(SEQUENCERS, ["in", "out"]), c.kill(gone), time.sleep(2), link.cut([], [])
+        else:
+            c.send_signal(signal.SIGSTOP, *others), c.kill(gone), time.sleep(2), c.send_signal(signal.SIGCONT, *others)
+        waits_for(c, others, "another replica or a witness"), status_says(c, "NO_LEADER")
+        if remedy == "the store":
+            put_store_back(c)
+        elif remedy == "the participant":
+            put_store_back(c), time.sleep(5), waits_for(c, others, "it was paused"), c.start("bank-b")
+        else:
+            remedy == "an empty disk" and c.wipe(gone), c.start(gone)
+        must(until(lambda: all(c.health(node)["ready"] for node in others), 30), "after", remedy, unready(c))
+        remedy in ("the store", "the participant") or put_store_back(c)
+        c.start(*[node for node in c.nodes if node not in c.processes]), goes_on(c, remedy)
+    return "the store ended the wait after a cut, and the participant, the sequencer and its replacement each did after a pause"
+
+
+@scenario
 def a_cut_off_member_is_let_back_in():
     """MEMBER_SILENT, NODE_DOWN, F3"""
     c, cash, a = funded()

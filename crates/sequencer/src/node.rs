@@ -11,6 +11,7 @@ mod metrics;
 mod peers;
 mod pool;
 mod storage;
+mod watchdog;
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant, SystemTime};
@@ -30,6 +31,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
+use watchdog::Watchdog;
 
 use crate::archive::Key;
 use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
@@ -94,9 +96,11 @@ pub async fn run(
         inputs.clone(),
         member_inputs,
     ));
+    let started = Instant::now();
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
-        started: Instant::now(),
+        started,
+        watchdog: Watchdog::start(started)?,
         generation,
         members: HashMap::new(),
         peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
@@ -131,6 +135,7 @@ fn cannot_start_thread(error: std::io::Error) -> NodeError {
 struct Node {
     replica: Replica,
     started: Instant,
+    watchdog: Watchdog,
     generation: Option<Generation>,
     members: HashMap<ConnectionId, ToMember>,
     peers: Peers,
@@ -171,6 +176,7 @@ impl Node {
             outside
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
             let (now, has_heard_members) = (self.now(), !outside.is_empty());
+            self.replica.note_running(self.watchdog.begin_turn(now.monotonic));
             // After the inputs have been taken, so that a turn in which a snapshot is restored can
             // only repeat what the original did with them.
             if self.generation.as_mut().is_some_and(Generation::has_changed) {

@@ -26,7 +26,7 @@ use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
 /// Longer than a failover.
-const LAPSES_AFTER: Duration = Duration::from_millis(600);
+pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -63,7 +63,7 @@ pub struct Contact {
     heard_at: Duration,
     /// The last time at which it is known to have had every commit.
     complete_at: Option<Duration>,
-    /// Its monotonic clock has missed some time since it last had every commit.
+    /// It has been paused, or its monotonic clock has missed some time, since it last had every commit.
     has_lost_time: bool,
     /// When it found that out as the leader, until every follower has agreed with its log since.
     unconfirmed_since: Option<Duration>,
@@ -216,6 +216,18 @@ impl Consensus {
                 self.step_down();
             }
         }
+    }
+
+    /// Its process has not run for [`LAPSES_AFTER`], as it seems to a machine that is put back with clocks that
+    /// have gone on. All that it has timed has lapsed by itself.
+    pub fn note_pause(&mut self) {
+        self.contact.has_lost_time = true;
+    }
+
+    /// A peer's clock has jumped during the restart rule. Either the earlier messages were late, or the answers
+    /// so far are from before a snapshot.
+    pub fn ask_afresh(&mut self) {
+        self.restart.suspend();
     }
 
     /// Whether a leader may stamp, as far as [lost time](Self::note_lost_time) goes.

@@ -9,10 +9,11 @@
 //! witness that vouches as it would in an [audit](super::audit). And a replica does not campaign while its log
 //! ends before an offset that a witness has shown to be committed, until every replica has answered.
 //!
-//! The store's last note may be some seconds old, so the store does not vouch if the clocks of one of the
-//! voters have lost time, which is what a machine that was put back usually finds.
+//! The store's last note may be some seconds old, so the store does not vouch if one of the voters has lost
+//! time: its clocks have jumped, or it has been paused. A machine that was put back finds one or the other,
+//! unless all clocks have gone back with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stream::{Class, Policy, Timestamp};
@@ -44,8 +45,8 @@ pub struct Candidacy {
     waiting_since: Option<Duration>,
     /// The same, but since it last let any through.
     unvouched_since: Option<Duration>,
-    /// It or one of the voters for which it has waited since then has lost time.
-    has_lost_time: bool,
+    /// The voters that have said since then that they have lost time, for as long as they are heard.
+    lost_time: BTreeSet<u8>,
 }
 
 impl Candidacy {
@@ -67,6 +68,10 @@ impl Replica {
     fn is_short(&self) -> bool {
         let end = self.consensus.last_stamp().position.offset;
         self.candidacy.witnessed > end.max(self.candidacy.surveyed_through)
+    }
+
+    fn has_any_voter_lost_time(&self) -> bool {
+        self.consensus.has_lost_time() || !self.candidacy.lost_time.is_empty()
     }
 
     pub(super) fn on_pre_vote(&mut self, now: Now, from: u8, message: PeerMessage) {
@@ -92,11 +97,10 @@ impl Replica {
             self.candidacy.unvouched_since = None;
             self.candidacy.shown = Shown::default();
             self.candidacy.held.clear();
-            self.candidacy.has_lost_time = false;
+            self.candidacy.lost_time.clear();
             self.audit.look_afresh(now.monotonic);
         }
-        self.candidacy.has_lost_time |=
-            self.consensus.has_lost_time() || message.has_voter_lost_time();
+        self.candidacy.lost_time.extend(message.has_voter_lost_time().then_some(from));
         self.candidacy.held.insert(from, (message, now.monotonic));
     }
 
@@ -117,11 +121,11 @@ impl Replica {
             }
         }
         let Some(since) = candidacy.waiting_since else { return };
+        let is_heard = |from: u8| self.consensus.have_heard_each_other(now.monotonic, from, since);
         let counts = |from: u8, at: Duration| {
-            since <= at
-                && now.monotonic < at + WORD_LASTS
-                && self.consensus.have_heard_each_other(now.monotonic, from, since)
+            since <= at && now.monotonic < at + WORD_LASTS && is_heard(from)
         };
+        candidacy.lost_time.retain(|from| is_heard(*from));
         candidacy.held.retain(|from, (_, at)| counts(*from, *at));
         candidacy.voted_at.retain(|from, at| counts(*from, *at));
         let found = self.audit.archive_end().into_iter().flatten();
@@ -135,7 +139,7 @@ impl Replica {
         let unvouched_since = *candidacy.unvouched_since.get_or_insert(now.monotonic);
         let (policy, voters) = (self.latest_policy(), 1 + self.candidacy.voted_at.len());
         let has_members = !policy.terms.is_empty();
-        let is_store_enough = !self.candidacy.has_lost_time || !has_members;
+        let is_store_enough = !self.has_any_voter_lost_time() || !has_members;
         // More than one machine may have been put back, so the store is given a moment to object.
         let has_waited = now.monotonic >= since + WAIT_FOR_MEMBERS;
         let has_looked = has_waited || self.audit.archive_end().is_some();
@@ -173,11 +177,14 @@ impl Replica {
         let candidacy = &self.candidacy;
         let is_stuck =
             candidacy.waiting_since.is_some_and(|since| now >= since + 2 * ASK_ALL_AFTER);
-        let cause = match candidacy.has_lost_time {
-            true => "a voter's clocks have jumped, as after a snapshot:",
+        let cause = match self.has_any_voter_lost_time() {
+            true => "a voter's clocks have jumped or it was paused, as after a snapshot:",
             false => "a voter has been out of touch: the object store with a recent note, or",
         };
-        (is_stuck && self.consensus.is_leaderless())
-            .then(|| format!("another replica or a witness, as {cause} every participant's nodes"))
+        (is_stuck && self.consensus.is_leaderless()).then(|| {
+            let silent = Vec::from_iter(candidacy.shown.silent(&self.latest_policy()));
+            let silent = super::list(&silent).unwrap_or_else(|| "every participant".to_owned());
+            format!("another replica or a witness, as {cause} every node of {silent}")
+        })
     }
 }

@@ -27,7 +27,7 @@ const USUAL_DELAY: Duration = Duration::from_millis(100);
 const SET_BACK_AFTER: Duration = Duration::from_millis(500);
 const SET_BACK_MESSAGES: u32 = 5;
 /// A machine's two clocks are steered together, so they part only when the wall clock is set.
-const LEAST_OWN_STEP: Duration = Duration::from_millis(50);
+pub const LEAST_OWN_STEP: Duration = Duration::from_millis(50);
 /// Even the promptest message has been on its way for a while.
 const LEAST_PEER_STEP: Duration = Duration::from_millis(300);
 /// Faster than clocks drift apart.

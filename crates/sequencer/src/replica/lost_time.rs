@@ -15,7 +15,7 @@ use std::time::Duration;
 use stream::Timestamp;
 
 use super::Replica;
-use super::clock::{FAR_APART, LATELY};
+use super::clock::{FAR_APART, LATELY, LEAST_OWN_STEP};
 use super::clock_witnesses::{Testimony, WAIT_FOR_OTHERS};
 use crate::Now;
 
@@ -53,8 +53,9 @@ impl Replica {
         let Some(counted) = self.clock.counted(now) else { return true };
         let (lost, walls) = (&mut self.lost_time, self.clock.walls_heard_lately(now));
         let count = usize::from(self.consensus.seat().replica_count);
-        let ahead = walls.iter().filter(|wall| wall.since(counted) > LEAST_GAP).count();
-        if 2 * ahead > count && lost.is_unaudited {
+        let ahead_by = |gap| walls.iter().filter(|wall| wall.since(counted) > gap).count();
+        let ahead = ahead_by(LEAST_GAP);
+        if lost.is_unaudited && 2 * ahead_by(LEAST_OWN_STEP) > count {
             self.audit.begin_hearing(now.monotonic, false);
             self.leader.take().into_iter().for_each(|it| it.resign(None, &mut self.connections));
             return false;
