@@ -364,4 +364,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 625: [a second start overwrote a disk that had been turned away](625-a-second-start-overwrote-the-last-witness.md)
 - 626: [after a fork with a slow clock, a lost offset is not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
 - 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
-- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
+- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md) (open where it cannot be told from a deposed leader's)

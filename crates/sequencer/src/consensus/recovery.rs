@@ -28,6 +28,7 @@ use super::survey::{Loss, Report, Survey, Unproven};
 use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Resumed, Stamp};
 use crate::lineage::{self, Placement};
+use crate::replica::MAX_ENTRIES_IN_FLIGHT;
 use crate::{Now, Output, TICK, Write};
 
 /// In a peer's silence. One that has halted asks three times as often.
@@ -300,18 +301,28 @@ impl Consensus {
         self.abandoned_after = is_abandoned.then_some(resumed.lost_after);
     }
 
-    /// Whether a leader's `call` shows that its log lacks an entry which this disk has marked as committed, and
+    /// Whether a leader's `call` shows that its log lacks an entry which this disk knows to be committed, and
     /// which no order has given up. Old disks have then gone on unnoticed, and this one may be the only evidence.
     pub(super) fn is_last_witness_against(&self, call: &Call) -> bool {
-        let mark = self.marks_at_start.of(self.seat.replica);
-        let (found, stamp) = self.stamped_at(mark.index);
-        if self.doubt.is_confirmed()
-            || self.marks.is_void(mark)
-            || found < mark
-            || self.last_stamp().resumed.at < self.resumed_at()
-        {
+        if self.doubt.is_confirmed() || self.last_stamp().resumed.at < self.resumed_at() {
             return false;
         }
+        let marks = [self.marks_at_start.of(self.seat.replica), self.last_known_from_log()];
+        marks.into_iter().any(|mark| !self.marks.is_void(mark) && self.rules_out(call, mark))
+    }
+
+    /// The last entry that its log alone shows to be committed. A leader begins its epoch only once all before is,
+    /// and then has only so many entries in flight.
+    fn last_known_from_log(&self) -> LogId {
+        let (last, Stamp { epoch_count, .. }) = self.stamped_at(u64::MAX);
+        let in_flight = self.node.store().entries.iter().rev().filter(|it| it.id <= last);
+        let in_flight = in_flight
+            .take(MAX_ENTRIES_IN_FLIGHT)
+            .take_while(|entry| entry.stamp().is_some_and(|it| it.epoch_count == epoch_count));
+        self.stamped_at(last.index - in_flight.count() as u64).0
+    }
+
+    fn rules_out(&self, call: &Call, mark: LogId) -> bool {
         // Terms never fall within a log.
         let excludes_it = |id: LogId| id.index <= mark.index && id.term > mark.term;
         match call {
@@ -320,11 +331,30 @@ impl Consensus {
             }
             Call::Snapshot(base) => {
                 let head = &base.checkpoint.stamp;
-                let placement = lineage::place(&base.epochs, head, stamp.position);
+                let placement =
+                    lineage::place(&base.epochs, head, self.stamped_at(mark.index).1.position);
                 matches!(placement, Placement::Missing { after } if after < head.position.offset)
             }
             _ => false,
         }
+    }
+
+    /// The submissions at the end of its log that this write will destroy, unless it has caught up since its start.
+    /// They look like a deposed leader's, but may be the last copy of commits that old disks have gone on without.
+    pub(super) fn overwritten_by(&self, snapshot: Option<&Base>, entries: &[Entry]) -> Vec<Entry> {
+        if self.doubt.is_confirmed() {
+            return Vec::new();
+        }
+        let is_lost = |entry: &&Entry| match snapshot {
+            Some(Base { epochs, checkpoint, .. }) => entry.stamp().is_some_and(|it| {
+                lineage::place(epochs, &checkpoint.stamp, it.position) != Placement::OnLog
+            }),
+            None => entries.first().is_some_and(|first| first.id.index <= entry.id.index),
+        };
+        let log = self.node.store();
+        let known = self.last_known_from_log().index - log.base.index;
+        let tail = log.entries.range(known as usize..).filter(is_lost);
+        tail.filter(|entry| entry.records().is_some_and(|it| !it.is_empty())).cloned().collect()
     }
 
     /// The disk has lost its marks if it was taken for an old one. It gets them back before the replica

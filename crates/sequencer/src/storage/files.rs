@@ -26,6 +26,8 @@ pub const REPLAY: &str = "replay";
 pub const RETIRED: &str = "retired";
 pub const SPARE: &str = "spare";
 pub const RESERVE: &str = "reserve";
+/// Followed by the offset of the first entry in the file.
+pub const OVERWRITTEN: &str = "overwritten-";
 /// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
 const READ_ATTEMPTS: usize = 3;

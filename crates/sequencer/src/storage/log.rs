@@ -18,8 +18,8 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, REPLAY, RETIRED, SPARE, STARTS, SegmentFile, TERM,
-    segment_name,
+    self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, SPARE, STARTS,
+    SegmentFile, TERM, segment_name,
 };
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
@@ -33,6 +33,8 @@ use crate::{Seat, checked};
 const MAX_MARKS: usize = 1024;
 /// Marks come ten times a second at most, so this costs at most one write in ten a second sync.
 const MARKS_PER_SYNC: usize = 10;
+/// Each holds no more than a leader has in flight.
+const MAX_OVERWRITTEN_FILES: usize = 8;
 
 /// Changes to make durable. They must be made in order, alone or [merged](Self::merge).
 #[derive(Clone, Debug, Default)]
@@ -43,6 +45,8 @@ pub struct Write {
     pub(crate) snapshot: Option<Box<Base>>,
     /// They replace any from the first one's index on.
     pub(crate) entries: Vec<Entry>,
+    /// Entries that the two above destroy, and of which a copy must be kept.
+    pub(crate) overwritten: Vec<Entry>,
     /// What comes before this is archived, and may go.
     pub(crate) discard: Option<Box<Base>>,
     /// That base has tags that are still in their window, so a start would not do for it.
@@ -81,6 +85,7 @@ impl Write {
         self.retirement = later.retirement.or(self.retirement);
         self.loss = later.loss.or(self.loss);
         self.lost_changes = later.lost_changes.or(self.lost_changes.take());
+        self.overwritten.append(&mut later.overwritten);
         if later.snapshot.is_some() {
             (self.snapshot, self.discard) = (later.snapshot, None);
             self.entries.clear();
@@ -356,8 +361,15 @@ impl<D: Disk> Log<D> {
         if let Some(lost) = &write.lost_changes {
             self.replace(REPLAY, |buffer| checked::put_value(buffer, lost))?;
         }
-        if let Some(base) = &write.snapshot {
-            self.install(base)?;
+        match (self.keep_overwritten(&write.overwritten), &write.snapshot) {
+            (Ok(()), None) => {}
+            (Ok(()), Some(base)) => self.install(base)?,
+            // The log that the snapshot replaces may be what fills the disk.
+            (Err(error), Some(base)) if is_for_want_of_room(&error) => {
+                self.install(base)?;
+                self.keep_overwritten(&write.overwritten)?;
+            }
+            (Err(error), _) => return Err(error),
         }
         if let Some(retirement) = &write.retirement {
             self.replace(RETIRED, |buffer| checked::put_value(buffer, retirement))?;
@@ -373,6 +385,31 @@ impl<D: Disk> Log<D> {
         }
         self.append(&write.entries)?;
         write.intact_through.map_or(Ok(()), |mark| self.mark(mark))
+    }
+
+    /// It never spends the reserve, which it would not give back.
+    fn keep_overwritten(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let offsets = || entries.iter().filter_map(|it| Some(it.stamp()?.position.offset));
+        let Some((first, last)) = offsets().min().zip(offsets().max()) else { return Ok(()) };
+        let name = format!("{OVERWRITTEN}{:020}", first.0);
+        let mut earlier = self.disk.list()?;
+        earlier.retain(|it| it.starts_with(OVERWRITTEN) && *it != name);
+        earlier.sort_unstable();
+        for oldest in earlier.iter().rev().skip(MAX_OVERWRITTEN_FILES - 1) {
+            self.disk.remove(oldest)?;
+        }
+        let mut buffer = Vec::new();
+        entries.iter().for_each(|entry| checked::put_value(&mut buffer, entry));
+        replace_file(&mut self.disk, &name, &buffer)
+            .inspect_err(|_| _ = self.disk.remove(DRAFT))?;
+        tracing::warn!(
+            name,
+            %first,
+            %last,
+            "set aside entries that the leader lacks; they were never committed, unless most \
+             sequencers have been put back to old copies since"
+        );
+        Ok(())
     }
 
     fn allow_for_base(&mut self, base: &Base) {

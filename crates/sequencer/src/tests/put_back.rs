@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use stream::wire::{Request, Resumption};
+use stream::{Class, Submission};
 
-use super::SMALL;
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
 use super::old_disks::{copy_disks, roll_back, running_with_two_members};
 use super::world::World;
-use crate::Retention;
+use super::{SMALL, submission};
+use crate::{Disk, Entry, Retention, checked};
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
 #[test]
@@ -154,6 +155,108 @@ fn a_real_disk_that_turns_up_after_old_ones_have_gone_on_is_turned_away_and_harm
     }
 }
 
+/// Puts `disk` back, and returns the code with which its sequencer ends, if it does.
+fn turn_up(world: &mut World, replica: usize, real: FakeDisk) -> Option<String> {
+    world.machines[replica].may_end = true;
+    world.restart(replica, |disk, _| *disk = real);
+    world.run_ms(3000);
+    world.machines[replica].ended_with.take()
+}
+
+/// The texts in the entries that a disk has set aside before they were overwritten.
+fn set_aside(disk: &mut FakeDisk) -> Vec<String> {
+    let mut texts = Vec::new();
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("overwritten-")) {
+        let mut bytes = disk.read(name).unwrap().into();
+        while let Some(entry) = checked::take_value::<Entry>(&mut bytes, name).unwrap() {
+            let records = entry.records().unwrap();
+            let text = |it: Submission| String::from_utf8_lossy(&it.common).into_owned();
+            texts.extend(records.iter().map(|record| text(record.submission())));
+        }
+    }
+    texts
+}
+
+/// Bug 628. With the small segments, the leader sends a snapshot.
+#[test]
+fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten() {
+    for (retention, is_full) in
+        [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let (mut world, member) = running(3, retention);
+        let turns_up = world.leader();
+        let real = fork_unnoticed(&mut world, member, 0, 0).swap_remove(turns_up);
+        real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
+        assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
+        real.0.borrow_mut().room_bytes = None;
+        world.all_ready();
+        world.restart(turns_up, |_, _| {});
+        world.all_ready();
+        assert_eq!(set_aside(&mut world.machines[turns_up].disk), ["lost"]);
+    }
+}
+
+/// Bug 628. Its log shows that the lost entry was committed, since a leader has stamped so much after it.
+#[test]
+fn a_real_disk_that_has_lost_its_marks_is_turned_away() {
+    for (retention, is_stopped) in
+        [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let (mut world, member) = running(3, retention);
+        let turns_up = (world.leader() + 1) % 3;
+        let mut real = fork_unnoticed(&mut world, member, 0, 1500).swap_remove(turns_up);
+        if is_stopped {
+            // It rejoins, and takes its disk for an old one, but no entries reach it.
+            world.machines[turns_up].bulk_bytes_per_ms = Some(1000);
+            world.machines[turns_up].bulk_ends_at = world.now + Duration::from_secs(60);
+            assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
+            assert!(real.read("intact").is_err());
+            world.lose_power(turns_up);
+            world.machines[turns_up].bulk_bytes_per_ms = None;
+        } else {
+            real.remove("intact").unwrap();
+        }
+        for _start in 0..2 {
+            let ended_with = turn_up(&mut world, turns_up, real.clone());
+            assert_eq!(ended_with.as_deref(), Some("LOG_ABANDONED"));
+        }
+    }
+}
+
+/// Bug 628. Only the mark is left of the lost commits.
+#[test]
+fn a_real_disk_whose_log_is_damaged_is_turned_away_for_its_marks() {
+    let (mut world, member) = running(3, Retention::default());
+    let mut real = fork_unnoticed(&mut world, member, 0, 1500).swap_remove(0);
+    let segment = real.list().unwrap().into_iter().rfind(|name| name.ends_with(".log")).unwrap();
+    real.write_at(&segment, 1000, b"damage").unwrap();
+    assert_eq!(turn_up(&mut world, 0, real).as_deref(), Some("LOG_ABANDONED"));
+}
+
+/// Its entries were never committed, and are as many as can be. Each time, it has to start before it learns that.
+#[test]
+fn a_deposed_leader_is_refilled_however_long_its_tail_and_keeps_only_the_last_few() {
+    let (mut world, member) = running(3, Retention::default());
+    for _ in 0..30 {
+        let deposed = world.leader();
+        world.say(member, &format!("{:?}", world.now));
+        world.machines[deposed].is_cut_off = true;
+        for _ in 0..150 {
+            world.send(member, submission(Class::Starts, "tail", &[2]));
+            world.run_ms(1);
+        }
+        world.leader();
+        world.restart(deposed, |_, _| {});
+        world.machines[deposed].is_cut_off = false;
+        world.all_ready();
+    }
+    let kept = world.machines.iter_mut().map(|machine| {
+        machine.disk.list().unwrap().iter().filter(|it| it.starts_with("overwritten-")).count()
+    });
+    assert_eq!(kept.max(), Some(8));
+}
+
+/// What is left of bug 628. The disk, and all else, is just as it would be if that entry had reached nobody.
 #[test]
 #[should_panic(expected = "known issue 628")]
 fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
@@ -163,5 +266,5 @@ fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
     world.machines[turns_up].may_end = true;
     roll_back(&mut world, &real, turns_up..turns_up + 1);
     world.run_ms(3000);
-    assert!(!world.health(turns_up).ready, "known issue 628: its last commit is overwritten");
+    assert!(!world.health(turns_up).ready, "known issue 628: it is refilled");
 }
