@@ -28,6 +28,6 @@ It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)
 - Kept objects still overlap. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
   It ends once that member's anchor passes them. No fix was tried, and it has no test of its own.
 
-**One risk, from reading alone.** A deletion of a catalog that has timed out, and lands much later, could remove a backup that has since become the anchor. That would be reported as `BACKUP_DAMAGED`. A restart already had this window, and the fix widens it a little.
+The fix widened the window in which a deletion that lands late can take the anchor, which is [bug 832](832-a-late-deletion-takes-the-anchor.md).
 
 **A second reader** of the narrowing followed a backup that is reached while another is read back, one that is replaced at the same offset, an archive's end that goes back, and a failure in mid-turn, all by reading. In none does the anchor move to an earlier backup, or is one named before it is pinned and read back. The test was seen to fail with the fix taken out.

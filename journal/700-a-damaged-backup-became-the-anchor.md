@@ -16,4 +16,4 @@ Parts that the anchor shares with the newest backup are left to that one's scrub
 **A fault of the first fix**, which a seed showed before it was released. A store that began with nothing no longer forgot the backups that its restore had passed over, and named one as its anchor.
 It now counts none that is later than itself. `a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor` failed before that.
 
-**A second reader** followed the pins through a restart, damage and a share that is away, by reading, and found no sound anchor given up. One sentence above goes too far. If the damaged object is the anchor's catalog, or a page of it, the next tidying deletes that backup though it is pinned, so putting the object back may not be enough.
+**A second reader** followed the pins through a restart, damage and a share that is away, by reading, and found no sound anchor given up. But if the damaged object was the anchor's catalog, or a page of it, the next tidying deleted that backup though it was pinned. That was [bug 831](831-tidying-deleted-a-damaged-anchor.md).

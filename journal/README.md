@@ -123,6 +123,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
 - 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
+- 831: [tidying deleted an anchor whose catalog was damaged](831-tidying-deleted-a-damaged-anchor.md)
+- 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 - 760: [a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
 

@@ -63,6 +63,13 @@ impl Anchors {
         }
     }
 
+    /// These never become the anchor, as they may be deleted at any time.
+    pub fn rule_out(&mut self, doomed: &[Name]) {
+        self.beyond.retain(|it| !doomed.contains(&it.name));
+        self.candidates.retain(|it| !doomed.contains(&it.name));
+        self.reached.take_if(|it| doomed.contains(&it.name));
+    }
+
     /// `tip` is the newest backup, and `scrubbed` has the runs that the writer looks after.
     pub async fn advance(
         &mut self,
@@ -150,6 +157,10 @@ impl Anchors {
             self.candidates.push_back(newest);
         }
         self.present.map_or(Timestamp::ZERO, |it| it.covers)
+    }
+
+    pub fn present(&self) -> Option<Timestamp> {
+        self.present.map(|it| it.name.offset)
     }
 
     pub fn pinned(&self) -> Vec<Timestamp> {

@@ -189,9 +189,11 @@ impl Keeper {
         self.abandoned.clone_from(&vault.abandoned);
         if !is_midway {
             let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(store));
+            anchors.rule_out(&self.writer.exemptions.doomed);
             anchors.advance(vault, self.archived_through, tip, &scrubbed).await?;
         }
         self.writer.exemptions.pinned = anchors.pinned();
+        self.writer.exemptions.anchor = anchors.present();
         self.writer.ceiling = ceiling;
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {

@@ -5,7 +5,7 @@
 //! The [anchor](crate::anchor) stays in any case.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use object_store::Error;
 use store::lsm::Run;
@@ -25,6 +25,12 @@ const SPARE_SHARE: u64 = 16;
 pub struct Exemptions {
     /// By offset.
     pub pinned: Vec<Timestamp>,
+    /// The one of those that is known to be the anchor.
+    pub anchor: Option<Timestamp>,
+    /// For each of those whose catalog is damaged, the parts that it may name: all that there were when that was found.
+    held: BTreeMap<Timestamp, BTreeSet<PartName>>,
+    /// The catalogs whose deletion has failed. The store may still carry it out.
+    pub doomed: Vec<Name>,
     /// The catalogs that the last tidying could not read.
     doubted: Vec<Name>,
     /// The offsets of those that it kept only because they were pinned.
@@ -59,13 +65,14 @@ pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
 ///
 /// An older catalog that cannot be read is added to `doubted`, and every part stays, since it may name
 /// any of them. If it is there already, the error has lasted, and the catalog goes.
+/// One that is pinned stays however it is damaged, since an operator may put the object back.
 pub async fn tidy(
     vault: &Vault,
     listing: &Listing,
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
-    Exemptions { pinned, doubted, spared, has_all_keys }: &mut Exemptions,
+    Exemptions { pinned, anchor, held, doomed, doubted, spared, has_all_keys }: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
     spared.clear();
@@ -88,6 +95,9 @@ pub async fn tidy(
     let (mut kept, mut is_full) = (runs.to_vec(), false);
     let doubted_before = std::mem::take(doubted);
     let planted = others.iter().filter(|(it, _)| it.rank() > tip.rank()).count();
+    doomed.retain(|name| others.iter().any(|it| it.0 == *name));
+    let is_missing = |it: &Timestamp| others.iter().all(|(name, _)| name.offset != *it);
+    let mut damaged = Vec::from_iter(anchor.filter(|it| *it < tip.offset && is_missing(it)));
     for (place, (name, catalog_bytes)) in (1usize..).zip(others) {
         let age = place.saturating_sub(planted);
         let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
@@ -95,6 +105,10 @@ pub async fn tidy(
         // It goes only if it has failed to open twice.
         if name.rank() > tip.rank() && !matches!(older, Some(Err(Damage::Altered(_)))) {
             return Ok(());
+        }
+        if is_pinned && matches!(older, Some(Err(_))) {
+            damaged.push(name.offset);
+            continue;
         }
         if matches!(older, Some(Err(Damage::Unreadable(_)))) && !doubted_before.contains(name) {
             doubted.push(*name);
@@ -118,7 +132,17 @@ pub async fn tidy(
                 continue;
             }
         }
-        vault.remove(&vault.path(name.to_path())).await?;
+        if let Err(error) = vault.remove(&vault.path(name.to_path())).await {
+            doomed.extend((!doomed.contains(name)).then_some(*name));
+            return Err(error.into());
+        }
+    }
+    held.retain(|offset, _| damaged.contains(offset));
+    for offset in damaged {
+        wanted.extend(
+            &*held.entry(offset).or_insert_with(|| listing.parts.keys().copied().collect()),
+        );
+        spared.push(offset);
     }
     remove_leftovers(vault, listing).await?;
     if doubted.is_empty() {

@@ -660,6 +660,87 @@ fn damage_to_the_anchor_is_reported_until_the_object_is_put_back() {
     assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (6, Some(6)));
 }
 
+/// Bug 831. The tidying cannot tell which parts such an anchor needs.
+#[test]
+fn an_anchor_whose_catalog_is_damaged_is_whole_again_once_that_is_put_back() {
+    for (harm, restarts) in [
+        ("altered", false),
+        ("altered", true),
+        ("unreadable", false),
+        ("unreadable", true),
+        ("missing", false),
+    ] {
+        let (objects, mut replica, [catalog, _]) =
+            with_a_candidate_that_the_newest_backup_has_left();
+        replica.archived_through = Timestamp(7);
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        let sound = objects.read(&catalog);
+        match harm {
+            "altered" => objects.write(&catalog, vec![0; sound.len()]),
+            "unreadable" => give_bad_sector(&objects, &catalog),
+            _ => objects.remove(&catalog),
+        }
+        if restarts {
+            replica.restart();
+        }
+        (0..40).for_each(|_| _ = replica.work(3).unwrap());
+        assert!(replica.keeper.take_older_damage().is_some(), "{harm}, {restarts}");
+
+        objects.bad_sectors.lock().unwrap().clear();
+        if harm != "unreadable" {
+            objects.write(&catalog, sound);
+        }
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        assert_eq!(restorable_after_a_loss(&mut replica), Some(6), "{harm}, {restarts}");
+    }
+}
+
+/// Bug 831.
+#[test]
+fn a_damaged_anchor_keeps_no_later_part_and_goes_once_it_has_been_replaced() {
+    let (objects, mut replica, needed) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(7);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    let usual = stored_bytes(&objects);
+    objects.write(&needed[0], vec![0; 40]);
+    (0..1500).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(stored_bytes(&objects) < 3 * usual);
+
+    replica.archived_through = Timestamp::MAX;
+    (0..3).for_each(|_| _ = replica.work(0).unwrap());
+    assert!(objects.all().iter().all(|it| !needed.contains(&it.location)));
+}
+
+/// The archive reaches a backup whose deletion has timed out, and the store then carries that out.
+/// Returns the anchor that was promised, and what the replica could restore after a loss.
+fn after_a_late_deletion(restarts: bool) -> (u64, Option<u64>) {
+    let (objects, mut replica, _) = with_a_candidate_that_the_newest_backup_has_left();
+    *objects.late_deletions.lock().unwrap() = Some(Vec::new());
+    assert!((0..20).any(|_| replica.work(3).is_err()));
+    let late = objects.late_deletions.lock().unwrap().take().unwrap();
+    replica.archived_through = Timestamp(late[0].filename().unwrap()[..20].parse().unwrap());
+    if restarts {
+        replica.restart();
+    }
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    late.iter().for_each(|path| objects.remove(path));
+    (replica.anchor, restorable_after_a_loss(&mut replica))
+}
+
+/// Bug 832.
+#[test]
+fn a_backup_whose_deletion_has_timed_out_is_not_named_as_the_anchor() {
+    let (anchor, restorable) = after_a_late_deletion(false);
+    assert!(anchor >= 6 && restorable >= Some(anchor), "{anchor}, {restorable:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 832")]
+fn nor_is_one_whose_deletion_was_asked_for_before_a_restart() {
+    let (anchor, restorable) = after_a_late_deletion(true);
+    assert!(restorable >= Some(anchor), "known issue 832: {anchor}, {restorable:?}");
+}
+
 /// Bug 704. A node that has just started has yet to learn how far its requests are decided.
 #[test]
 fn a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_before() {

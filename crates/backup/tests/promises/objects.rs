@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use futures::executor::block_on;
-use futures::stream::{BoxStream, once};
-use futures::{StreamExt, TryStreamExt};
+use futures::stream::{BoxStream, iter, once};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -26,6 +26,8 @@ pub struct Objects {
     pub is_jammed: AtomicBool,
     /// These cannot be read until they are written again.
     pub bad_sectors: Mutex<BTreeSet<Path>>,
+    /// While it is `Some`, the deletion of a catalog times out, and waits here until the test carries it out.
+    pub late_deletions: Mutex<Option<Vec<Path>>>,
     /// How many objects the listings have named.
     pub listed: Arc<AtomicU64>,
 }
@@ -39,6 +41,7 @@ impl Objects {
             quota_bytes: u64::MAX.into(),
             is_jammed: false.into(),
             bad_sectors: Mutex::default(),
+            late_deletions: Mutex::default(),
             listed: Arc::default(),
         })
     }
@@ -118,6 +121,14 @@ impl ObjectStore for Objects {
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
+        let paths: Vec<Path> = paths.try_collect().now_or_never().unwrap().unwrap();
+        if let Some(late) = &mut *self.late_deletions.lock().unwrap()
+            && paths.iter().any(|it| it.extension() == Some("backup"))
+        {
+            late.extend(paths);
+            return failure(Error::Generic { store: "test", source: "timed out".into() });
+        }
+        let paths = iter(paths).map(Ok).boxed();
         self.call().map_or_else(failure, |()| self.inner.delete_stream(paths))
     }
 
