@@ -29,7 +29,6 @@ This was refused at first, because the new backup holds the same books as a forg
 That was tried in the test of the backups, before this fix: a node with a record restored a forgery in the folder of replica 9, and a restore under its next keys then had the forged books. It is the case of 465 that no fix can reach.
 
 **Which tests show it.** `new_keys_vouch_for_that_backup_though_the_node_may_not_write_beside_its_seed` in `harbourline/tests/governance/forged_backups.rs` was an expected failure. It now also waits for the restore to end, and checks the balance.
-It and `a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_forgery` in `backup/tests/promises/main.rs` fail without the fix.
+It and what is now `a_node_without_a_record_vouches_for_the_backup_that_it_has_restored_and_for_no_later_forgery` in `backup/tests/promises/main.rs` failed without the fix.
 
-**What is left.** A node serves before its restore has ended. If it is stopped in that time, has its keys rotated, and loses its disk again, no disk has named a backup of its own, and it waits for its operator. That is [bug 763](763-a-rotation-during-a-restore-strands-a-node.md).
-Vouching for the restored backup itself would end that too. It was built and not kept, since a forgery would then be restored after the rotation though the node had never backed it up.
+**What it left.** A node serves before its restore has ended, and had no backup of its own until then. That was [bug 763](763-a-rotation-during-a-restore-strands-a-node.md), whose fix has replaced this one.

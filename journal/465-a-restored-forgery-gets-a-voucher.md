@@ -18,4 +18,5 @@ Until the rotation the thief has the same keys, and so can store, send and have 
 restore the backup, serve, and outlive a routine rotation. Only others' books can tell the two apart, so [reconcile](../docs/reconciliation.md) a node that was restored while its keys were in other hands.
 
 A thief can bring such a later backup about at will, with any envelope, or by storing the forgery under another replica's number. So [a node without a record](376-rotation-strands-a-node-that-has-just-been-restored.md#a-node-that-runs-from-a-bundle) now takes one at once, which a second reader judged to give a thief nothing new.
+Since [763](763-a-rotation-during-a-restore-strands-a-node.md) it adopts the restored backup instead, as does a node that has restored its twin's.
 A forgery that the node has not restored before the rotation still gets no voucher.

@@ -275,7 +275,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 724: [a client of old disks can miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md) (open)
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
-- 763: [a rotation during a restore strands a node that has no record](763-a-rotation-during-a-restore-strands-a-node.md)
+- 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
 
 **A stranger, a member or a thief could harm others.**
 

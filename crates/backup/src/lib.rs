@@ -23,6 +23,7 @@
 //! the rotation. From when it has the new seed until then, it vouches with that seed for each catalog that it has made.
 //! Whoever makes the seed vouches for the last one that the replica's own disk names.
 //! After the rotation a replica vouches for the earlier catalogs that it has made, from the last before it started.
+//! One that it was restored from before the rotation counts as made, unless its record should name that and does not.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.

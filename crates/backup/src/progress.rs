@@ -43,7 +43,7 @@ pub fn label(tip: Name) -> Vec<u8> {
     postcard::to_stdvec(&tip).expect("a name is plain data")
 }
 
-/// The label of a store whose replica is known to have made the backup `tip` itself, and those `earlier`.
+/// The label of a store whose replica has made or [adopted](crate::Vault::adopts) the backup `tip`, and those `earlier`.
 pub fn label_as_made(tip: Name, earlier: &[Name]) -> Vec<u8> {
     postcard::to_stdvec(&(tip, earlier)).expect("a name is plain data")
 }

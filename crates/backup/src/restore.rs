@@ -93,7 +93,7 @@ async fn try_backup<D: Disk + 'static>(
         }
     }
     let disk = Arc::new(empty_disk()?);
-    let label = match vault.last_made == Some(name) {
+    let label = match vault.adopts(&name) {
         true => progress::label_as_made(name, &[]),
         false => progress::label(name),
     };

@@ -74,8 +74,8 @@ pub struct Vault {
     /// Those that are kept with the keys, and not in the object store.
     kept_vouchers: Vec<Voucher>,
     /// The backup that this replica made last, by a record that is kept with the keys.
-    pub(crate) last_made: Option<Name>,
-    pub(crate) keeps_record: bool,
+    last_made: Option<Name>,
+    keeps_record: bool,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
@@ -150,10 +150,15 @@ impl Vault {
         Self { last_made: Name::from_path(record.trim()), ..self }
     }
 
-    /// For a replica that has nowhere to keep that record. No key may vouch for a backup that it was restored
-    /// from, so it takes one of its own at once, as any replica does that was restored from its twin's.
+    /// For a replica that has nowhere to keep that record.
     pub fn without_record(self) -> Self {
         Self { keeps_record: false, ..self }
+    }
+
+    /// Whether a store that is restored from this backup counts as having made it, so that later keys vouch for it.
+    /// Where no record could name it, nothing tells it from a forgery, and it has become the replica's books either way.
+    pub(crate) fn adopts(&self, backup: &Name) -> bool {
+        self.last_made == Some(*backup) || !self.keeps_record || backup.replica != self.replica
     }
 
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
@@ -454,7 +459,7 @@ pub fn record_of_last_backup(label: &[u8]) -> Option<String> {
 
 /// For whoever makes a member's `next` keys: a line with a voucher for the backup that the store with this `label` made last,
 /// and one for each earlier backup of its own, which it needs if the later ones are given up with their history.
-/// There is none for a backup that the store was only restored from and has no record of, which may be a forgery.
+/// There is none for a backup that the store was restored from and that its record should name but does not, which may be a forgery.
 pub fn voucher_for_last_backup(label: &[u8], next: &SecretKeys) -> Option<String> {
     let (made, key) = (progress::all_made(label), next.own_key(VOUCHER_KEY));
     let lines = Vec::from_iter(made.iter().map(|it| voucher(&key, it).to_path()));

@@ -259,7 +259,7 @@ impl Writer {
         // A twin may delete its backups at any time, so nothing is built on one of those.
         let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
         let mut tip = own(tip);
-        // One that the store was only restored from may have been a forgery.
+        // One that the store was restored from, and has not adopted, may have been a forgery.
         if self.own_catalogs.is_empty() {
             let made =
                 progress::all_made(&store.label()).into_iter().filter_map(|it| own(Some(it)));
@@ -469,7 +469,6 @@ impl Writer {
         let is_due = progress::last_change(&view)? > tip.map_or(Timestamp::ZERO, |tip| tip.offset)
             // A catalog under the new keys vouches for the parts under the old.
             || tip.is_some_and(|tip| tip.key_epoch < vault.key_epoch)
-            || (!vault.keeps_record && tip.is_some() && self.own_catalogs.is_empty())
             || !self.is_sound(vault, catalog)
             || retention::has_shrunk(retention::bytes(catalog), local_bytes, self.limits);
         if !is_due {

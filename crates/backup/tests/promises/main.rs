@@ -585,7 +585,7 @@ fn a_backup_that_a_node_was_restored_from_gets_a_voucher_if_its_record_names_tha
 
 /// Bug 376. The vouchers come from the running node, or else from `new-keys`.
 #[test]
-fn a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_forgery() {
+fn a_node_without_a_record_vouches_for_the_backup_that_it_has_restored_and_for_no_later_forgery() {
     for is_running in [true, false] {
         let objects = Objects::new();
         let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
@@ -595,7 +595,6 @@ fn a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_f
         let vouchers = |node: &Node| {
             harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1))
         };
-        assert_eq!(vouchers(&node), None);
         node.back_up();
         thief.read(7);
         thief.back_up();
@@ -612,22 +611,28 @@ fn a_node_without_a_record_takes_one_backup_after_a_restore_and_vouches_for_no_f
     }
 }
 
-/// Bug 763. The node serves from here on, and is stopped before it has fetched the rest.
+/// Bug 763. The node is stopped before it has fetched the rest. No record would name its twin's backup.
 #[test]
-#[should_panic(expected = "known issue 763")]
 fn a_node_without_a_record_outlives_a_rotation_that_comes_before_its_restore_has_ended() {
-    let objects = Objects::new();
-    let mut node = Node::new(&objects, 0);
-    node.work(2);
-    node.vault = node.vault.without_record();
-    node.restore_lazily();
-    assert_eq!(position(&node.store), 6);
-    let vouchers = harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1));
+    for is_its_twins in [false, true] {
+        let objects = Objects::new();
+        Node::new(&objects, is_its_twins.into()).work(2);
+        let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+        if !is_its_twins {
+            node.vault = node.vault.without_record();
+        }
+        node.restore_lazily();
+        assert_eq!(position(&node.store), 6);
+        thief.read(7);
+        thief.back_up();
+        let vouchers =
+            harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1));
 
-    let mut wiped = Node::new(&objects, 0);
-    wiped.vault = wiped.vault.with_vouchers(&vouchers.unwrap_or_default());
-    wiped.rotate();
-    assert_eq!(wiped.restorable(), Some(6), "known issue 763");
+        let mut wiped = Node::new(&objects, 0);
+        wiped.vault = wiped.vault.with_vouchers(&vouchers.unwrap_or_default());
+        wiped.rotate();
+        assert_eq!(wiped.restorable(), Some(6), "{is_its_twins}");
+    }
 }
 
 /// Bug 761. The replica reads the rotation, or else `new-keys` has read its disk.

@@ -49,7 +49,7 @@ pub struct BackupConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouch_for: Option<String>,
     /// Whether it writes the name of each backup beside its seed. It is off in a bundle, to which no node writes.
-    /// The node then takes a backup as soon as it has been restored.
+    /// The node then counts any backup that it was restored from as its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub records_last_backup: bool,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
