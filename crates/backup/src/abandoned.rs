@@ -1,5 +1,8 @@
 //! Point-in-time recovery: which backups a restore must pass over, once the sequencer has said that a
 //! store holds a history which an operator has given up.
+//!
+//! If a slow clock has let two branches use the same offsets, the sequencer may not know where they parted, and names
+//! too wide a range. A backup within that is a last resort, and counts only if the log accepts its position.
 
 use stream::Abandoned;
 
@@ -7,6 +10,7 @@ use stream::Abandoned;
 #[derive(Clone, Default)]
 pub struct AbandonedHistories {
     ranges: Vec<Abandoned>,
+    certain: Vec<Abandoned>,
 }
 
 impl AbandonedHistories {
@@ -14,7 +18,19 @@ impl AbandonedHistories {
         &self.ranges
     }
 
+    /// Those whose backups are no last resort either.
+    pub fn certain(&self) -> &[Abandoned] {
+        &self.certain
+    }
+
+    /// For the range with which the sequencer has refused a position.
     pub fn add(&mut self, range: Abandoned) {
         self.ranges.push(range);
+    }
+
+    /// For a range in which no backup is of any use, whatever its position.
+    pub fn rule_out(&mut self, range: Abandoned) {
+        self.ranges.push(range);
+        self.certain.push(range);
     }
 }

@@ -48,7 +48,7 @@ pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use parts::Inline;
 pub use periods::Periods;
 pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
-pub use restore::{Restored, restore};
+pub use restore::{Restored, restore, restore_earliest};
 pub use retractions::RetractionCopies;
 pub use vault::{Damage, Vault, record_of_last_backup, voucher_for_last_backup};
 pub use writer::{Advanced, Limits, Writer};

@@ -33,7 +33,29 @@ pub async fn restore<D: Disk + 'static>(
     vault: &Vault,
     at_least: Timestamp,
     limits: Limits,
+    empty_disk: impl FnMut() -> Result<D, StoreError>,
+) -> Result<Restored<D>, BackupError> {
+    // A replica that restores its own backup need not store the same tables again.
+    let order = |name: &Name| Reverse((name.rank(), name.replica == vault.replica));
+    restore_first(vault, at_least, limits, empty_disk, order).await
+}
+
+/// The same for the earliest backup that reaches `at_least`, which is the likeliest to be from before a fork.
+pub async fn restore_earliest<D: Disk + 'static>(
+    vault: &Vault,
+    at_least: Timestamp,
+    limits: Limits,
+    empty_disk: impl FnMut() -> Result<D, StoreError>,
+) -> Result<Restored<D>, BackupError> {
+    restore_first(vault, at_least, limits, empty_disk, |name| name.offset).await
+}
+
+async fn restore_first<D: Disk + 'static, Place: Ord>(
+    vault: &Vault,
+    at_least: Timestamp,
+    limits: Limits,
     mut empty_disk: impl FnMut() -> Result<D, StoreError>,
+    order: impl Fn(&Name) -> Place,
 ) -> Result<Restored<D>, BackupError> {
     let (mut passed_over, mut damage) = (Vec::new(), Vec::new());
     loop {
@@ -50,8 +72,7 @@ pub async fn restore<D: Disk + 'static>(
             }
             return Ok(Restored { backup: None, damage });
         }
-        // A replica that restores its own backup need not store the same tables again.
-        names.sort_by_key(|name| Reverse((name.rank(), name.replica == vault.replica)));
+        names.sort_by_key(&order);
         for name in names {
             let found = match try_backup(vault, name, &damage, limits, &mut empty_disk).await? {
                 Ok(disk) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),

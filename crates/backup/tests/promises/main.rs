@@ -635,6 +635,31 @@ fn a_node_without_a_record_outlives_a_rotation_that_comes_before_its_restore_has
     }
 }
 
+/// Bug 627. The sequencer has named a range that has every backup, and the log has been pruned up to 5.
+#[test]
+fn the_last_resort_is_the_earliest_sound_backup_that_reaches_the_log_and_is_not_ruled_out() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(5);
+    let range = |after, before| Abandoned::between(Timestamp(after), Timestamp(before));
+    let mut abandoned = harbourline_backup::AbandonedHistories::default();
+    abandoned.add(range(1, 16));
+    node.vault = node.vault.without(abandoned.ranges());
+    assert_eq!(node.restorable(), None);
+
+    let last_resort = |certain: &[Abandoned]| {
+        let (vault, empty) = (node.vault.clone().without(certain), || Ok(MemoryDisk::default()));
+        let found = harbourline_backup::restore_earliest(&vault, Timestamp(5), node::LIMITS, empty);
+        block_on(found).unwrap().backup.map(|(_, offset)| offset.0)
+    };
+    assert_eq!(last_resort(abandoned.certain()), Some(6));
+    abandoned.rule_out(range(5, 7));
+    objects.write(&objects.ending_in("backup")[2], vec![0; 40]);
+    assert_eq!(last_resort(abandoned.certain()), Some(12));
+    abandoned.rule_out(range(11, 16));
+    assert_eq!(last_resort(abandoned.certain()), None);
+}
+
 /// Bug 761. The replica reads the rotation, or else `new-keys` has read its disk.
 #[test]
 fn a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher() {

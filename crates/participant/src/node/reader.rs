@@ -42,6 +42,8 @@ pub enum Stop {
     Stranded(String),
     /// The store holds some of this history, which an operator has given up.
     Abandoned(Abandoned),
+    /// The log may have the store's position, but it was read by a decision that has been given up.
+    Misread(Abandoned),
     /// For this, which may come by itself.
     Wait(String),
     Node(NodeError),
@@ -117,11 +119,14 @@ fn read_until(
                 findings.distrusts_backups |= findings.is_partial;
                 "a backup, as its store is damaged".to_owned()
             }
-            Err(Stop::Abandoned(range)) => {
+            Err(why @ (Stop::Abandoned(range) | Stop::Misread(range))) => {
                 let lost_after = range.after;
                 tracing::error!(code = "LOG_ABANDONED", %lost_after, "setting the store aside");
                 findings.store = Finding::Abandoned(lost_after);
-                findings.abandoned.add(range);
+                match why {
+                    Stop::Misread(_) => findings.abandoned.rule_out(range),
+                    _ => findings.abandoned.add(range),
+                }
                 format!("a backup, as the history after {lost_after} has been abandoned")
             }
             Err(Stop::Pruned(through)) => {
@@ -286,7 +291,7 @@ impl From<Fault> for Stop {
             Fault::VotesUnread(VotesUnread::Interrupted) => {
                 return Self::Wait("a sequencer".into());
             }
-            Fault::ReadByAbandonedFate(range) => return Self::Abandoned(range),
+            Fault::ReadByAbandonedFate(range) => return Self::Misread(range),
             Fault::AnotherMembersStore(_) => "WRONG_DATA_DIR",
             Fault::UnapprovedCommit(_) => "UNAPPROVED_COMMIT",
         };

@@ -16,8 +16,8 @@ use commit::{Keyring, Roster};
 use envelope::Keychain;
 use ledger::Offset;
 use shell::Alarm;
-use store::{Folder, LsmStore, StoreError};
-use stream::{Event, Start, StreamError};
+use store::{Folder, LsmStore, StoreError, lsm};
+use stream::{Abandoned, Event, Position, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
 use super::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_vault, with_keys};
@@ -26,6 +26,7 @@ use super::reader::Stop;
 use super::shared::Shared;
 use super::threads::block_until;
 use super::{Config, STORE_DIRECTORY, reserve, store_version};
+use crate::schema::POSITION;
 
 const RESTORING_DIRECTORY: &str = "restoring";
 const OUTDATED_DIRECTORY: &str = "outdated";
@@ -84,7 +85,8 @@ pub fn open_store(
         _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
     };
     if let Some(at_least) = needed {
-        let Some(restored) = block_until(stop, restore(config, keys, at_least, findings, shared))
+        let Some(restored) =
+            block_until(stop, restore(config, keys, at_least, findings, shared, stop))
         else {
             return Ok(None);
         };
@@ -135,6 +137,7 @@ async fn restore(
     at_least: Offset,
     findings: &mut Findings,
     shared: &Shared,
+    stop: &CancellationToken,
 ) -> Result<(), Stop> {
     let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
     let failed = |error| match error {
@@ -155,11 +158,34 @@ async fn restore(
     vault.check_version().await.map_err(failed)?;
     shared.renew_hold(&vault).await.map_err(failed)?;
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
-    let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)? {
-        let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
+    let has_last_resort = at_least > Offset::ZERO && !findings.abandoned.ranges().is_empty();
+    let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)?
+        || has_last_resort
+    {
+        let (keyring, listed) = announced_keys(config, keys, shared).await?;
+        let vault = with_keys(vault, &keyring);
         let kept = |name| fs::read_to_string(config.seed.with_file_name(name)).unwrap_or_default();
         let vault = vault.with_vouchers(&kept(VOUCHERS_FILE)).having_made(&kept(LAST_BACKUP_FILE));
-        backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?
+        let mut found =
+            backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?;
+        // As a last resort, it asks the log about the backups that it has passed over.
+        let abandoned = &mut findings.abandoned;
+        while found.backup.is_none() && has_last_resort {
+            let vault = vault.clone().without(&[abandoned.certain(), &listed].concat());
+            let doubted = backup::restore_earliest(&vault, at_least, limits, empty_disk).await;
+            let Restored { backup, damage } = doubted.map_err(failed)?;
+            found.damage.extend(damage);
+            let Some((disk, offset)) = backup else { break };
+            let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
+            match is_on_the_log(config, position.map_err(bad_disk)?).await? {
+                true => found.backup = Some((disk, offset)),
+                false => abandoned.rule_out(Abandoned::between(
+                    Offset(offset.0 - 1),
+                    Offset(offset.0.saturating_add(1)),
+                )),
+            }
+        }
+        found
     } else {
         Restored { backup: None, damage: Vec::new() }
     };
@@ -174,7 +200,9 @@ async fn restore(
             replace(&directory, &restoring)?;
             findings.is_partial = true;
             // If this backup proves older than the log, the next restore meets the damaged one again.
-            findings.distrusts_backups &= !damage.is_empty();
+            // That may be a last resort, which this restore has not looked at.
+            findings.distrusts_backups &=
+                !damage.is_empty() || !findings.abandoned.ranges().is_empty();
             tracing::info!(%offset, "restored a backup");
             Ok(())
         }
@@ -193,19 +221,44 @@ async fn restore(
     }
 }
 
+fn position_on(disk: Arc<Folder>, fetcher: Fetcher) -> Result<Position, StoreError> {
+    let store = LsmStore::open(disk, lsm::Limits::default(), Some(Arc::new(fetcher)))?;
+    let row = POSITION.get(&store.synced(), &())?;
+    row.map(|(_, it)| it).ok_or_else(|| StoreError::Damaged("a backup has no position".into()))
+}
+
+/// A sequencer names its head only to a reader whose position the log has.
+async fn is_on_the_log(config: &Config, position: Position) -> Result<bool, Stop> {
+    let (passes, start) = (commit::passes_in(&config.seed), Start::After(position));
+    let (_link, mut events) =
+        stream::connect_near(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    loop {
+        match events.recv().await {
+            Some(Event::Head(_)) => return Ok(true),
+            Some(Event::Broken(StreamError::Abandoned(_) | StreamError::Fork { .. })) => {
+                return Ok(false);
+            }
+            Some(Event::Abandoned(_) | Event::Disconnected) => {}
+            _ => return Err(Stop::Wait("a sequencer".to_owned())),
+        }
+    }
+}
+
 /// Asks the log which of the node's keys count now. No backup can say, since it may be a forgery from
 /// a thief with the old ones. Nor can a seed file of one line, which may be a copy from before a rotation.
+/// The answer comes with the offsets that only abandoned histories have used.
 async fn announced_keys(
     config: &Config,
     keys: &Keychain,
     shared: &Shared,
-) -> Result<Keyring, Stop> {
+) -> Result<(Keyring, Vec<Abandoned>), Stop> {
     let keyring = Keyring::new(config.member, keys.clone());
     shared.report(Offset::ZERO, Some("a sequencer"));
     let (passes, start) = (commit::passes_in(&config.seed), Start::Recent(Duration::ZERO));
     let (_link, mut events) =
         stream::connect_near(config.sequencers.clone(), None, &config.tls, passes, start)?;
     let (mut roster, mut head, mut offset) = (Roster::default(), Offset::MAX, Offset::ZERO);
+    let mut listed = Vec::new();
     while offset < head {
         match events.recv().await {
             Some(Event::Head(confirmed)) => head = confirmed,
@@ -220,18 +273,19 @@ async fn announced_keys(
             Some(Event::Broken(error @ StreamError::KeysRetired)) => {
                 return Err(Stop::Node(error.into()));
             }
-            Some(Event::Abandoned(_) | Event::Disconnected) => {}
+            Some(Event::Abandoned(ranges)) => listed = ranges,
+            Some(Event::Disconnected) => {}
             _ => return Err(Stop::Wait("a sequencer".to_owned())),
         }
     }
     if !roster.members.contains_key(&config.member) {
-        return Ok(keyring);
+        return Ok((keyring, listed));
     }
     // The keys may have been rotated while it waited for the log.
     if commit::read_keys(&config.seed)?.iter().len() != keys.iter().len() {
         return Err(Stop::Wait("its seed file to be read again".to_owned()));
     }
-    keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))
+    Ok((keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))?, listed))
 }
 
 /// A name that no earlier store has taken.
