@@ -293,6 +293,35 @@ fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
     assert_eq!(world.members[returned].texts().iter().filter(|it| *it == "unread").count(), 60);
 }
 
+/// With some of these sizes, the store has room for all that one member needs, but not for the other's too.
+#[test]
+#[should_panic(expected = "known issue 602")]
+fn a_full_archive_keeps_no_envelope_twice() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for _ in 0..30 {
+        for (id, bytes) in [(2, 8 << 10), (3, 4 << 10), (4, 4 << 10)] {
+            world.send(active, submission(Class::Starts, vec![0; bytes], &[id]));
+        }
+        world.run_ms(100);
+    }
+    let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+    let anchors = Backups::from([(MemberId(2), Timestamp::MAX)]);
+    let (at, full) = (start_of_newest_segment(&world), stored_bytes(&world));
+    let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+    let store = world.store.fork();
+    // A name has a member, and the times between which the object has that member's envelopes.
+    let fields =
+        |path: &Path| Vec::from_iter(path.filename().unwrap().split('-').map(String::from));
+    for room in (full..full + (256 << 10)).step_by(16 << 10) {
+        world.store = store.fork();
+        review_at(at, &mut world, pruning.clone(), None, room);
+        let kept = Vec::from_iter(names(&world, "kept").iter().map(fields));
+        let overlaps = kept.windows(2).any(|it| it[0][0] == it[1][0] && it[0][2] > it[1][1]);
+        assert!(!overlaps, "known issue 602: {kept:?}");
+    }
+}
+
 #[test]
 fn the_reserve_is_whole_before_another_segment_is_uploaded() {
     let (mut world, active) = with_something_to_keep_in_every_segment();
