@@ -31,7 +31,7 @@ and V is put back with clocks that both go on to *u*. The store's note vouched f
 
 **What caused it.** V and B see exactly what they would if V had merely been paused from *t* to *u*, and the ledger promised to go on after that if the store had a recent note. That promise is now given up for safety.
 
-**How it was fixed.** In every such run, V finds a gap between two of its own turns. A replica that finds one of 0.6 s counts as having lost time until it has every commit again, so the store does not vouch for an election in which it votes
+**How it was fixed.** In every such run, V finds a gap between two of its own turns. A replica that finds one of a second counts as having lost time until it has every commit again, so the store does not vouch for an election in which it votes
 (`replica.rs`). To let the store vouch for no election at all would have been one line, but a cut or a slow link would then have halted the ledger too.
 A voter that is no longer heard is no longer held against the store.
 A second thread in the shell (`node/watchdog.rs`) covers the gap if the process has run meanwhile, so a long turn or a write to the log file that blocks is no pause.
@@ -39,8 +39,8 @@ A second thread in the shell (`node/watchdog.rs`) covers the gap if the process 
 **Which tests show it.** `a_snapshot_that_looks_like_a_pause_loses_no_commit_that_the_store_has_missed` and `no_note_vouches_for_a_replica_that_has_been_paused` fail without the fix.
 `two_replicas_of_which_one_was_paused_go_on_once_every_participant_or_the_third_answers` shows the cost and its bounds.
 
-**What it cost.** Three faults together halt ordering: the replicas are down to a bare majority, one of those is paused for 0.6 s and has not caught up with a leader since, and some participant's node is away. The candidate names that participant,
-and ordering goes on by itself when it or another replica is back. The storm `a_majority_goes_on_whenever_the_others_die` has all three faults, and demanded that ordering go on. Six of its 30 seeds now halt.
+**What it cost.** Three faults together halt ordering: the replicas are down to a bare majority, one of those is paused for a second and has not caught up with a leader since, and some participant's node is away. The candidate names that participant,
+and ordering goes on by itself when it or another replica is back. The storm `a_majority_goes_on_whenever_the_others_die` has all three faults, and demanded that ordering go on. Some of its seeds now halt.
 It now demands that such a halt follow a real pause, and end when the participant returns. Each sequencer also has one more thread, which wakes twenty times a second.
 
 Two more cases that had been found by reading are [820](820-a-snapshot-from-the-restart-rule.md) and [821](821-all-put-back-by-a-moment.md).
@@ -49,7 +49,7 @@ Two more cases that had been found by reading are [820](820-a-snapshot-from-the-
 
 A replica's acts are a function of its memory and disk, its random numbers, its readings of its clocks and of the generation, and the messages that reach it. Take a machine for V that shows no generation, and call the run above S.
 But let V's clocks both go back to *t*, and B's have stood still since *t*. In a run P without a snapshot, L and M go down at *t*, and nothing else happens. The store and the other members are slow to answer.
-The same holds, with messages that are a little late, if the clocks have run and *u* is less than 0.6 s after *t*.
+The same holds, with messages that are a little late, if the clocks have run and *u* is less than 0.6 s after *t*. Up to a second, P has a stall of V as well, and the store is still asked.
 
 V and B then have the same memory, disks and clocks in S as in P. Whatever could tell them of the entry is down, or is not heard before they act. By induction over their steps, the two act alike in S and in P.
 P is the death of a leader while one member is away. So in P the two commit something new after a finite time, without L or M. They do the same in S, where that takes the place of a commit.
@@ -57,8 +57,9 @@ The argument is the same if several machines are put back together ([640](640-al
 
 So with any fix, every death of a leader would halt the ledger while a participant's node is away. Or else each commit would have to wait
 for a write outside the sequencers' machines, and the ledger promises to outlive the object store. Waiting a bounded time for witnesses in every failover would slow each one, and S would only need them to be slower.
-A shorter limit than 0.6 s would narrow S, but a busy machine holds a process up for a tenth of a second as a matter of course, and the death of a leader must not halt the ledger then.
+A shorter limit for a pause would narrow S, but a busy machine holds a process up for part of a second, and the death of a leader must not halt the ledger then.
+A limit of 0.6 s was tried. The script of [101](101-a-head-taken-for-a-commit.md), which pauses two replicas for that long just to order its events, then halted.
 The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the commit.
 
-`a_snapshot_that_no_clock_shows_loses_no_commit` is the run S, and is expected to fail.
+`a_snapshot_that_no_clock_shows_loses_no_commit` and `a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_missed` are such runs S, and are expected to fail.
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.

@@ -26,7 +26,7 @@ use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
 /// Longer than a failover.
-pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
+const LAPSES_AFTER: Duration = Duration::from_millis(600);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -218,7 +218,7 @@ impl Consensus {
         }
     }
 
-    /// Its process has not run for [`LAPSES_AFTER`], as it seems to a machine that is put back with clocks that
+    /// Its process has not run for longer than [`LAPSES_AFTER`], as it seems to a machine that is put back with clocks that
     /// have gone on. All that it has timed has lapsed by itself.
     pub fn note_pause(&mut self) {
         self.contact.has_lost_time = true;

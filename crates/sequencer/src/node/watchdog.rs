@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use shell::NodeError;
 
 use super::cannot_start_thread;
-use crate::consensus::LAPSES_AFTER;
+use crate::replica::LEAST_PAUSE;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -41,7 +41,7 @@ impl Watchdog {
 
 fn extend(ran_at: &AtomicU64, now: Duration) {
     let known = Duration::from_micros(ran_at.load(Relaxed));
-    if now < known + LAPSES_AFTER {
+    if now < known + LEAST_PAUSE {
         ran_at.fetch_max(now.as_micros() as u64, Relaxed);
     }
 }
@@ -56,9 +56,9 @@ mod tests {
         let look_at = |times: &[u64]| times.iter().for_each(|at| extend(&watchdog.0, ms(*at)));
         look_at(&[500, 1000, 1500]);
         assert_eq!(watchdog.begin_turn(ms(2000)), ms(1500));
-        look_at(&[2500, 3100, 3150]);
-        assert_eq!(watchdog.begin_turn(ms(3200)), ms(2500));
-        look_at(&[3250]);
-        assert_eq!(watchdog.begin_turn(ms(3240)), ms(3240));
+        look_at(&[2500, 3500, 3550]);
+        assert_eq!(watchdog.begin_turn(ms(3600)), ms(2500));
+        look_at(&[3650]);
+        assert_eq!(watchdog.begin_turn(ms(3640)), ms(3640));
     }
 }

@@ -18,7 +18,7 @@ fn a_majority_goes_on_whenever_the_others_die() {
     sweep("SURVIVAL", 30, survive);
 }
 
-/// By replica: for how long it has been frozen, and when a pause of 0.6 s or more last ended.
+/// By replica: for how long it has been frozen, and when a pause of a second or more last ended.
 #[derive(Default)]
 struct Pauses([(u64, Timestamp); 5]);
 
@@ -27,7 +27,7 @@ impl Pauses {
         world.run_ms(span_ms);
         for (machine, (frozen_ms, ended_at)) in world.machines.iter().zip(&mut self.0) {
             *frozen_ms = if machine.is_frozen { *frozen_ms + span_ms } else { 0 };
-            if *frozen_ms + 1 >= 600 {
+            if *frozen_ms + 1 >= 1000 {
                 *ended_at = world.true_time();
             }
         }
