@@ -6,7 +6,7 @@ A restore under the new keys then took the forgery, with no word from an operato
 **What caused it.** The writer took the catalog that its store's label names for its own, also if the store was only restored from that.
 
 **How it was fixed.** After a rotation it vouches only for catalogs that the store has made, as `new-keys` does. A running node that had been given its next seed still vouched with that for the backup that it was restored from.
-It now does so only if its own record, which [bug 376](376-rotation-strands-a-node-that-has-just-been-restored.md) added, names that backup. So no key vouches for a catalog that the replica has not made.
+It now does so only if its own record, which [bug 376](376-rotation-strands-a-node-that-has-just-been-restored.md) added, names that backup. So no key vouched for a catalog that the replica had not made, until the fix of 763, which is described below.
 
 **Which tests show it.** `a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation` and `a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_from_its_next_keys`,
 in `backup/tests/promises/main.rs`, each met the forgery before its fix.

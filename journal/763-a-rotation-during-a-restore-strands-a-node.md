@@ -18,3 +18,6 @@ Two other remedies were not built:
 **What it cost.** If such a node restores a forgery while the stolen keys still count, those books outlast the rotation from the start of the restore, and not only from its end. That is why this remedy was refused at first.
 But the thief chooses how large the forgery is, and so how soon the restore ends, and [the same past can be an honest one](465-a-restored-forgery-gets-a-voucher.md). As before, an operator who suspects a break-in wipes the disk before making new keys, and nothing is then vouched for.
 A forgery that the node has not restored before the rotation still gets no voucher.
+
+**A second reader** compared this with 465, by reading. A thief could already have any forgery outlast the rotation, by storing it under another replica's number, so nothing but the moment has changed.
+The test of 376 no longer asserts that there is no voucher before the first backup, which is the very behaviour that was wrong. What it demands after the rotation is as before.

@@ -10,3 +10,5 @@ The runbook says to give `govern release-archive` the id from the alarm, and the
 **Which test shows it.** `an_id_from_an_alarm_is_not_taken_for_another_members_name` in `harbourline/tests/governance/main.rs` failed without the fix.
 
 **What it cost.** A consortium with such names must give the prefix.
+
+**A second reader** followed each command that takes a member, with and without a prefix, by reading, and found none that picks the wrong one.

@@ -9,3 +9,5 @@
 **Which test shows it.** `a_reader_that_has_gone_changes_no_exit_code` in `harbourline/tests/api/command_line.rs` failed without the fix.
 
 **What it cost.** Nothing.
+
+**A second reader** looked for other commands that print for ever, and so would now outlive their reader, and found none.

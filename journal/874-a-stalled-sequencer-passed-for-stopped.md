@@ -11,3 +11,5 @@ One that cannot be reached at all still counts as stopped, since the key must be
 **Which test shows it.** `the_archives_key_is_not_replaced_under_a_sequencer_that_has_only_stalled` in `harbourline/tests/hostile/identity.rs` failed without the fix.
 
 **What it cost.** The command waits 10 s, and not 5, for each machine that does not answer at all.
+
+**A second reader** found that a handshake which fails can be a sign of life too. That was [bug 923](923-a-sequencer-with-a-replaced-key-passed-for-stopped.md).

@@ -11,4 +11,4 @@
 
 **What it cost.** A repeat of a replacement that was cut short gets that sentence too.
 
-**What it does not cover.** The registry refuses a member's keys of any earlier time. The records keep no earlier pins of a sequencer, so `rekey-sequencer` certifies whichever key it is given, and its file must be checked with the replica's operator.
+**What it does not cover.** The registry refuses a member's keys of any earlier time. `rekey-sequencer` did not, which was [bug 920](920-a-replaced-key-was-certified-again.md).

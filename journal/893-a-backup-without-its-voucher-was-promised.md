@@ -12,3 +12,5 @@ A seed can still be added while the catalog is on its way. If that voucher is re
 
 **What it cost.** One more read of the seed file for each backup, and one more empty put while a seed awaits its announcement. A node that has no voucher in the store for its last backup when it starts, and is refused even an empty object,
 holds up pruning until there is room. That is so even if `keys/vouchers` has one.
+
+**A second reader** followed a voucher whose catalog is then refused, a catalog that lands late, and a restart, by reading, and found no backup promised without its voucher.

@@ -140,6 +140,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 873: [a command that had made up its id invited a second payment](873-advice-that-would-pay-twice.md)
 - 875: [keys that were in force already were reported as new](875-old-keys-were-reported-as-new.md)
 - 876: [`resume-log` blamed the disks of a ledger that was running](876-resume-log-blamed-sound-disks.md)
+- 921: [a node in another PID namespace was taken for stopped](921-a-hidden-node-passed-for-stopped.md)
+- 922: [a repeated waiver was reported as made](922-a-repeated-waiver-was-reported-as-made.md)
 - 205: [an issuer's read at a reported offset missed a commit before it](205-a-read-missed-a-commit.md)
 - 206: [a read of a receipt condemned a sound store](206-a-receipt-condemned-a-sound-store.md)
 - 207: [the receipt of a commit that was given up still verified](207-a-receipt-of-a-commit-that-was-given-up.md)
@@ -334,6 +336,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
 - 748: [a file from an earlier replacement brought a stolen archive key back](748-an-older-leftover-brought-a-stolen-key-back.md)
 - 874: [`rekey-archive` took a stalled sequencer for stopped](874-a-stalled-sequencer-passed-for-stopped.md)
+- 920: [a sequencer's key that had been replaced was certified again](920-a-replaced-key-was-certified-again.md)
+- 923: [`rekey-archive` took a sequencer with a replaced key for stopped](923-a-sequencer-with-a-replaced-key-passed-for-stopped.md)
 - 703: [a seed file was given its folder's access control list](703-a-seed-file-got-its-folders-list.md)
 
 **The tests could not see these.**

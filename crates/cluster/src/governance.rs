@@ -53,6 +53,10 @@ const ARCHIVING_PATIENCE: Duration = Duration::from_secs(3);
 /// A replacement that was cut short is repeated with the same file, so an old file cannot be refused.
 const NOT_NEW: &str = "the file's keys were in force before this command, so whoever had them still \
     has them. If you are not repeating a command that was cut short, have `new-keys` make others.";
+/// Unlike any other change, a waiver means more the later it is made.
+const WAIVED_ALREADY: &str = "a waiver with this offset is in force already, so no new waiver has \
+    been made. It covers only what was decided before it. If the node waits for a request that was \
+    decided since, give another offset, no earlier than that request's.";
 
 /// One governor, connected to the log.
 pub struct Governance {
@@ -226,7 +230,14 @@ impl Governance {
             credentials.sign(&mut approval, subject)?;
             proposal::check_quorum(governor.council(), subject, &approval).map(|()| approval)
         };
-        self.enact_with(motion, &approve).await
+        let is_repeated_waiver = matches!(motion.change, Change::WaiveLegs { .. })
+            && self.governor.draft(&motion.change)?.is_none();
+        // Also then, so that a command which was cut short is finished.
+        let made = self.enact_with(motion, &approve).await?;
+        if is_repeated_waiver {
+            return Err(ClusterError::new("STALE_PROPOSAL", WAIVED_ALREADY));
+        }
+        Ok(made)
     }
 
     /// Fails as an enactment would for want of other signatures. Ask before making a member's keys.

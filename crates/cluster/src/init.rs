@@ -42,7 +42,7 @@ pub fn init_disposable(consortium: &Consortium, dir: &Path) -> Result<Cluster, C
 
 fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
     for node in &cluster.nodes {
-        if pid_file::holder(&cluster.pid_file(&node.name))?.is_some() {
+        if pid_file::is_held(&cluster.pid_file(&node.name))? {
             let dir = cluster.dir.display();
             let message = format!(
                 "the cluster in {dir} is still running. Stop it: harbourline down --dir {dir}"

@@ -7,6 +7,8 @@ use std::net::TcpListener;
 use std::process::Stdio;
 
 use cluster::RoleConfig;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 use support::trading::{balance, fund};
 use support::{TestCluster, consortium, failure, harbourline, success};
 
@@ -97,4 +99,23 @@ fn down_spares_a_stranger_whose_pid_is_in_a_stale_file() {
     assert_eq!(success(harbourline().args(["down", "--dir"]).arg(test.dir()))["stopped"], 0);
     // Waiting closes its input, so it ends well unless a signal got there first.
     assert!(stranger.wait().unwrap().success());
+}
+
+/// Bug 921. The kernel names no holder of this kind of lock, as it names none in another PID namespace.
+#[test]
+fn a_node_whose_process_cannot_be_seen_is_not_taken_for_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let (consortium, dir) = (consortium(3), dir.path().join("cluster"));
+    let cluster = cluster::init_disposable(&consortium, &dir).unwrap();
+    let pid_file = fs::File::create(cluster.node_dir("bank-a").join("node.pid")).unwrap();
+    let l_type = libc::F_WRLCK as libc::c_short;
+    let lock = libc::flock { l_type, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    fcntl(&pid_file, FcntlArg::F_OFD_SETLK(&lock)).unwrap();
+
+    assert!(cluster::init_disposable(&consortium, &dir).is_err(), "its data has been deleted");
+    let (code, message) = failure(harbourline().args(["down", "--dir"]).arg(&dir));
+    assert_eq!(code, "NOT_STOPPED");
+    assert!(message.starts_with("bank-a"), "{message}");
+    let status = harbourline().args(["status", "--dir"]).arg(&dir).output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("running, but does not answer"));
 }

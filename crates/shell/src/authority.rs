@@ -15,11 +15,13 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::tls::identity_in;
+use crate::tls::{identity_in, pin_in};
 use crate::{Fingerprint, NodeError, TlsFiles};
 
 /// Reserved (RFC 2606), so that no real host's name can be taken for an identity.
 const DOMAIN: &str = ".harbourline.invalid";
+/// Begins a line before a replica's certificate, which readers of PEM pass over (RFC 7468).
+const REPLACED: &str = "Replaced key: ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Identity {
@@ -153,12 +155,28 @@ impl Authority {
     }
 
     /// From now on [its certificate](Self::certificate) has this replica's after it, in place of any
-    /// that the replica had. See [`TlsFiles`].
+    /// that the replica had. See [`TlsFiles`]. It also lists every key that has been replaced in this way.
     pub fn pin_sequencer(&mut self, certificate: &str) {
-        let named = |pem: &str| identity_in(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?);
+        let read = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+        let (named, pinned) = (|pem| identity_in(&read(pem)?), |pem| pin_in(&read(pem)?));
         let listed = self.certificate.split_inclusive("-----END CERTIFICATE-----").map(str::trim);
-        let others = listed.filter(|it| !it.is_empty() && named(it) != named(certificate));
-        self.certificate = others.map(|it| format!("{it}\n")).collect::<String>() + certificate;
+        let (mut others, mut replaced) = (String::new(), String::new());
+        for pem in listed.filter(|it| !it.is_empty()) {
+            if named(pem) != named(certificate) {
+                others += &format!("{pem}\n");
+                continue;
+            }
+            let earlier = pem.lines().filter_map(|it| it.strip_prefix(REPLACED).map(str::to_owned));
+            let last = pinned(pem).filter(|it| Some(*it) != pinned(certificate));
+            let pins = earlier.chain(last.map(|it| it.to_string()));
+            replaced.extend(pins.map(|it| format!("{REPLACED}{it}\n")));
+        }
+        self.certificate = others + &replaced + certificate;
+    }
+
+    /// Whether a replica once had this key, and [another has been pinned](Self::pin_sequencer) since.
+    pub fn has_replaced(&self, key: &TlsPublicKey) -> bool {
+        self.certificate.contains(&format!("{REPLACED}{}", key.pin()))
     }
 
     /// The certificate (PEM) that every node and client trusts.

@@ -217,7 +217,7 @@ pub async fn audit_machine(
 ) -> Result<Tally, ReplayError> {
     until_stored(cluster).await;
     let audit = Audit::start(trace.clone(), scratch.clone());
-    for NodeStatus { node, pid, health } in cluster::status(cluster).await? {
+    for NodeStatus { node, pid, health, .. } in cluster::status(cluster).await? {
         if let Some(pid) = pid {
             audit.auditor.memory(&node.name, pid).await;
         }

@@ -388,7 +388,7 @@ fn check_seed(folder: &Path, application: &Application) -> Result<(), ClusterErr
 
 async fn is_running(cluster: &Cluster, node: &Node) -> Result<bool, ClusterError> {
     match node.machine {
-        None => Ok(pid_file::holder(&cluster.pid_file(&node.name))?.is_some()),
+        None => pid_file::is_held(&cluster.pid_file(&node.name)),
         Some(_) => Ok(shell::health::probe(&node.health).await.is_ok()),
     }
 }

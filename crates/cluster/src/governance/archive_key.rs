@@ -1,6 +1,7 @@
 //! Replacing the key that authenticates the archive. It is the sequencers' own, so no governor takes part.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -65,7 +66,9 @@ pub async fn rekey_archive(
 /// A process that has stalled finishes no handshake, but its machine still takes connections for it.
 async fn is_running(tls: &Tls, replica: u8, address: &str) -> bool {
     match timeout(HANDSHAKE_PATIENCE, tls.connect(address, Identity::Sequencer(replica))).await {
-        Ok(handshake) => handshake.is_ok(),
+        // It has shown a certificate of that replica, if not the one that is pinned.
+        Ok(Err(error)) => error.kind() == ErrorKind::PermissionDenied,
+        Ok(Ok(_)) => true,
         Err(_) => {
             matches!(timeout(HANDSHAKE_PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_)))
         }

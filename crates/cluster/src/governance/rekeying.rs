@@ -100,6 +100,12 @@ pub async fn rekey_sequencer(
             "{name} makes its own key, with `harbourline new-keys`. Give what that prints for it."
         )));
     };
+    if authority.has_replaced(&key.key) {
+        return Err(ClusterError::config(format!(
+            "the file's key has been replaced before, and may be in other hands. Have {name} make \
+             another, with `harbourline new-keys`."
+        )));
+    }
     let was_pinned =
         pinned_in(&files.authority, Identity::Sequencer(key.replica))? == Some(key.key.pin());
     let certificate = authority.certify(Identity::Sequencer(key.replica), &key.key)?;

@@ -9,6 +9,7 @@ use nix::sys::signal::Signal;
 use shell::{Health, health};
 
 use super::child::Lifetime;
+use super::pid_file::Holder;
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file, send};
 use crate::{Cluster, ClusterError, Node, Role, Supervisor};
 
@@ -20,6 +21,8 @@ pub struct NodeStatus {
     pub node: Node,
     /// `None` unless it runs on this machine.
     pub pid: Option<u32>,
+    /// It does run here, but in another PID namespace, and so has no `pid`.
+    pub is_hidden: bool,
     /// `None` if it does not answer.
     pub health: Option<Health>,
 }
@@ -94,7 +97,7 @@ pub async fn down(cluster: &Cluster) -> Result<usize, ClusterError> {
 }
 
 async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterError> {
-    let mut left = running(cluster, nodes.into_iter())?;
+    let mut left = running(cluster, nodes.iter().copied())?;
     let count = left.len();
     for signal in [Signal::SIGTERM, Signal::SIGKILL] {
         for (_, pid) in &left {
@@ -107,6 +110,14 @@ async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterErro
             left = running(cluster, left.into_iter().map(|(node, _)| node))?;
         }
     }
+    for Node { name, .. } in nodes {
+        if Holder::of(&cluster.pid_file(name))? == Holder::Hidden {
+            let message = format!(
+                "{name} runs in another container or PID namespace. Run this where it was started."
+            );
+            return Err(ClusterError::new("NOT_STOPPED", message));
+        }
+    }
     let Some((node, pid)) = left.first() else { return Ok(count) };
     let message =
         format!("{} (pid {pid}) does not stop. Run this as the user who started it.", node.name);
@@ -116,8 +127,10 @@ async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterErro
 /// Asks every node, on this machine or not.
 pub async fn status(cluster: &Cluster) -> Result<Vec<NodeStatus>, ClusterError> {
     let statuses = cluster.nodes.iter().map(|node| async {
-        let pid = pid(cluster, &node.name)?;
-        Ok(NodeStatus { node: node.clone(), pid, health: health::probe(&node.health).await.ok() })
+        let holder = Holder::of(&cluster.pid_file(&node.name))?;
+        let (pid, is_hidden) = (holder.pid(), holder == Holder::Hidden);
+        let health = health::probe(&node.health).await.ok();
+        Ok(NodeStatus { node: node.clone(), pid, is_hidden, health })
     });
     let statuses: Vec<_> = statuses.collect();
     futures::stream::iter(statuses).buffered(CONCURRENT_PROBES).try_collect().await

@@ -47,17 +47,44 @@ impl PidFile {
     }
 }
 
+/// Who has the lock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Holder {
+    Nobody,
+    Process(u32),
+    /// One in another PID namespace, which cannot be signalled from here.
+    Hidden,
+}
+
+impl Holder {
+    pub(crate) fn of(path: &Path) -> Result<Self, ClusterError> {
+        let failed = ClusterError::io("inspect", path);
+        let file = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::Nobody),
+            opened => opened.map_err(failed)?,
+        };
+        let mut lock = whole_file();
+        fcntl(&file, FcntlArg::F_GETLK(&mut lock)).map_err(|errno| failed(errno.into()))?;
+        Ok(match u32::try_from(lock.l_pid) {
+            _ if lock.l_type == libc::F_UNLCK as libc::c_short => Self::Nobody,
+            // A signal to 0 would go to our own process group.
+            Ok(0) | Err(_) => Self::Hidden,
+            Ok(pid) => Self::Process(pid),
+        })
+    }
+
+    pub(crate) fn pid(self) -> Option<u32> {
+        if let Self::Process(pid) = self { Some(pid) } else { None }
+    }
+}
+
+/// The holder's pid. `None` does not prove that the node is not running.
 pub(crate) fn holder(path: &Path) -> Result<Option<u32>, ClusterError> {
-    let failed = ClusterError::io("inspect", path);
-    let file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        opened => opened.map_err(failed)?,
-    };
-    let mut lock = whole_file();
-    fcntl(&file, FcntlArg::F_GETLK(&mut lock)).map_err(|errno| failed(errno.into()))?;
-    // An unlocked file leaves the pid at 0, as does a holder in another container. A signal to 0
-    // would go to our own process group.
-    Ok(u32::try_from(lock.l_pid).ok().filter(|pid| *pid > 0))
+    Holder::of(path).map(Holder::pid)
+}
+
+pub(crate) fn is_held(path: &Path) -> Result<bool, ClusterError> {
+    Ok(Holder::of(path)? != Holder::Nobody)
 }
 
 pub(crate) fn has_announced(path: &Path, pid: u32) -> bool {

@@ -14,6 +14,7 @@ mod support;
 
 use std::fs;
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::time::Duration;
 
 use client::Holdings;
@@ -287,6 +288,49 @@ async fn keys_that_were_in_force_already_are_not_passed_off_as_new() {
         };
         assert_eq!([warns(), warns()], [false, true], "{words}");
     }
+}
+
+/// Bug 920. The file of an earlier replacement is given, whose key is the one that was stolen.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sequencers_key_that_has_been_replaced_is_never_certified_again() {
+    let test = TestCluster::start().await;
+    let rekey = |file: &Path| {
+        let mut command = harbourline();
+        command.args(["govern", "rekey-sequencer", "sequencer-1", "--to"]).arg(file);
+        command.env("HARBOURLINE_DIR", test.dir());
+        command
+    };
+    let files = ["first.key", "second.key", "third.key"].map(|name| test.dir().join(name));
+    for file in &files {
+        let node_file = test.cluster().node_file("sequencer-1");
+        let made = success(harbourline().arg("new-keys").arg(node_file));
+        fs::write(file, made["file"].as_str().unwrap()).unwrap();
+        success(&mut rekey(file));
+    }
+    success(&mut rekey(&files[2]));
+    let pins = || fs::read_to_string(test.dir().join("governance/authority.pem")).unwrap();
+    let before = pins();
+    for file in &files[..2] {
+        let (_, why) = failure(&mut rekey(file));
+        assert!(why.contains("has been replaced"), "{why}");
+    }
+    assert_eq!(pins(), before);
+}
+
+/// Bug 922. A waiver covers only what was decided before it, so a repeat is not what the first was.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiver_that_is_in_force_already_is_not_passed_off_as_new() {
+    let test = TestCluster::start().await;
+    let waive = |request: &str| {
+        let mut command = harbourline();
+        command.args(["govern", "waive-legs", "bank-a", "--request", request]);
+        command.env("HARBOURLINE_DIR", test.dir());
+        command
+    };
+    let first = success(&mut waive("7"))["offset"].as_u64().unwrap();
+    let (_, why) = failure(&mut waive("7"));
+    assert!(why.contains("no new waiver"), "{why}");
+    assert!(success(&mut waive("8"))["offset"].as_u64().unwrap() > first);
 }
 
 /// Bug 876.

@@ -323,6 +323,20 @@ async fn the_archives_key_is_not_replaced_under_a_sequencer_that_has_only_stalle
     assert!(why.starts_with("sequencer-1 is running"), "{why}");
 }
 
+/// Bug 923. It has been given a new certificate, but has not been restarted.
+#[tokio::test]
+async fn nor_is_it_replaced_under_one_that_runs_with_a_key_which_no_longer_counts() {
+    let market = market().await;
+    let rekey = ["govern", "rekey-sequencer", "sequencer-1", "--dir"];
+    success(harbourline().args(rekey).arg(market.dir()));
+    for node in market.cluster().nodes.iter().filter(|it| it.name != "sequencer-1") {
+        market.nodes.kill(&node.name).unwrap();
+    }
+    let node_file = market.cluster().node_file("sequencer-0");
+    let (_, why) = failure(harbourline().arg("rekey-archive").arg(node_file));
+    assert!(why.starts_with("sequencer-1 is running"), "{why}");
+}
+
 /// Bug 460.
 #[tokio::test]
 async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_key_back() {

@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         text += &format!("\n  {code:16}  {subjects}{message}");
     }
-    let nodes = statuses.iter().map(|NodeStatus { node, pid, health }| {
+    let nodes = statuses.iter().map(|NodeStatus { node, pid, health, .. }| {
         json!({
             "name": node.name, "role": node.role, "machine": node.machine,
             "address": node.address, "pid": pid, "health": health,
@@ -142,8 +142,8 @@ fn troubles(status: &NodeStatus) -> Vec<Finding> {
     own.into_iter().chain(alarms.map(|(code, what)| finding(code, what.clone()))).collect()
 }
 
-fn state(status @ NodeStatus { node, pid, health }: &NodeStatus) -> String {
-    match (health, pid) {
+fn state(status @ NodeStatus { node, pid, is_hidden, health }: &NodeStatus) -> String {
+    match (health, pid.is_some() || *is_hidden) {
         (Some(health), _) if health.ready && health.leader => "ready, leader".to_owned(),
         (Some(health), _) if health.ready => {
             far_behind(status).map_or("ready".to_owned(), |lag| format!("{lag:?} behind the log"))
@@ -152,9 +152,9 @@ fn state(status @ NodeStatus { node, pid, health }: &NodeStatus) -> String {
             .waiting_for
             .as_ref()
             .map_or("waiting".to_owned(), |it| format!("waiting for {it}")),
-        (None, Some(_)) => "running, but does not answer".to_owned(),
-        (None, None) if node.machine.is_some() => "no answer".to_owned(),
-        (None, None) => "down".to_owned(),
+        (None, true) => "running, but does not answer".to_owned(),
+        (None, false) if node.machine.is_some() => "no answer".to_owned(),
+        (None, false) => "down".to_owned(),
     }
 }
 
@@ -171,7 +171,7 @@ fn rows(statuses: &[NodeStatus]) -> comfy_table::Table {
         "pid",
         "address",
     ]);
-    for status @ NodeStatus { node, pid, health } in statuses {
+    for status @ NodeStatus { node, pid, health, .. } in statuses {
         let (health, number) = (health.clone().unwrap_or_default(), |it: Option<u64>| {
             it.map(|it| it.to_string()).unwrap_or_default()
         });
