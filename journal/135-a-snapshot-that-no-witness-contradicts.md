@@ -63,3 +63,5 @@ The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the co
 
 `a_snapshot_that_no_clock_shows_loses_no_commit` and `a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_missed` are such runs S, and are expected to fail.
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.
+
+**A second reader** accepted the change to the scenario `two_that_lost_touch_are_vouched_for`, whose first step had demanded the behaviour that lost commits. It no longer tries the participant as a witness with the store still away.

@@ -15,3 +15,5 @@ Nothing counts for more than 16 s after it (`participant/src/overload.rs`).
 `leaders_that_follow_each_other_quickly_do_not_keep_an_overload_alive` now also demands that the last mark has the old time. `checks/breaches/603-elections-prolong-an-overload.py` runs the case on real processes.
 
 **What it cost.** A mark is eight bytes longer for each member that it names, and a report by eight bytes, in format version 4.
+
+**A second reader** compared the simulator's changed tests. Their hand-made marks mean what they did, and no assertion is weaker.

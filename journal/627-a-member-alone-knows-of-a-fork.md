@@ -24,3 +24,5 @@ It begins with the earliest that reaches the log, since those from before the fo
 `the_last_resort_is_the_earliest_sound_backup_that_reaches_the_log_and_is_not_ruled_out`, in `backup/tests/promises/main.rs`, checks the choice. The simulator's nodes have no such last resort.
 
 **What it cost.** A node that would otherwise wait fetches up to 64 MiB of each backup that it tries. By reading, a position that no order has given up yet halts the log once more, as it does when any node shows it.
+
+**A second reader** followed the last resort through a restart at each step, a refused position and a damaged backup, by reading. In none does a backup of the lost branch take the store's place.

@@ -18,3 +18,5 @@ Two more tests beside the first show what is no longer excused. On the code on w
 The narrower form passed 600 seeds of such a trial build. In 218 a segment went before its marker, never outside that time, and in 23 a gap was noted.
 
 **What it cost.** Two witnesses accept a little more than they did. What is deleted must still be covered by backups once its marker is stored, and the replica must still be back within 30 s of the last fault.
+
+**A second reader** of the narrowed excuses found that each deletion or gap which the simulator now excuses was excused before, and that the twin's witness has the same rule.
