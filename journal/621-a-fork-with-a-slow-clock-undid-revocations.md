@@ -11,4 +11,4 @@ So did the last assertion of `an_order_after_a_fork_with_a_slow_clock_gives_up_n
 
 **What it cost.** A node cannot tell on which branch it read a retraction. So after any fork it also repeats those of the branch that is kept, which revokes a mandate that was narrowed there, or revoked and granted again. No format has changed.
 
-**What is left.** An offset that both branches have used cannot be refused with `OFFSET_ABANDONED`, and a receipt of it cannot be made void. Members must go by the offset that the operator tells them. That is [bug 626](626-a-lost-offset-that-the-kept-branch-has-passed.md).
+**What was left.** An offset that both branches had used was not refused with `OFFSET_ABANDONED`, and a receipt of it passed. That was [bug 626](626-a-lost-offset-that-the-kept-branch-has-passed.md).

@@ -10,7 +10,9 @@ No commit is lost by that, and "commits after it may be lost" is true. But that 
 **Why the order can name nothing later.** Take two runs whose copies were made at different times within one epoch of the kept log, and whose other branch has reached the same offset. The disks, the store and the position are alike in both.
 An offset later than the earlier fork would then say of a lost commit that it is kept.
 
-**Which test shows it.** `a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branches_have`, in `sequencer/src/tests/resumption.rs`, is expected to fail. It shows what the member is told.
+Since the fix of [724](724-a-client-of-old-disks-misses-the-real-branch.md), a position says where its branch was last started. So all this now takes a branch that was started more than once.
+
+**Which test shows it.** `so_it_does_if_that_branch_has_been_started_again`, in `sequencer/src/tests/resumption.rs`, is expected to fail. It shows what the member is told.
 
 ## The member's side
 

@@ -18,7 +18,7 @@ An order also keeps such entries if no witness speaks for or against them. It th
 Naming the earlier offset there was tried, and the simulator refused it (seeds 487, 4000000580 and 9000000046), since the operator was asked to give up what a sound disk had.
 So in that case a client that goes by the operator's offset alone, and never names its own to a node, can still miss those entries.
 
-**What is left** is [724](724-a-client-of-old-disks-misses-the-real-branch.md), and [626](626-a-lost-offset-that-the-kept-branch-has-passed.md) if both branches have used the same offsets.
+**What was left** was [724](724-a-client-of-old-disks-misses-the-real-branch.md), and [626](626-a-lost-offset-that-the-kept-branch-has-passed.md) if both branches have used the same offsets.
 
 **Which tests show it.** `a_resumed_log_has_nothing_before_its_offset_that_the_lost_one_lacked`, in `sequencer/src/tests/resumption.rs`, failed before the fix. So did `nor_has_it_if_the_old_disks_have_gone_on_unnoticed` and the tests in `sequencer/src/tests/forks.rs`.
 What a participant answers is checked by `a_client_of_a_lost_branch_is_sent_back_for_what_the_log_has_kept_without_it`, in `simulator/tests/hostile/ids.rs`. No test runs an unnoticed fork from such copies on real processes.

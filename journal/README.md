@@ -192,6 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 665: [a stranger over its quota made a slow leader pass for overload again](665-a-strangers-quota-and-a-slow-leader.md)
 - 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
 - 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
+- 800: [old disks vouched for themselves by what they archived](800-old-disks-vouched-for-themselves.md)
 - 721: [a resumed log can have trades before its offset that no client was told of](721-a-resumed-log-keeps-what-was-never-committed.md)
 - 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
 - 702: [the console took another trade under the same id for the answer to an unconfirmed send](702-another-trade-settled-an-unconfirmed-id.md)
@@ -274,7 +275,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 - 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)
 - 723: [a snapshot that was stuck in its connection kept the leader from stepping down](723-a-stuck-snapshot-kept-the-lead.md)
-- 724: [a client of old disks can miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md) (open)
+- 724: [a client of old disks could miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md)
+- 810: [a position does not say where a branch began that was started twice](810-a-branch-that-was-started-twice.md) (open)
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
 - 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
@@ -368,6 +370,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 621: [a fork with a slow clock undid revocations](621-a-fork-with-a-slow-clock-undid-revocations.md)
 - 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)
 - 625: [a second start overwrote a disk that had been turned away](625-a-second-start-overwrote-the-last-witness.md)
-- 626: [after a fork with a slow clock, a lost offset is not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
+- 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
 - 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
 - 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md) (open where it cannot be told from a deposed leader's)

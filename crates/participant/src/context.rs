@@ -32,18 +32,33 @@ impl Context {
     }
 
     /// A client that names an abandoned offset may believe in commits that the ledger no longer has.
+    /// So may one that names an offset which both branches of a fork may have used.
     pub fn check_not_abandoned(&self, offset: Offset) -> Result<(), Problem> {
-        match self.abandoned.iter().find(|range| range.contains(offset)) {
-            Some(range) => Err(Problem::offset_abandoned(offset, range.shared_through)),
-            None => Ok(()),
-        }
+        self.send_back(offset, |range| range.contains(offset) || range.doubts(offset))
+    }
+
+    /// For an offset that only says how fresh an answer must be. One that is in doubt passes, since a
+    /// client that follows through those offsets again asks about the trades that it finds there.
+    pub fn check_minimum(&self, offset: Offset) -> Result<(), Problem> {
+        self.send_back(offset, |range| range.contains(offset))
+    }
+
+    fn send_back(
+        &self,
+        offset: Offset,
+        is_hit: impl Fn(&&Abandoned) -> bool,
+    ) -> Result<(), Problem> {
+        let earliest = self.abandoned.iter().filter(is_hit).map(|range| range.shared_through).min();
+        earliest.map_or(Ok(()), |earliest| Err(Problem::offset_abandoned(offset, earliest)))
     }
 
     /// For a history that begins at `horizon`. That is reckoned by the clock, and may lie among offsets
     /// that were given up. The problem then names their end, at which a read does work.
     pub(crate) fn history_pruned(&self, mut horizon: Offset) -> Problem {
-        while let Some(range) = self.abandoned.iter().find(|range| range.contains(horizon)) {
-            horizon = range.before;
+        for range in self.abandoned.iter() {
+            if range.contains(horizon) || range.doubts(horizon) {
+                horizon = range.before.max(Offset(range.doubted_through.0 + 1));
+            }
         }
         Problem::history_pruned(horizon)
     }

@@ -161,6 +161,10 @@ impl Receipt {
             !keys.abandoned.iter().any(|it| it.contains(requested_at) || it.contains(committed_at)),
             "Its commit was given up when the log was resumed",
         )?;
+        require(
+            !keys.abandoned.iter().any(|it| it.doubts(committed_at)),
+            "Two branches of the log may have used its offset, so keys alone cannot prove that it stands",
+        )?;
 
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
         let mediators = keys.verifiers(MemberId::MEDIATOR, requested_at..=committed_at);

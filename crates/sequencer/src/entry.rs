@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
+use stream::{Class, Delivery, MemberId, OnceTag, Position, Run, Submission, Timestamp};
 
 use crate::lineage::{self, Epoch};
 use crate::quotas::Quotas;
@@ -58,18 +58,33 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resumed {
     pub at: Timestamp,
-    /// The offset that the order names. The history that was given up was the same as this log up to here.
+    /// The offset that the order names. No commit up to here is lost.
+    pub named: Timestamp,
+    /// The history that was given up is known to be the same as this log up to here, which may be earlier.
     pub shared_through: Timestamp,
     /// After which offset of this log that history's own offsets begin. It is later if it lacked some of this log.
     pub lost_after: Timestamp,
     /// Where this log ended then. It is later if old disks had gone on unnoticed.
     pub kept_through: Timestamp,
+    /// The last offset that both may have used, or zero if they cannot have used any twice.
+    pub doubted_through: Timestamp,
 }
 
 impl Resumed {
     /// Whether the order has given up what any other branch of the log has at `offset`.
     pub fn spans(&self, offset: Timestamp) -> bool {
         self.lost_after < offset && offset < self.at
+    }
+
+    /// This order, if it also gives up all that `other` does.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            named: self.named.min(other.named),
+            shared_through: self.shared_through.min(other.shared_through),
+            lost_after: self.lost_after.min(other.lost_after),
+            doubted_through: self.doubted_through.max(other.doubted_through),
+            ..self
+        }
     }
 }
 
@@ -96,17 +111,32 @@ impl Stamp {
         Self { position, epoch_count: self.epoch_count + 1, unproven_after: None, ..self }
     }
 
+    /// The same for one that begins a [`Run`]. It `lags` if its time begins in the past.
+    pub fn in_new_run(self, id: u64, began_at: Timestamp, lags: bool) -> Self {
+        let Position { offset, run, .. } = self.position;
+        let mut next = self.in_new_epoch(id);
+        next.position.run = Run {
+            first_epoch: next.position.epoch,
+            previous: run.first_epoch,
+            after: offset,
+            began_at,
+            lagged_after: if lags { offset } else { run.lagged_after },
+        };
+        next
+    }
+
     /// Whether a leader of this ledger made `position`, on this log or on one that has been lost.
     pub fn authenticates(&self, position: Position) -> bool {
         // Compared as numbers, so that the time taken says nothing about which bytes are right.
-        u64::from_le_bytes(self.mac(position.offset, position.epoch))
-            == u64::from_le_bytes(position.mac)
+        u64::from_le_bytes(self.mac(position)) == u64::from_le_bytes(position.mac)
     }
 
-    fn mac(&self, offset: Timestamp, epoch: [u8; 8]) -> [u8; 8] {
+    fn mac(&self, Position { offset, epoch, run, mac: _ }: Position) -> [u8; 8] {
         let mut key = [0; blake3::KEY_LEN];
         key[..self.key.len()].copy_from_slice(&self.key);
-        truncated(blake3::Hasher::new_keyed(&key).update(&offset.0.to_le_bytes()).update(&epoch))
+        let mut hasher = blake3::Hasher::new_keyed(&key);
+        postcard::to_io(&(offset, epoch, run), &mut hasher).expect("it serialises");
+        truncated(&hasher)
     }
 }
 
@@ -220,10 +250,10 @@ impl Draft {
 
     pub fn finish(self, closes_segment: bool) -> (Stamp, Vec<u8>) {
         let offset = if self.body.is_empty() { self.next } else { Timestamp(self.next.0 - 1) };
-        let epoch = self.previous.position.epoch;
+        let position = Position { offset, ..self.previous.position };
         let stamp = Stamp {
-            position: Position { offset, epoch, mac: self.previous.mac(offset, epoch) },
-            chain: chain(&self.previous, offset, epoch, &self.body),
+            position: Position { mac: self.previous.mac(position), ..position },
+            chain: chain(&self.previous, offset, position.epoch, &self.body),
             sequenced_bytes: self.previous.sequenced_bytes + self.body.len() as u64,
             registry_count: self.previous.registry_count + u64::from(self.has_registry),
             closes_segment,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stream::{Abandoned, Position, Premise, Timestamp};
+use stream::{Abandoned, Position, Premise, Run, Timestamp};
 
 use crate::entry::{Base, Resumed, Stamp};
 
@@ -20,17 +20,11 @@ pub struct Epoch {
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,
-    /// If so, up to where that history was the same as this log. Until then, how far any other must be.
-    shared_through: Timestamp,
+    /// Up to where any history that went on from `after` in another way must be the same as this log.
+    proven_through: Timestamp,
+    begins_run: bool,
     /// The order with which it began, if it is the first after one.
     resumption: Option<Resumed>,
-}
-
-impl Epoch {
-    fn give_up_rival(&mut self, shared_through: Timestamp) {
-        let earlier = if self.follows_loss { self.shared_through } else { self.after };
-        (self.follows_loss, self.shared_through) = (true, shared_through.min(earlier));
-    }
 }
 
 /// Where a position stands to the log.
@@ -104,14 +98,14 @@ pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
     let follows_loss = next.resumed != previous.resumed;
     if follows_loss {
         let forked = epochs.iter_mut().filter(|it| it.after == next.resumed.lost_after);
-        forked.for_each(|epoch| epoch.give_up_rival(next.resumed.shared_through));
+        forked.for_each(|epoch| epoch.follows_loss = true);
     }
-    let (after, Position { offset: first, epoch: id, .. }) =
+    let (after, Position { offset: first, epoch: id, run, .. }) =
         (previous.position.offset, next.position);
     let resumption = follows_loss.then_some(next.resumed);
-    let named = resumption.filter(|it| it.lost_after == after).map(|it| it.shared_through);
-    let shared_through = named.into_iter().chain(next.unproven_after).fold(after, Timestamp::min);
-    epochs.push(Epoch { id, after, first, follows_loss, shared_through, resumption });
+    let (proven_through, begins_run) =
+        (next.unproven_after.unwrap_or(after), run.first_epoch == id);
+    epochs.push(Epoch { id, after, first, follows_loss, proven_through, begins_run, resumption });
 }
 
 /// The log that is made of `epochs` and ends at `head`.
@@ -134,24 +128,43 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
         // The whole epoch is missing, so only the time says where it branched off.
         None if position.offset > head.position.offset => None,
         None => match covering(epochs, position.offset) {
-            // A slow clock has had both branches use this offset, so they may have parted anywhere before it.
-            Some(&Epoch { after, first, .. }) if first <= position.offset => {
-                let order = resumptions(epochs).into_iter().find(|it| it.spans(position.offset));
+            // A slow clock may have had both branches use this stretch, and they may have parted anywhere before it.
+            Some(&Epoch { after, first, follows_loss, .. })
+                if first <= position.offset || !follows_loss =>
+            {
+                let is_given_up = |order: &Resumed| {
+                    order.spans(position.offset)
+                        && (first <= position.offset || position.offset <= order.doubted_through)
+                };
+                let order = resumptions(epochs).into_iter().find(is_given_up);
                 let before = Timestamp(position.offset.0.saturating_add(1));
                 return order.map_or(Placement::Missing { after }, |order| {
-                    let Resumed { lost_after: after, shared_through, .. } = order;
-                    Placement::Abandoned(Abandoned { after, before, shared_through })
+                    Placement::Abandoned(range(epochs, order.lost_after, before))
                 });
             }
             after_gap => after_gap,
         },
     };
     match successor {
-        Some(&Epoch { after, first, follows_loss: true, shared_through, .. }) => {
+        Some(&Epoch { after, first, follows_loss: true, .. }) => {
             let before = first.max(Timestamp(position.offset.0.saturating_add(1)));
-            Placement::Abandoned(Abandoned { after, before, shared_through })
+            Placement::Abandoned(range(epochs, after, before))
         }
         _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
+    }
+}
+
+/// The same for a member's position. Its history may have left the log before the one that an order has given up
+/// in that place. Its clients would then be sent back too little, so that takes an order of its own.
+pub fn place_reader(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
+    match place(epochs, head, position) {
+        Placement::Abandoned(Abandoned { after, shared_through, .. })
+            if lacks_epoch(epochs, position)
+                && left_after(epochs, head, position).is_some_and(|it| it < shared_through) =>
+        {
+            Placement::Missing { after }
+        }
+        placement => placement,
     }
 }
 
@@ -194,7 +207,38 @@ pub fn parting(epochs: &[Epoch], head: &Stamp, others: &[Epoch]) -> Option<Times
 
 /// How much of a log another must have that has held an election of its own in the gap `after` this offset.
 pub fn shared_before_gap(epochs: &[Epoch], after: Timestamp) -> Timestamp {
-    epochs.iter().find(|it| it.after == after).map_or(after, |it| it.shared_through)
+    epochs.iter().find(|it| it.after == after).map_or(after, |it| it.proven_through)
+}
+
+/// Where the history of `position` left that log, which lacks its whole epoch. `None` if that history has been
+/// started more than once since, so that the position no longer says.
+pub fn left_after(epochs: &[Epoch], head: &Stamp, position: Position) -> Option<Timestamp> {
+    let Run { first_epoch, previous, after, .. } = position.run;
+    let index = |id| epochs.iter().rposition(|epoch| epoch.id == id);
+    // An ordinary election keeps every commit, so within a run one history only stops short of the other.
+    let (first, reached) = match index(first_epoch) {
+        Some(first) => (first, Timestamp::MAX),
+        None => (index(previous)?, after),
+    };
+    Some(match epochs[first + 1..].iter().find(|epoch| epoch.begins_run) {
+        Some(next) if reached > next.proven_through => next.after,
+        _ => reached.min(head.position.offset),
+    })
+}
+
+/// Whether the history of `position`, which left that log `after` this offset, may have used offsets that the log has too.
+pub fn may_overlap(epochs: &[Epoch], head: &Stamp, position: Position, after: Timestamp) -> bool {
+    let from = position.run.began_at.max(Timestamp(after.0 + 1));
+    let has_run_meanwhile = from <= head.position.offset
+        && covering(epochs, from).is_some_and(|it| it.first <= position.offset);
+    // That says nothing of the history's earlier runs, or of how far it went on after this position.
+    let lagged_after = head.position.run.lagged_after;
+    has_run_meanwhile || lagged_after >= after || position.run.lagged_after != lagged_after
+}
+
+/// The first offset of the log, which every history has.
+pub fn founded_at(epochs: &[Epoch]) -> Timestamp {
+    epochs.first().map_or(Timestamp::ZERO, |epoch| epoch.first)
 }
 
 /// Whether that log has the envelope. If not, that proves no loss, as it may never have been committed.
@@ -219,19 +263,28 @@ pub fn resumptions(epochs: &[Epoch]) -> Vec<Resumed> {
 }
 
 /// In order. If an order's offset lies within an epoch, the log has used the offsets that follow it. Its range is
-/// then empty, and only tells members from where they must account for what was lost.
+/// then empty, and only says which offsets are in doubt, and from where members must account for what was lost.
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {
     let after_losses = epochs.iter().filter(|epoch| epoch.follows_loss);
-    let range = |&Epoch { after, first, shared_through, .. }| Abandoned {
-        after,
-        before: first,
-        shared_through,
-    };
-    let mut ranges = Vec::from_iter(after_losses.map(range));
-    for Resumed { lost_after: after, shared_through, .. } in resumptions(epochs) {
+    let mut ranges = Vec::from_iter(after_losses.map(|it| range(epochs, it.after, it.first)));
+    for Resumed { lost_after: after, .. } in resumptions(epochs) {
         if let Err(at) = ranges.binary_search_by_key(&after, |it| it.after) {
-            ranges.insert(at, Abandoned { after, before: Timestamp(after.0 + 1), shared_through });
+            ranges.insert(at, range(epochs, after, Timestamp(after.0 + 1)));
         }
     }
     ranges
+}
+
+/// With all that the orders which gave it up have said of it.
+fn range(epochs: &[Epoch], after: Timestamp, before: Timestamp) -> Abandoned {
+    let mut range = Abandoned::between(after, before);
+    for order in epochs.iter().filter_map(|epoch| epoch.resumption) {
+        if order.lost_after == after {
+            range.doubted_through = range.doubted_through.max(order.doubted_through);
+        }
+        if order.lost_after == after || order.kept_through == after {
+            range.shared_through = range.shared_through.min(order.shared_through);
+        }
+    }
+    range
 }

@@ -10,7 +10,7 @@ use envelope::Signature;
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
 use ledger::{Amount, Code, Offset, Problem};
 use seal::{Authority, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted};
-use stream::MemberId;
+use stream::{Abandoned, MemberId};
 use tree::Blinding;
 
 const LEGS: &str = "a pays b 70 EUR, b pays a 5 BOND, b pays c 9 EUR";
@@ -62,6 +62,24 @@ fn each_party_proves_its_own_legs_of_one_root_by_either_way_in() {
         assert_eq!(Vec::from_iter(trade.legs.into_iter().map(|(_, leg)| leg.value)), shown);
         assert_eq!(its_root == root, name == "a/t1");
     }
+}
+
+/// Bug 626.
+#[test]
+fn keys_alone_prove_no_commit_at_an_offset_that_two_branches_may_have_used() {
+    let mut stage = market();
+    let [before, doubted, after] = ["a/t1", "a/t2", "a/t3"].map(|name| {
+        stage.submit(&trade(name, "a pays b 1 EUR")).unwrap();
+        export(&stage, "a", name).unwrap()
+    });
+    let (forked_after, doubted_through) =
+        (before.finality.committed_at, doubted.finality.committed_at);
+    let range = Abandoned::between(forked_after, forked_after.plus(Duration::from_micros(1)));
+    let abandoned = vec![Abandoned { doubted_through, ..range }];
+    let keys = ConsortiumKeys { abandoned, ..public_keys(&stage) };
+
+    assert_fails(&doubted, &keys, "keys alone cannot prove");
+    assert!(before.verify(&keys).is_ok() && after.verify(&keys).is_ok());
 }
 
 #[test]

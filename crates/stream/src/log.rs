@@ -251,9 +251,26 @@ pub struct Position {
     /// Names the spell of leadership in which that entry was made. It is drawn at random, so a reader
     /// that comes back with it cannot resume on a fork.
     pub epoch: [u8; 8],
-    /// Authenticates the other two under a key that only the replicas have. So a position that is not
+    pub run: Run,
+    /// Authenticates the rest under a key that only the replicas have. So a position that is not
     /// on their log proves to them that they have lost entries, whoever presents it.
     pub mac: [u8; 8],
+}
+
+/// What has been ordered since most of the replicas last started, or an operator resumed the log. Only then can a
+/// history go on from an old copy. So this tells replicas that lack a position's epoch where its history left theirs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    pub first_epoch: [u8; 8],
+    /// The first epoch of the run before it.
+    pub previous: [u8; 8],
+    /// The offset of the last entry before it.
+    pub after: Timestamp,
+    /// None of its offsets is earlier.
+    pub began_at: Timestamp,
+    /// The offset before the latest run, this or an earlier one, whose time began in the past. Another
+    /// history may have used the same offsets as that. Zero if there has been none.
+    pub lagged_after: Timestamp,
 }
 
 /// The offsets of a history that was lost with the sequencers' disks, and that an operator has given
@@ -265,16 +282,23 @@ pub struct Abandoned {
     /// Up to here that history was the same as the log. It is before `after` if the log has entries that the
     /// history may have lacked. Those stand, but whoever has read the history must go back for them.
     pub shared_through: Timestamp,
+    /// If a slow clock may have had both use the same offsets after `after`, the last of those. Otherwise zero.
+    pub doubted_through: Timestamp,
 }
 
 impl Abandoned {
     /// Of a history that had all of the log up to `after`.
     pub fn between(after: Timestamp, before: Timestamp) -> Self {
-        Self { after, before, shared_through: after }
+        Self { after, before, shared_through: after, doubted_through: Timestamp::ZERO }
     }
 
     pub fn contains(&self, offset: Timestamp) -> bool {
         self.after < offset && offset < self.before
+    }
+
+    /// Whether the offset alone does not say which of the two histories is meant.
+    pub fn doubts(&self, offset: Timestamp) -> bool {
+        self.after < offset && offset <= self.doubted_through
     }
 }
 

@@ -203,7 +203,7 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
 
     fn at(offset: u8) -> Position {
-        Position { offset: Timestamp(offset.into()), epoch: [offset; 8], mac: [0; 8] }
+        Position { offset: Timestamp(offset.into()), epoch: [offset; 8], ..Position::default() }
     }
 
     fn batch(after: Position, through: Position) -> Reply {

@@ -113,10 +113,11 @@ impl From<ConsortiumKeys> for v1::PublicKeys {
                 .collect(),
         });
         let (parties, instruments) = write_directory(&keys.directory);
-        let abandoned = keys
-            .abandoned
-            .iter()
-            .map(|it| v1::AbandonedRange { after: it.after.0, before: it.before.0 });
+        let abandoned = keys.abandoned.iter().map(|it| v1::AbandonedRange {
+            after: it.after.0,
+            before: it.before.0,
+            doubted_through: it.doubted_through.0,
+        });
         Self { eras: eras.collect(), parties, instruments, abandoned: abandoned.collect() }
     }
 }
@@ -132,14 +133,29 @@ impl TryFrom<v1::PublicKeys> for ConsortiumKeys {
             Ok((Offset(era.begins_at), Era { decision_timeout, signing_keys }))
         });
         let directory = read_directory(message.parties, message.instruments)?;
-        let abandoned = message
-            .abandoned
-            .iter()
-            .map(|it| stream::Abandoned::between(Offset(it.after), Offset(it.before)));
+        let abandoned = message.abandoned.iter().map(|it| stream::Abandoned {
+            doubted_through: Offset(it.doubted_through),
+            ..stream::Abandoned::between(Offset(it.after), Offset(it.before))
+        });
         Ok(Self {
             eras: eras.collect::<Result<_, Problem>>()?,
             directory,
             abandoned: abandoned.collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 626.
+    #[test]
+    fn the_public_keys_say_which_offsets_are_in_doubt() {
+        let abandoned = vec![v1::AbandonedRange { after: 1, before: 2, doubted_through: 9 }];
+        let message = v1::PublicKeys { abandoned, ..Default::default() };
+        let keys = ConsortiumKeys::try_from(message.clone()).unwrap();
+        assert!(keys.abandoned[0].doubts(Offset(9)));
+        assert_eq!(v1::PublicKeys::from(keys), message);
     }
 }

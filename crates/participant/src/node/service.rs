@@ -103,7 +103,7 @@ impl Caller {
 /// Waits until the node has read as far as a call's `min_offset`.
 async fn reach(shared: &Shared, caller: &Caller, min_offset: u64) -> Result<(), Problem> {
     let min_offset = shared.timeline()?.lower_bound("`min_offset`", Offset(min_offset))?;
-    caller.while_live(shared.reach(min_offset)).await
+    caller.while_live(shared.reach_minimum(min_offset)).await
 }
 
 /// Counts the answer of a call that has taken effect. A refusal must not say that it has not.

@@ -295,6 +295,12 @@ impl Shared {
     /// Returns once the node has read this far, however long that takes, unless the offset turns out
     /// to have been abandoned.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
+        self.reach_minimum(offset).await?;
+        self.serving()?.state.context().check_not_abandoned(offset)
+    }
+
+    /// The same for a call's [`min_offset`](crate::Context::check_minimum).
+    pub async fn reach_minimum(&self, offset: Offset) -> Result<(), Problem> {
         let mut offsets = self.offset.subscribe();
         self.serving().map(|serving| {
             if *offsets.borrow() < offset {
@@ -302,7 +308,7 @@ impl Shared {
             }
         })?;
         offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
-        self.serving()?.state.context().check_not_abandoned(offset)
+        self.serving()?.state.context().check_minimum(offset)
     }
 
     fn serving(&self) -> Result<Arc<Serving>, Problem> {

@@ -567,7 +567,6 @@ impl Consensus {
         kept: LogId,
         archived: Option<Base>,
         resumed: Resumed,
-        unproven_after: Option<Timestamp>,
         time: Timestamp,
     ) {
         let survey = self.halt().expect("only a halted replica is resumed");
@@ -593,7 +592,7 @@ impl Consensus {
             self.snapshot = Some(base);
         }
         let previous =
-            Stamp { resumed, unproven_after, ..previous.in_new_epoch(self.fresh_epoch()) };
+            Stamp { resumed, ..previous.in_new_run(self.fresh_epoch(), resumed.at, false) };
         // It closes a segment, so that the archive soon knows what has been given up.
         let data = Draft::new(previous, resumed.at).finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shell::Fingerprint;
-use stream::{MemberId, Policy, Position, Timestamp};
+use stream::{MemberId, Policy, Position, Run, Timestamp};
 
 use super::Replica;
 use super::heads::Heads;
@@ -77,6 +77,9 @@ impl Shown {
 
 pub struct Audit {
     hearing: Option<Hearing>,
+    is_in_doubt: bool,
+    /// The run in which its log ended when the disks last came into doubt.
+    doubted: Option<Run>,
     /// It looks at where the archive ends at every start and hearing, while it is halted, and while it
     /// cannot archive, which may be because segments of a lost history are in the way. `None` while a
     /// job is out.
@@ -103,6 +106,8 @@ impl Audit {
     pub fn new() -> Self {
         Self {
             hearing: None,
+            is_in_doubt: false,
+            doubted: None,
             look_at: Some(Duration::ZERO),
             is_look_stale: false,
             has_seen_halt: false,
@@ -125,6 +130,11 @@ impl Audit {
         });
         self.has_passed = false;
         self.look_afresh(now);
+    }
+
+    /// Whether the next leader begins a new run. Followers know too, since the one that was audited may stamp nothing.
+    pub fn has_doubted(&self, run: Run) -> bool {
+        self.doubted == Some(run)
     }
 
     pub fn is_over(&self) -> bool {
@@ -174,8 +184,14 @@ impl Audit {
 impl Replica {
     pub(super) fn begin_audit(&mut self, now: Duration) {
         let (audit, leading) = (&mut self.audit, self.consensus.leading());
-        if self.consensus.doubt.review(leading) {
+        let begins = self.consensus.doubt.review(leading);
+        if begins {
             audit.begin_hearing(now, true);
+        }
+        let is_in_doubt = self.consensus.doubt.is_raised();
+        let was_in_doubt = std::mem::replace(&mut audit.is_in_doubt, is_in_doubt);
+        if (begins && self.leader.is_none()) || (is_in_doubt && !was_in_doubt) {
+            audit.doubted = Some(self.consensus.last_stamp().position.run);
         }
         audit.hearing.take_if(|_| leading.is_none());
     }
@@ -291,7 +307,8 @@ impl Replica {
         let (last, head) = self.consensus.stamped_at(u64::MAX);
         let epochs = self.epochs_through(last);
         let is_on_log = |it: &Position| lineage::place(&epochs, &head, *it) == Placement::OnLog;
-        let on_log = found.positions().filter(is_on_log);
+        // Only notes count. The archive's end may be what these very disks have uploaded since they started.
+        let on_log = found.heads.iter().copied().filter(is_on_log);
         let noted = on_log.map(|it| it.offset).fold(head.resumed.at, Timestamp::max);
         lineage::time_run_since(&epochs, &head, noted) <= NOTE_LAG
     }

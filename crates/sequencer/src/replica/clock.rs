@@ -35,6 +35,9 @@ const FORGETTING_DIVISOR: u32 = 1000;
 /// A peer that keeps to a time which is further back has had its clock set.
 const LONGEST_STEADY_DELAY: Duration = Duration::from_secs(5);
 
+/// From when the real disks stop until a log that was put back in their place is added to.
+const SHORTEST_ROLLBACK: Duration = Duration::from_secs(1);
+
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
 struct Reading {
@@ -145,6 +148,11 @@ impl Clock {
     pub fn latest(&self, now: Now) -> Timestamp {
         let walls = self.walls(now);
         walls[walls.len() / 2].max(self.log.map_or(Timestamp::ZERO, |log| log.projected(now)))
+    }
+
+    /// Whether a log that ends at `last`, and goes on at `time`, may use offsets that a lost history has used.
+    pub fn lags(&self, now: Now, last: Timestamp, time: Timestamp) -> bool {
+        time <= last || self.latest(now).since(time) > SHORTEST_ROLLBACK
     }
 
     /// The time by the monotonic clock alone, if this run has seen the log alive.

@@ -22,7 +22,7 @@ use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Stretch, Task};
 use crate::consensus::Loss;
-use crate::lineage::Placement;
+use crate::lineage::{self, Placement};
 
 /// For a reader that has said that it is quiet. It leaves a quarter of a second of the reader's
 /// patience, and as much of the leader's, since each batch also prompts the member's report.
@@ -152,7 +152,7 @@ impl Readers {
         for (connection, Arrival { after, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };
             let fork = StreamError::Fork { at: after.offset };
-            let error = match history.place(after) {
+            let error = match lineage::place_reader(history.epochs(), &history.head, after) {
                 // One that reads back what it sent names only a time.
                 _ if reads_sent => None,
                 Placement::OnLog => None,

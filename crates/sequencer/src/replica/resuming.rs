@@ -6,8 +6,8 @@
 //! log is cut after the last entry that a majority is known to have had. What follows may be a
 //! deposed leader's, and later in time than commits of its successor. The one exception is a real
 //! fork, where old disks had gone on: both branches cannot be kept, and the last offset that both
-//! are known to have is what is named, so that a client of either misses nothing if it goes on from there.
-//! So is the offset of an earlier order that never succeeded.
+//! have is what is named. So is the offset of an earlier order that never succeeded. If nothing shows where
+//! the branches parted, clients are sent further back than the order names, to an offset that both must have.
 //!
 //! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
 //! read, and none succeeds until it is there.
@@ -21,6 +21,7 @@ use stream::{Approval, ONCE_WINDOW, Order, Position, Timestamp};
 
 use super::Replica;
 use super::leader::MAX_ENTRIES_IN_FLIGHT;
+use super::rivals::Chosen;
 use crate::Now;
 use crate::archive::End;
 use crate::consensus::{Loss, Survey};
@@ -32,10 +33,8 @@ struct Choice<'a> {
     /// The last entry of this replica's log to keep, unless the archive takes its place.
     kept: LogId,
     archived: Option<&'a Base>,
-    end: Timestamp,
-    lost_after: Timestamp,
-    /// What the order names.
-    shared_through: Timestamp,
+    /// All but the time at which it goes on.
+    order: Resumed,
 }
 
 fn waiting(what: &str) -> Reply {
@@ -58,13 +57,11 @@ impl Replica {
             return waiting("its own disk");
         }
         let last = self.consensus.last_stamp().resumed;
-        let has_order = last != Resumed::default() && confirmed == Some(last.shared_through);
+        let has_order = last != Resumed::default() && confirmed == Some(last.named);
         if let Some(at) = self.consensus.chosen_at() {
             return match has_order {
                 true => Reply::Resumption(Resumption::Begun { at }),
-                false => {
-                    waiting(&format!("the others to go on from offset {}", last.shared_through))
-                }
+                false => waiting(&format!("the others to go on from offset {}", last.named)),
             };
         }
         self.audit.note_halt(now.monotonic, self.consensus.halt().is_some());
@@ -91,16 +88,16 @@ impl Replica {
             Ok(found) => found,
             Err(what) => return waiting(&what),
         };
-        let Choice { kept, archived, end, lost_after, shared_through } = self.choose(survey, found);
+        let Choice { kept, archived, order } = self.choose(survey, found);
+        let Resumed { named: lost_after, kept_through: end, .. } = order;
         if end == Timestamp::ZERO {
             return waiting("a disk or an archive that holds any of the log");
         }
-        if confirmed != Some(shared_through) {
-            let (lost_after, from_archive) = (shared_through, archived.is_some());
+        if confirmed != Some(lost_after) {
+            let from_archive = archived.is_some();
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
         }
-        let order = Order::ResumeLog { lost_after: shared_through };
-        if let Err(refusal) = self.authorise(now, order, approval) {
+        if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
         }
         let loss = survey.loss();
@@ -124,11 +121,7 @@ impl Replica {
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
-        let resumed = Resumed { at, shared_through, lost_after, kept_through: end };
-        // The lost history may have had another leader, although no witness has shown one yet.
-        let unproven_after = self.unproven_after(&self.witnessed(found));
-        let unproven_after = unproven_after.filter(|it| archived.is_none() && *it < end);
-        self.consensus.resume(kept, archived.cloned(), resumed, unproven_after, time);
+        self.consensus.resume(kept, archived.cloned(), Resumed { at, ..order }, time);
         Reply::Resumption(Resumption::Begun { at })
     }
 
@@ -194,11 +187,6 @@ impl Replica {
         }
     }
 
-    /// Every one of these was committed.
-    fn witnessed(&self, found: &End) -> Vec<Position> {
-        found.positions().chain([self.read_by_members]).collect()
-    }
-
     fn is_shown_committed(&self, id: LogId, entry: Position, witnessed: &[Position]) -> bool {
         self.consensus.is_marked(id)
             || witnessed.iter().any(|it| it.epoch == entry.epoch && it.offset >= entry.offset)
@@ -214,14 +202,14 @@ impl Replica {
     }
 
     fn choose<'a>(&self, survey: &Survey, found: &'a End) -> Choice<'a> {
-        let witnessed = self.witnessed(found);
+        let witnessed = Vec::from_iter(found.positions().chain([self.read_by_members]));
+        let proof = survey.loss().and_then(|loss| loss.proof);
         let is_committed =
             |id: LogId, stamp: &Stamp| self.is_shown_committed(id, stamp.position, &witnessed);
         let (_, committed) = self.last_entry_where(is_committed);
         // If the lost history has had another leader, clients of that may never have been told of these.
         let unproven = self.consensus.first_unproven().filter(|_| {
             let last = self.consensus.last_stamp().position;
-            let proof = survey.loss().and_then(|loss| loss.proof);
             witnessed
                 .iter()
                 .chain(&proof)
@@ -258,7 +246,6 @@ impl Replica {
         let own = Some(committed.position).filter(|it| it.offset > committed.resumed.at);
         let proofs = witnessed.iter().copied().chain(own);
         let proofs = proofs.filter(|it| it.offset > head.resumed.at);
-        let proofs = proofs.chain(survey.loss().and_then(|loss| loss.proof));
         // What the log that is not chosen is made of.
         let others = match archived {
             Some(_) => own.and(own_epochs.get(..committed.epoch_count as usize)),
@@ -268,29 +255,20 @@ impl Replica {
             Some(_) => others.and_then(|others| lineage::fork(epochs, head, others)),
             None => found.fork_from(epochs, head),
         };
-        // For each, where its own offsets begin, and up to where it has the chosen log.
-        let forks = proofs.filter_map(|proof| match lineage::place(epochs, head, proof) {
-            Placement::Missing { after } if lineage::lacks_epoch(epochs, proof) => {
-                let after = fork.filter(|fork| *fork < proof.offset).unwrap_or(after);
-                let others = others.filter(|others| !lineage::lacks_epoch(others, proof));
-                let parting = others.and_then(|others| lineage::parting(epochs, head, others));
-                Some((after, parting.unwrap_or_else(|| lineage::shared_before_gap(epochs, after))))
-            }
-            Placement::Missing { after } => Some((after, after)),
-            _ => None,
-        });
+        let chosen = Chosen { epochs, head, found, others, fork };
         // An order that the archive has never had has not succeeded. Nobody has been told of it, and other disks may
         // have gone on with what it gave up. A store that is new says nothing of that.
         let recorded =
             found.base.as_ref().map_or(Timestamp::MAX, |it| it.checkpoint.stamp.resumed.at);
         let recorded = recorded.max(head.recorded_order_at);
         let untold = lineage::resumptions(epochs).into_iter().filter(|it| it.at > recorded);
-        let end = head.position.offset;
-        let losses =
-            Vec::from_iter(forks.chain(untold.map(|it| (it.lost_after, it.shared_through))));
-        let lost_after = losses.iter().map(|(after, _)| *after).fold(end, Timestamp::min);
-        let shared_through = losses.iter().map(|(_, it)| *it).fold(lost_after, Timestamp::min);
-        Choice { kept, archived, end, lost_after, shared_through }
+        let losses = proofs.chain(proof).filter_map(|it| chosen.giving_up(it)).chain(untold);
+        let mut order = losses.fold(chosen.giving_up_after(head.position.offset), Resumed::and);
+        // The lost history may have had another leader, although no witness has shown one yet.
+        let witnessed = Vec::from_iter(witnessed.into_iter().chain(proof));
+        let unproven_after = self.unproven_after(&witnessed).filter(|_| archived.is_none());
+        order.shared_through = order.shared_through.min(unproven_after.unwrap_or(Timestamp::MAX));
+        Choice { kept, archived, order }
     }
 
     /// It looks no further back than an entry that must have been committed: one of an earlier epoch,

@@ -94,14 +94,7 @@ fn a_member_that_alone_knows_of_a_fork_is_sent_back_before_a_deposed_leaders_ent
         go_on(&mut world, text);
         (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     }
-    world.all_ready();
-    come_back(&mut world, member);
-    world.until("it shows the fork", |world| world.members[member].broken.is_some());
-    come_back(&mut world, member);
-    world.until("the log halts", |world| world.health(0).alarms.contains_key("LOG_LOST"));
-    world.members[member].is_frozen = true;
-    stays_halted(&mut world);
-    let named = world.resume_log();
+    let named = resume_on_the_word_of(&mut world, member);
     assert!(is_put_right(&mut world, member, named, "late"));
 }
 
@@ -165,8 +158,200 @@ fn a_reader_of_old_disks_is_sent_back_to_where_they_were_copied() {
     assert!(is_put_right_after_the_real_disks_are_back(true));
 }
 
+/// Bug 724.
 #[test]
-#[should_panic(expected = "known issue 724")]
 fn so_it_is_if_they_have_archived_nothing() {
-    assert!(is_put_right_after_the_real_disks_are_back(false), "known issue 724");
+    assert!(is_put_right_after_the_real_disks_are_back(false));
+}
+
+fn restart_all(world: &mut World) {
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+}
+
+/// Returns the offset that the order names, when `member` alone has shown that the log lacks its position.
+fn resume_on_the_word_of(world: &mut World, member: usize) -> Timestamp {
+    world.all_ready();
+    come_back(world, member);
+    world.until("it shows the fork", |world| world.members[member].broken.is_some());
+    come_back(world, member);
+    world.until("the log halts", |world| world.health(0).alarms.contains_key("LOG_LOST"));
+    world.members[member].is_frozen = true;
+    stays_halted(world);
+    world.resume_log()
+}
+
+/// Where a client of `member` is sent back to, which must be where both branches still agree.
+fn sent_back_to(world: &mut World, member: usize) -> Timestamp {
+    world.members[member].is_frozen = true;
+    world.whole_log();
+    let (lost, log) = (&world.members[member], world.members.last().unwrap());
+    let range = log.abandoned.iter().find(|it| it.contains(lost.position.offset)).unwrap();
+    let [before, after] = [lost, log]
+        .map(|it| Vec::from_iter(it.read.iter().filter(|it| it.timestamp <= range.shared_through)));
+    assert!(before == after, "the branches differ before {range:?}");
+    assert!(log.abandoned.iter().all(|it| it.doubted_through == Timestamp::ZERO));
+    range.shared_through
+}
+
+/// Bug 724. The real disks may have been started after the copies were made too, so that both branches begin a
+/// run at the same entry. After a second start of the old disks, a position no longer says where they were copied.
+#[test]
+fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
+    for (is_noted, is_real_restarted, is_other_restarted) in
+        (0..8).map(|it| (it & 1 != 0, it & 2 != 0, it & 4 != 0))
+    {
+        let (mut world, member) = running(3, SMALL);
+        fill_a_segment(&mut world);
+        world.say(member, "shared");
+        let offsets = world.members[member].read.iter().rev().map(|it| it.timestamp);
+        let [shared, archived] = *Vec::from_iter(offsets).first_chunk().unwrap();
+        world.run_ms(500);
+        let old = Copies::of(&world);
+        if is_real_restarted {
+            restart_all(&mut world);
+        }
+        go_on(&mut world, "real");
+        let real = copy_disks(&world);
+        let own = old.put_back(&mut world);
+        let forked = go_on(&mut world, "forked");
+        if is_other_restarted {
+            restart_all(&mut world);
+            world.say(forked, "restarted");
+            world.run_ms(1500);
+        }
+        let other = Copies { disks: real, store: own }.put_back(&mut world);
+        if is_noted {
+            world.store = other;
+            world.label_store(1);
+            stays_halted(&mut world);
+            world.resume_log();
+        } else {
+            resume_on_the_word_of(&mut world, forked);
+        }
+        let least = match (is_other_restarted, is_noted) {
+            (false, _) => shared,
+            (true, true) => archived,
+            (true, false) => Timestamp(1),
+        };
+        assert!(sent_back_to(&mut world, forked) >= least);
+    }
+}
+
+/// One real disk comes back with its own store, and is resumed before a member of the old disks' branch is heard.
+/// Returns whether that member's clients are sent back to before what the real disks had.
+fn is_put_right_after_the_order(is_other_restarted: bool) -> bool {
+    let (mut world, member) = running(3, Retention::default());
+    world.say(member, "shared");
+    world.run_ms(500);
+    let old = Copies::of(&world);
+    let real_reader = go_on(&mut world, "real");
+    let real_at = world.members[real_reader].read.last().unwrap().timestamp;
+    let mut real = copy_disks(&world);
+    let own = old.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    if is_other_restarted {
+        restart_all(&mut world);
+        world.say(forked, "restarted");
+    }
+    real[1..].fill_with(FakeDisk::default);
+    Copies { disks: real, store: own }.put_back(&mut world);
+    stays_halted(&mut world);
+    world.resume_log();
+    world.all_ready();
+
+    come_back(&mut world, forked);
+    world.until("it is answered", |world| world.members[forked].broken.is_some());
+    if let Some(StreamError::Fork { .. }) = world.members[forked].broken {
+        world.members[forked].is_frozen = true;
+        stays_halted(&mut world);
+        world.resume_log();
+        come_back(&mut world, forked);
+        world.until("it is told", |world| world.members[forked].broken.is_some());
+    }
+    let Some(StreamError::Abandoned(range)) = world.members[forked].broken else { panic!() };
+    range.shared_through < real_at && sent_back_to(&mut world, forked) == range.shared_through
+}
+
+/// Bug 724.
+#[test]
+fn a_branch_that_an_order_knew_nothing_of_takes_another() {
+    assert!(is_put_right_after_the_order(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue 810")]
+fn so_it_does_if_it_has_been_started_again() {
+    assert!(is_put_right_after_the_order(true), "known issue 810");
+}
+
+/// Bug 724. However often the lead has moved in the lost history, it had all that the copies have.
+#[test]
+fn a_reader_of_the_real_disks_is_sent_back_no_further_than_the_copies() {
+    for is_restarted_first in [false, true] {
+        let (mut world, member) = running(3, Retention::default());
+        world.say(member, "shared");
+        let shared = world.members[member].read.last().unwrap().timestamp;
+        world.run_ms(500);
+        let old = Copies::of(&world);
+        if is_restarted_first {
+            restart_all(&mut world);
+        }
+        for text in ["one", "two", "three"] {
+            let leader = world.leader();
+            world.restart(leader, |_, _| {});
+            world.all_ready();
+            world.say(member, text);
+        }
+        if !is_restarted_first {
+            restart_all(&mut world);
+            world.say(member, "restarted");
+        }
+        old.put_back(&mut world);
+        let named = resume_on_the_word_of(&mut world, member);
+        assert!(named >= shared && sent_back_to(&mut world, member) == named);
+    }
+}
+
+/// Bug 626. Old disks go on with so many `slow` clocks, for a shorter or a longer time than the real ones had. So the
+/// position that proves the fork may be later than all of the branch that is kept, and seem to have followed it.
+#[test]
+fn every_offset_of_a_branch_with_a_slow_clock_sends_its_client_back() {
+    let clocks = [(1, -1000), (3, -1000), (3, -4)];
+    for (is_old_kept, is_old_longer, (slow, error_s)) in
+        (0..12).map(|it| (it & 1 != 0, it & 2 != 0, clocks[it / 4]))
+    {
+        let (mut world, member) = running(3, Retention::default());
+        world.say(member, "shared");
+        let shared = world.members[member].read.last().unwrap().timestamp;
+        world.run_ms(500);
+        let old = Copies::of(&world);
+        let real_reader = go_on(&mut world, "real");
+        world.run_ms(if is_old_longer { 4000 } else { 10_000 });
+        let real = copy_disks(&world);
+        world.machines[..slow].iter_mut().for_each(|it| it.clock_error_s = error_s);
+        let own = old.put_back(&mut world);
+        let old_reader = go_on(&mut world, "forked");
+        world.run_ms(if is_old_longer { 10_000 } else { 0 });
+        world.members[old_reader].is_frozen = true;
+        world.machines.iter_mut().for_each(|it| it.clock_error_s = 0);
+        let (lost, kept) = if is_old_kept { (real_reader, "forked") } else { (old_reader, "real") };
+        if !is_old_kept {
+            Copies { disks: real, store: own }.put_back(&mut world);
+        }
+        let named = resume_on_the_word_of(&mut world, lost);
+
+        assert!(world.whole_log().iter().any(|it| it == kept));
+        come_back(&mut world, lost);
+        world.until("it is told", |world| world.members[lost].broken.is_some());
+        assert!(matches!(world.members[lost].broken, Some(StreamError::Abandoned(_))));
+        let (lost, log) = (&world.members[lost], world.members.last().unwrap());
+        let [last, first_kept] = [lost, log].map(|it| it.read.last().unwrap().timestamp);
+        assert!((shared..last.min(first_kept)).contains(&named));
+        for offset in [last, lost.position.offset] {
+            let hit = log.abandoned.iter().filter(|it| it.contains(offset) || it.doubts(offset));
+            assert_eq!(hit.map(|it| it.shared_through).min(), Some(named), "{:?}", log.abandoned);
+        }
+        assert!(log.abandoned.iter().all(|it| !it.contains(first_kept) && !it.doubts(named)));
+    }
 }

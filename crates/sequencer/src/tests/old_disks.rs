@@ -9,8 +9,8 @@ use stream::{Class, MemberId, Policy, Start, Submission, Terms, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
-use super::submission;
 use super::world::World;
+use super::{SMALL, submission};
 use crate::Retention;
 
 pub fn copy_disks(world: &World) -> Vec<FakeDisk> {
@@ -148,6 +148,36 @@ fn an_object_store_that_was_away_when_the_disks_were_copied_cannot_vouch_for_the
     world.members[member].cannot_subscribe = true;
     world.members[member].is_frozen = false;
     halts_before_anything_new(&mut world, latecomer);
+}
+
+/// Bug 800. The old disks upload the segments that were waiting, to the store that is back or to a new one.
+#[test]
+fn old_disks_do_not_vouch_for_themselves_by_what_they_archive() {
+    for is_replaced in [false, true] {
+        let (mut world, member) = running(3, SMALL);
+        admit(&mut world, member, Policy::default());
+        world.store_is_away = true;
+        world.run_ms(4000);
+        (0..8)
+            .for_each(|it| world.say(member, &format!("{it} {}", "x".repeat(SMALL.segment_bytes))));
+        world.run_ms(100);
+        let copies = copy_disks(&world);
+        world.say(member, "lost");
+        world.members[member].is_frozen = true;
+        roll_back(&mut world, &copies, 0..3);
+        world.run_ms(5000);
+        if is_replaced {
+            world.store = Default::default();
+            world.label_store(1);
+        }
+        world.store_is_away = false;
+        let latecomer = join_a_latecomer(&mut world);
+        world.run_ms(20_000);
+        assert!(!world.members[latecomer].has_read("forked"), "the log has gone on");
+        world.members[member].cannot_subscribe = true;
+        world.members[member].is_frozen = false;
+        halts_before_anything_new(&mut world, latecomer);
+    }
 }
 
 /// Bug 164. The power fails just after the machines have woken, and one participant stays away.

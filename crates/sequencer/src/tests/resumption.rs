@@ -361,14 +361,14 @@ struct Overlap {
 /// Old disks go on unnoticed beside a copy of the store, with one slow clock, and fill so many `segments`.
 /// The real disks then come back to that store, and the log is resumed.
 fn fork_with_a_slow_clock(world: &mut World, member: usize, segments: usize) -> Overlap {
-    fork_with_a_slow_clock_and(world, member, segments, |_, _, _| {})
+    fork_with_a_slow_clock_and(world, member, (segments, 0), |_, _, _| {})
 }
 
-/// As the real disks come back, `meddle` is given the member that has read the other branch, and their own store.
+/// The old disks are also restarted so many times. As the real disks come back, `meddle` is given the member that has read the other branch, and their own store.
 fn fork_with_a_slow_clock_and(
     world: &mut World,
     member: usize,
-    segments: usize,
+    (segments, restarts): (usize, usize),
     meddle: impl FnOnce(&mut World, usize, InMemory),
 ) -> Overlap {
     fill_segments(world, member);
@@ -385,6 +385,10 @@ fn fork_with_a_slow_clock_and(
     roll_back(world, &copies, 0..3);
     let latecomer = world.join_from_the_beginning(3, 0);
     world.say(latecomer, "forked");
+    for _ in 0..restarts {
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.say(latecomer, "restarted");
+    }
     for number in 0..segments {
         world.say(latecomer, &format!("{number} {}", "z".repeat(SMALL.segment_bytes)));
     }
@@ -431,29 +435,30 @@ fn an_earlier_order_does_not_cover_a_later_fork_with_a_slow_clock() {
     assert!(lost_after >= shared);
 }
 
-/// Participants refuse an offset, and void a receipt, only by these ranges.
+/// Bug 626. Participants refuse an offset, and a receipt, only by these ranges.
 #[test]
-#[should_panic(expected = "known issue 626")]
-fn the_abandoned_ranges_have_what_a_fork_with_a_slow_clock_has_lost_and_no_more() {
-    let (mut world, member) = running(3, SMALL);
-    let Overlap { latecomer, .. } = fork_with_a_slow_clock(&mut world, member, 1);
-    world.whole_log();
-    let ranges = &world.members.last().unwrap().abandoned;
-    let is_abandoned = |member: usize, text: &str| {
-        let read = world.members[member].read.iter().find(|it| it.common == text).unwrap();
-        ranges.iter().any(|range| range.contains(read.timestamp))
-    };
-    assert!(!is_abandoned(member, "real"));
-    assert!(is_abandoned(latecomer, "forked"), "known issue 626: {ranges:?}");
+fn the_abandoned_ranges_doubt_what_a_fork_with_a_slow_clock_has_lost_and_void_nothing_that_stands()
+{
+    for segments in [1, 0] {
+        let (mut world, member) = running(3, SMALL);
+        let Overlap { shared, latecomer, .. } =
+            fork_with_a_slow_clock(&mut world, member, segments);
+        world.whole_log();
+        let ranges = &world.members.last().unwrap().abandoned;
+        let [real, forked] = [(member, "real"), (latecomer, "forked")].map(|(member, text)| {
+            world.members[member].read.iter().find(|it| it.common == text).unwrap().timestamp
+        });
+        assert!(ranges.iter().all(|it| !it.contains(real) && !it.doubts(shared)));
+        assert!(ranges.iter().any(|it| it.doubts(forked) && it.shared_through < real.min(forked)));
+    }
 }
 
-/// The store that the other branch has written to is gone.
-#[test]
-#[should_panic(expected = "known issue 627")]
-fn a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branches_have() {
+/// The store that the other branch has written to is gone. Returns whether the range that the member
+/// is told of leaves it the backups that both branches have.
+fn keeps_what_both_branches_have(restarts: usize) -> bool {
     let (mut world, member) = running(3, SMALL);
     let Overlap { shared, latecomer, .. } =
-        fork_with_a_slow_clock_and(&mut world, member, 0, |world, latecomer, own| {
+        fork_with_a_slow_clock_and(&mut world, member, (0, restarts), |world, latecomer, own| {
             world.store = own;
             world.members[latecomer].is_frozen = false;
             world.until("it shows the fork", |world| world.members[latecomer].broken.is_some());
@@ -467,7 +472,19 @@ fn a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branche
     let Some(StreamError::Abandoned(range)) = world.members[latecomer].broken.take() else {
         panic!("it must be told of the loss");
     };
-    assert!(!range.contains(shared), "known issue 627: no backup in {range:?} is restored");
+    !range.contains(shared)
+}
+
+/// Bug 627.
+#[test]
+fn a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branches_have() {
+    assert!(keeps_what_both_branches_have(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue 627")]
+fn so_it_does_if_that_branch_has_been_started_again() {
+    assert!(keeps_what_both_branches_have(1), "known issue 627");
 }
 
 /// Bug 244.

@@ -315,6 +315,26 @@ fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
     assert_eq!(desk.balances(&own, earliest).unwrap().len(), 1);
 }
 
+/// Bug 626. Once it has been sent back, it must be able to follow through those offsets and fetch its receipts.
+#[test]
+fn a_client_is_sent_back_from_an_offset_that_both_branches_may_have_used() {
+    let stage = Scene::new().stage;
+    let [after, doubted, doubted_through, later] =
+        [0, 1, 2, 3].map(|seconds| stage.now().plus(Duration::from_secs(seconds)));
+    let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
+    let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("a"))).unwrap();
+    let range = stream::Abandoned::between(after, after.plus(Duration::from_micros(1)));
+    core.on_abandoned(vec![stream::Abandoned { doubted_through, ..range }]);
+
+    let context = core.context();
+    for offset in [doubted, doubted_through] {
+        let refusal = context.check_not_abandoned(offset).unwrap_err();
+        assert_eq!((refusal.code, refusal.earliest_offset), (Code::OffsetAbandoned, Some(after)));
+        assert_eq!(context.check_minimum(offset), Ok(()));
+    }
+    assert_eq!([after, later].map(|it| context.check_not_abandoned(it)), [Ok(()), Ok(())]);
+}
+
 /// Bug 721.
 #[test]
 fn a_client_of_a_lost_branch_is_sent_back_for_what_the_log_has_kept_without_it() {
@@ -323,7 +343,10 @@ fn a_client_of_a_lost_branch_is_sent_back_for_what_the_log_has_kept_without_it()
         [0, 1, 2, 3, 4].map(|seconds| stage.now().plus(Duration::from_secs(seconds)));
     let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
     let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("a"))).unwrap();
-    core.on_abandoned(vec![stream::Abandoned { after, before, shared_through }]);
+    core.on_abandoned(vec![stream::Abandoned {
+        shared_through,
+        ..stream::Abandoned::between(after, before)
+    }]);
 
     let refusal = core.context().check_not_abandoned(lost).unwrap_err();
     assert_eq!(

@@ -1,0 +1,89 @@
+//! Fork analysis: what an order must say of a history that the chosen log lacks, given one of its positions.
+//!
+//! **Invariant.** The history is the same as the log up to the order's `shared_through`. It holds because a history
+//! leaves the log before the end of a run only by beginning a run of its own, and a position says where its run began.
+//! Where that does not tell, the order falls back on what every such history must have.
+
+use stream::{Position, Timestamp};
+
+use crate::archive::End;
+use crate::entry::{Resumed, Stamp};
+use crate::lineage::{self, Epoch, Placement};
+
+/// The log that an order would go on from, and what else is known.
+pub struct Chosen<'a> {
+    pub epochs: &'a [Epoch],
+    pub head: &'a Stamp,
+    pub found: &'a End,
+    /// What the archive is made of, or the replica's own log if the archive is chosen.
+    pub others: Option<&'a [Epoch]>,
+    /// After which offset of the chosen log the offsets of that one begin.
+    pub fork: Option<Timestamp>,
+}
+
+impl Chosen<'_> {
+    /// For a history that had all of the log up to `offset`, and has used none of its later offsets.
+    pub fn giving_up_after(&self, offset: Timestamp) -> Resumed {
+        Resumed {
+            named: offset,
+            shared_through: offset,
+            lost_after: offset,
+            kept_through: self.head.position.offset,
+            ..Resumed::default()
+        }
+    }
+
+    /// `None` if the position proves no loss.
+    pub fn giving_up(&self, proof: Position) -> Option<Resumed> {
+        let Self { epochs, head, .. } = *self;
+        let Placement::Missing { after } = lineage::place_reader(epochs, head, proof) else {
+            return None;
+        };
+        if !lineage::lacks_epoch(epochs, proof) {
+            let overlaps = lineage::may_overlap(epochs, head, proof, after);
+            return Some(self.doubting_if(overlaps, self.giving_up_after(after)));
+        }
+        // That went by the time alone.
+        let after = self.fork.filter(|fork| *fork < proof.offset).unwrap_or(after);
+        let others = self.others.filter(|others| !lineage::lacks_epoch(others, proof));
+        let listed = others.and_then(|others| lineage::parting(epochs, head, others));
+        // A deposed leader's last entries can be later than commits of its successor.
+        let left = lineage::left_after(epochs, head, proof)
+            .map(|left| if left < proof.offset { left } else { after });
+        let parting = left.or(listed);
+        let overlaps = lineage::may_overlap(epochs, head, proof, parting.unwrap_or(after))
+            || lineage::was_running_at(epochs, head, Timestamp(after.0 + 1));
+        let lost_after = match parting.filter(|_| overlaps) {
+            Some(parting) if listed.is_some() => parting.min(after),
+            parting => parting.unwrap_or(after),
+        };
+        let named = listed
+            .unwrap_or_else(|| lineage::shared_before_gap(epochs, left.unwrap_or(after)))
+            .min(lost_after);
+        let shared_through = parting.map_or_else(|| self.surely_had(proof).min(named), |_| named);
+        let order = Resumed { named, shared_through, ..self.giving_up_after(lost_after) };
+        Some(self.doubting_if(overlaps, order))
+    }
+
+    /// Nobody knows how far the other history got, so all that the log has since is in doubt.
+    fn doubting_if(&self, overlaps: bool, order: Resumed) -> Resumed {
+        let is_in_doubt = overlaps && order.lost_after < order.kept_through;
+        let doubted_through = if is_in_doubt { order.kept_through } else { Timestamp::ZERO };
+        Resumed { doubted_through, ..order }
+    }
+
+    /// How much of the log the history of `proof` must have. A leader leaves a note only if its log has all of the archive.
+    fn surely_had(&self, proof: Position) -> Timestamp {
+        let Self { epochs, head, found, .. } = *self;
+        let is_noted = found.positions().any(|it| it.run == proof.run);
+        let archived = found.base.as_ref().filter(|_| is_noted).and_then(|base| {
+            let end = base.checkpoint.stamp.position;
+            match lineage::place(epochs, head, end) {
+                Placement::OnLog => Some(end.offset),
+                Placement::Missing { after } if !lineage::lacks_epoch(epochs, end) => Some(after),
+                _ => lineage::parting(epochs, head, &base.epochs),
+            }
+        });
+        archived.unwrap_or(lineage::founded_at(epochs))
+    }
+}
