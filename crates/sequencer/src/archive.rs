@@ -38,6 +38,7 @@ use stream::{Batch, MemberId, StreamError, Timestamp};
 use tokio::sync::OnceCell;
 
 pub use self::ends::End;
+pub(crate) use self::ends::Note;
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
 use self::kept::Direction;
 pub use self::key::Key;

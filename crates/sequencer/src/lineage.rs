@@ -243,9 +243,13 @@ pub fn founded_at(epochs: &[Epoch]) -> Timestamp {
 
 /// Whether that log has the envelope. If not, that proves no loss, as it may never have been committed.
 pub fn has_premise(epochs: &[Epoch], head: &Stamp, premise: Premise) -> bool {
-    let own = epochs.iter().rposition(|epoch| epoch.id == premise.epoch);
-    let end = |own: usize| epochs.get(own + 1).map_or(head.position.offset, |next| next.after);
-    own.is_some_and(|own| premise.timestamp <= end(own))
+    end_of_epoch(epochs, head, premise.epoch).is_some_and(|end| premise.timestamp <= end)
+}
+
+/// The last offset that the log has of this epoch.
+pub fn end_of_epoch(epochs: &[Epoch], head: &Stamp, id: [u8; 8]) -> Option<Timestamp> {
+    let own = epochs.iter().rposition(|epoch| epoch.id == id)?;
+    Some(epochs.get(own + 1).map_or(head.position.offset, |next| next.after))
 }
 
 /// For how long leaders have stamped since `offset`. The outages between their epochs do not count.

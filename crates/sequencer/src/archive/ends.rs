@@ -6,12 +6,13 @@
 //! segment of a history that an operator has given up.
 //!
 //! `heads/N` holds the last committed position that replica `N` noted while it led. It proves how far
-//! the log went beyond the newest segment.
+//! the log went beyond the newest segment, and says until when the store was there.
 
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 use stream::{Position, Timestamp};
 
 use super::key::Place;
@@ -30,21 +31,32 @@ const ABANDONED: &str = "abandoned";
 /// How often, in the log's time, the registry is read back, so that damage is mended before it is needed.
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub head: Position,
+    /// The log's time as it was written. That is well after `head` if nothing could be committed for a while.
+    pub at: Timestamp,
+}
+
 /// How far the archive reaches.
 pub struct End {
     pub(crate) base: Option<Base>,
     /// The latest that it holds. A crash may have left segments beyond the base.
     pub(crate) position: Position,
     /// What the leaders have noted.
-    pub(crate) heads: Vec<Position>,
+    pub(crate) notes: Vec<Note>,
     /// An object without which `base` is earlier than it should be, or missing.
     pub(crate) damaged: Option<Path>,
 }
 
 impl End {
+    pub(crate) fn heads(&self) -> impl Iterator<Item = Position> {
+        self.notes.iter().map(|note| note.head)
+    }
+
     /// Every one of these was committed.
     pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
-        self.heads.iter().copied().chain([self.position])
+        self.heads().chain([self.position])
     }
 
     /// After which offset a log lacks commits that are known here, if that can be told better than by their times.
@@ -56,17 +68,16 @@ impl End {
             Placement::Foreign | Placement::Abandoned(_) => return None,
         }
         // A leader leaves a note only if its log has all of the archive, and no other log adds to that afterwards.
-        let forks =
-            self.heads.iter().filter_map(|note| match lineage::place(epochs, head, *note) {
-                Placement::Missing { after }
-                    if note.offset > head.resumed.at
-                        && lineage::lacks_epoch(epochs, *note)
-                        && lineage::was_running_at(epochs, head, note.offset) =>
-                {
-                    Some(after.max(checkpoint.offset()))
-                }
-                _ => None,
-            });
+        let forks = self.heads().filter_map(|note| match lineage::place(epochs, head, note) {
+            Placement::Missing { after }
+                if note.offset > head.resumed.at
+                    && lineage::lacks_epoch(epochs, note)
+                    && lineage::was_running_at(epochs, head, note.offset) =>
+            {
+                Some(after.max(checkpoint.offset()))
+            }
+            _ => None,
+        });
         forks.min()
     }
 }
@@ -154,15 +165,19 @@ impl Archive<'_> {
                 }
             }
         }
-        Ok(End { base, position, heads: self.heads().await?, damaged })
+        Ok(End { base, position, notes: self.notes().await?, damaged })
+    }
+
+    async fn notes(&self) -> Result<Vec<Note>, Error> {
+        let mut notes = Vec::new();
+        for replica in self.list(HEADS).await? {
+            notes.extend(self.get_value::<Note>(&path(HEADS, replica)).await?);
+        }
+        Ok(notes)
     }
 
     pub(super) async fn heads(&self) -> Result<Vec<Position>, Error> {
-        let mut heads = Vec::new();
-        for replica in self.list(HEADS).await? {
-            heads.extend(self.get_value::<Position>(&path(HEADS, replica)).await?);
-        }
-        Ok(heads)
+        Ok(self.notes().await?.into_iter().map(|note| note.head).collect())
     }
 
     /// Returns false, and writes nothing, if a note names a commit that this log lacks. The store may
@@ -170,6 +185,7 @@ impl Archive<'_> {
     pub(super) async fn note_head(
         &self,
         replica: u8,
+        at: Timestamp,
         head: &Stamp,
         epochs: &[Epoch],
     ) -> Result<bool, Error> {
@@ -180,7 +196,8 @@ impl Archive<'_> {
         if self.heads().await?.iter().any(is_missing) {
             return Ok(false);
         }
-        self.put_value(&path(HEADS, Timestamp(replica.into())), &head.position).await.map(|()| true)
+        let note = Note { head: head.position, at };
+        self.put_value(&path(HEADS, Timestamp(replica.into())), &note).await.map(|()| true)
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time

@@ -38,7 +38,7 @@ pub enum Task {
     /// How far the archive reaches.
     FindEnd,
     /// Records that the log of these `epochs` is committed up to `head`, unless a note says that it lacks something.
-    NoteHead { replica: u8, head: Box<Stamp>, epochs: Vec<Epoch> },
+    NoteHead { replica: u8, at: Timestamp, head: Box<Stamp>, epochs: Vec<Epoch> },
     /// What `member` has after `from`, to the end of that segment or a later one.
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// The same for the mediator, though it may hold only what `member` has sent to it.
@@ -163,8 +163,8 @@ impl Session {
                 guard.adopt(store, found, reached).await?;
                 Ok(Outcome::End(Ok(end.into())))
             }
-            Task::NoteHead { replica, head, epochs } => {
-                let is_disputed = !archive.note_head(*replica, head, epochs).await?;
+            Task::NoteHead { replica, at, head, epochs } => {
+                let is_disputed = !archive.note_head(*replica, *at, head, epochs).await?;
                 Ok(Outcome::HeadNoted { is_disputed })
             }
             Task::Read { connection, member, from } => {

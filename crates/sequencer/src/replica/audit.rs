@@ -26,16 +26,18 @@ use stream::{MemberId, Policy, Position, Run, Timestamp};
 
 use super::Replica;
 use super::heads::Heads;
-use crate::Output;
-use crate::archive::{End, Task};
+use crate::archive::{End, Note, Task};
 use crate::consensus::Loss;
 use crate::entry::Resumed;
 use crate::lineage::{self, Placement};
+use crate::{Now, Output};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
 /// In time during which the log ran. A note is due every second, and may be slow to arrive.
 const NOTE_LAG: Duration = Duration::from_secs(3);
+/// If the log ends this soon after a note was written, the store has missed none, however long commits had stalled.
+const NEXT_NOTE: Duration = NOTE_EVERY.saturating_add(Duration::from_millis(200));
 /// A member may have several nodes, of which any may have read furthest. Each dials within this time.
 const WAIT_FOR_NODES: Duration = Duration::from_millis(250);
 /// The longest that a member which is dead or hostile can hold up a log that the store vouches for.
@@ -196,10 +198,11 @@ impl Replica {
         audit.hearing.take_if(|_| leading.is_none());
     }
 
-    pub(super) fn advance_audit(&mut self, now: Duration) {
+    pub(super) fn advance_audit(&mut self, now: Now) {
+        let (time, now) = (self.clock.counted(now).unwrap_or_default(), now.monotonic);
         self.begin_audit(now);
         self.audit.note_halt(now, self.consensus.halt().is_some());
-        self.ask_the_store(now);
+        self.ask_the_store(now, time);
         let (audit, reached) = (&mut self.audit, self.heads.reached());
         let mut due = Vec::from_iter(audit.claim.take_if(|it| it.1 <= reached).map(|it| it.0));
         if audit.check_at.take_if(|question| *question <= reached).is_some()
@@ -209,7 +212,7 @@ impl Replica {
             let resumed_at = self.history.head.resumed.at;
             audit.has_passed = true;
             due.push(found.position);
-            due.extend(found.heads.iter().filter(|head| head.offset > resumed_at));
+            due.extend(found.heads().filter(|head| head.offset > resumed_at));
         }
         for position in due {
             if let Placement::Missing { after } = self.history.place(position) {
@@ -277,7 +280,7 @@ impl Replica {
             && !found.flat_map(|end| &end.base).any(|base| base.has_resumption(resumed))
     }
 
-    fn ask_the_store(&mut self, now: Duration) {
+    fn ask_the_store(&mut self, now: Duration, time: Timestamp) {
         let awaits_resumption = self.has_unchecked_resumption();
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
@@ -294,7 +297,7 @@ impl Replica {
         } else if may_note && audit.note_at.take_if(|at| now >= *at).is_some() {
             let replica = self.consensus.seat().replica;
             let (head, epochs) = (self.history.head.into(), self.history.epochs().to_vec());
-            Task::NoteHead { replica, head, epochs }
+            Task::NoteHead { replica, at: time, head, epochs }
         } else {
             return;
         };
@@ -306,11 +309,15 @@ impl Replica {
         let Some(Ok(found)) = &self.audit.found else { return false };
         let (last, head) = self.consensus.stamped_at(u64::MAX);
         let epochs = self.epochs_through(last);
-        let is_on_log = |it: &Position| lineage::place(&epochs, &head, *it) == Placement::OnLog;
         // Only notes count. The archive's end may be what these very disks have uploaded since they started.
-        let on_log = found.heads.iter().copied().filter(is_on_log);
-        let noted = on_log.map(|it| it.offset).fold(head.resumed.at, Timestamp::max);
-        lineage::time_run_since(&epochs, &head, noted) <= NOTE_LAG
+        let is_within = |time, lag| lineage::time_run_since(&epochs, &head, time) <= lag;
+        let vouches = |note: &Note| {
+            // A leader that was deposed without knowing it says nothing of its successor's time.
+            let end = lineage::end_of_epoch(&epochs, &head, note.head.epoch).unwrap_or_default();
+            lineage::place(&epochs, &head, note.head) == Placement::OnLog
+                && (is_within(note.head.offset, NOTE_LAG) || is_within(note.at.min(end), NEXT_NOTE))
+        };
+        is_within(head.resumed.at, NOTE_LAG) || found.notes.iter().any(vouches)
     }
 
     /// What a leader waits for that nobody has vouched for, in words.

@@ -158,7 +158,8 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
     }
     let far = crate::entry::Draft::new(stamp, world.true_time().plus(100 * stream::ONCE_WINDOW));
     let mut note = Vec::new();
-    checked::put_value(&mut note, &far.finish(false).0.position);
+    let far = far.finish(false).0.position;
+    checked::put_value(&mut note, &(far, far.offset));
     put(&world, &format!("heads/{:020}", 9).into(), note);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();

@@ -180,6 +180,24 @@ fn old_disks_do_not_vouch_for_themselves_by_what_they_archive() {
     }
 }
 
+/// Bug 811. A slow disk holds the commits up, the power fails just after it has recovered, and one participant stays away.
+#[test]
+fn a_store_that_was_there_all_along_vouches_for_a_log_that_had_stalled() {
+    for before_ms in [0, 300, 600] {
+        let (mut world, _) = running_with_two_members();
+        let leader = world.leader();
+        let (down, slow) = ((leader + 1) % 3, (leader + 2) % 3);
+        world.run_ms(before_ms);
+        world.lose_power(down);
+        let usual = std::mem::replace(&mut world.machines[slow].sync_ms, 3500);
+        world.run_ms(3400);
+        world.machines[slow].sync_ms = usual;
+        world.run_ms(500);
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.all_ready();
+    }
+}
+
 /// Bug 164. The power fails just after the machines have woken, and one participant stays away.
 #[test]
 fn time_that_was_made_up_does_not_make_the_stores_last_note_too_old_to_vouch() {
