@@ -19,4 +19,6 @@ Before, it passed for abandoned if the epoch that covered it had begun with any 
 **A second reading.** With only a note, the offset can be early by what had yet to be archived. That is cautious and true: nothing more is given up for it, and the command says only that later commits "may be lost".
 Step 6 of the way on said that they had not happened, which is untrue of the kept branch after any fork. It now says so.
 
-**A second reading** found no lost commit, and the changed tests are stricter. A member that was away, with a position later than the order's own time, then halted the log once more. That is [bug 897](897-a-lost-position-beyond-the-order-halts-the-log.md).
+**A second reading** found no lost commit, and the changed tests are stricter. A member that was away, with a position later than the order's own time, halts the log once more. That takes a lost history that ran ahead of most clocks.
+The halt is meant. The resumed log has then used offsets that the lost history had too, and only an order can tell clients that those are [in doubt](626-a-lost-offset-that-the-kept-branch-has-passed.md).
+`a_member_whose_lost_position_is_later_than_the_order_takes_an_order_of_its_own` shows that the second order names the same offset, gives up nothing more, and does tell them.

@@ -12,5 +12,5 @@ Every disk was whole, and the object store was there, but ordering halted until 
 **What it cost.** Members dial the leader again after such a jump, as they do after an election.
 
 **A second reading** found nothing that rests on one epoch to a term. A leader that keeps its followers but stamps nothing for over 3 s, as when all disks hang, has the same gap until its next note, a second later. A loss of power just then needs the participants or governance to vouch.
-That halt is meant, and is the documented one for a store with no recent note. The store may have gone away at any time in the stall, and so have missed commits after it, and nothing but the age of its note shows that.
+If the store was there all along, that was [bug 811](811-a-stalled-log-outdated-the-stores-note.md). If it went away during the stall, the halt is meant, since it may have missed later commits.
 `a_note_from_before_a_stall_does_not_vouch_for_the_log_after_it` runs both cases from the same disks. With whole ones the log goes on once the participants are back, and with old ones the same wait is what finds the lost commit.

@@ -12,4 +12,4 @@ confirmed a new grant of that mandate. Its twin came back and repeated the revoc
 **What it cost.** Such a replica says `NOT_READY` until the accounts are in, as every other does. With a twin that stays away, that is 20 s.
 
 **A second reader** followed a grant that is already on its way when the replica learns of the loss. By reading, it can be sequenced before the repetition only if the log is resumed within the ten seconds for which a send lasts.
-It is then revoked, so nobody gains a right by it. That is [bug 899](899-a-repetition-revoked-a-later-grant.md).
+It is then revoked, so nobody gains a right by it. That was [bug 899](899-a-repetition-revoked-a-later-grant.md).

@@ -9,6 +9,9 @@
 **Why it is not fixed.** The sequencer cannot read what is urgent, so whatever it lets an honest member revoke, it lets a hostile one write. Under a burst of 10,000 bytes, the quota allows twenty envelopes, and one revocation of many mandates is larger than all of them.
 It must then either go beyond the quota, or wait while the grantee can still take the party's money. That was bug 316, which is worse. Refusing small bursts would only raise each to 8 MiB, which lets in more.
 
+**What was tried.** The room was cut to half of a small burst. The quota then held, and both tests in `sequencer/src/tests/urgent.rs` that use the overdraft failed, since a member over its quota got far fewer withdrawals in.
+New work also lost half of its burst, which failed three more. It was undone.
+
 **Which test shows it.** `what_is_urgent_keeps_within_a_small_quota_too`, in `sequencer/src/quotas.rs`, is expected to fail. The test after it holds the excess to 4 MiB in all.
 
 **What to do.** Set no burst under 8 MiB.

@@ -93,6 +93,13 @@ impl Replica {
         if end == Timestamp::ZERO {
             return waiting("a disk or an archive that holds any of the log");
         }
+        // What members have sent before the loss must lapse, or a grant could get in ahead of the repetition of an
+        // earlier revocation. Nor does the archive keep tags. So their window must pass, and if the clocks allow, it
+        // waits for that. A log that ran ahead of them could be resumed again at an offset that it had used.
+        let (floor, time) = (end.plus(ONCE_WINDOW), self.clock.latest(now));
+        if (end..floor).contains(&time) {
+            return waiting("ten seconds to pass since the end of the log");
+        }
         if confirmed != Some(lost_after) {
             let from_archive = archived.is_some();
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
@@ -107,16 +114,9 @@ impl Replica {
             }
             return waiting("every replica to confirm that it has stopped");
         };
-        // The archive does not keep tags, so their window must pass. If the clocks allow, it waits for
-        // that. A log that ran ahead of them could be resumed again at an offset that it had used.
-        let floor = if archived.is_some() { end.plus(ONCE_WINDOW) } else { end };
-        let time = self.clock.latest(now);
         let policy = &self.history.policy;
         if let Some(what) = self.clock_witnesses.objection(now.monotonic, (end, time), policy) {
             return waiting(&what);
-        }
-        if (end..floor).contains(&time) {
-            return waiting("ten seconds to pass since the end of the archive");
         }
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);

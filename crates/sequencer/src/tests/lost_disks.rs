@@ -268,9 +268,7 @@ fn a_replica_that_was_retired_while_the_log_was_resumed_brings_nothing_lost_back
             // Three disks are lost, and the order to go on from this one is cut short.
             world.restart(2, |disk, _| wipe(disk));
             world.run_ms(2000);
-            world.order(4, Request::Resume { lost_after: None });
-            world.run_ms(10);
-            let Some(Resumption::Proposed { lost_after, .. }) = world.told_operator.take() else {
+            let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(4, None) else {
                 panic!("it has the best log")
             };
             world.order(4, Request::Resume { lost_after: Some(lost_after) });

@@ -183,9 +183,7 @@ fn a_change_to_the_registry_is_archived_at_once_and_outlasts_every_disk() {
     world.members.iter_mut().for_each(|member| member.is_frozen = true);
     (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = Default::default()));
     stays_halted(&mut world);
-    world.order(0, Request::Resume { lost_after: None });
-    world.run_ms(10);
-    let Some(Resumption::Proposed { lost_after, .. }) = world.told_operator else { panic!() };
+    let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(0, None) else { panic!() };
     world.approval = signed(&present, Order::ResumeLog { lost_after }.digest(LEDGER));
     world.resume_log();
     world.all_ready();

@@ -97,7 +97,7 @@ fn no_offset_is_named_and_no_order_taken_while_a_disk_is_being_put_back() {
         world.run_ms(1);
         world.told_operator.take()
     };
-    let Some(Resumption::Proposed { lost_after, .. }) = ask(&mut world, None) else { panic!() };
+    let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(0, None) else { panic!() };
     assert!(lost_after < paid);
 
     world.lose_power(1);

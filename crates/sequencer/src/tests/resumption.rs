@@ -7,7 +7,9 @@ use futures::executor::block_on;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use stream::wire::{Request, Resumption};
-use stream::{Class, Policy, Route, Start, StreamError, Subscription, Timestamp};
+use stream::{
+    Class, ONCE_WINDOW, Policy, Route, Start, StreamError, Submission, Subscription, Timestamp,
+};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -112,9 +114,7 @@ fn an_order_that_has_become_void_is_not_said_to_have_succeeded() {
     roll_back(&mut world, &real, 0..3);
     world.all_ready();
     for at in 0..3 {
-        world.order(at, Request::Resume { lost_after });
-        world.run_ms(10);
-        assert_eq!(world.told_operator.take(), Some(Resumption::NotResumed));
+        assert_eq!(world.answer_to_resume(at, lost_after), Resumption::NotResumed);
     }
 }
 
@@ -222,9 +222,9 @@ fn an_order_that_an_older_store_lacks_is_not_named_again() {
 }
 
 /// The lost branch had followed clocks that were ahead, and only a member that was away at the order knows of it.
+/// The resumed log has used the same offsets, and only an order can tell clients that those are in doubt.
 #[test]
-#[should_panic(expected = "known issue 897")]
-fn a_member_whose_lost_position_is_later_than_the_order_does_not_halt_the_log_again() {
+fn a_member_whose_lost_position_is_later_than_the_order_takes_an_order_of_its_own() {
     let (mut world, member) = running(3, Retention::default());
     let copies = copy_disks(&world);
     world.store_is_away = true;
@@ -235,17 +235,45 @@ fn a_member_whose_lost_position_is_later_than_the_order_does_not_halt_the_log_ag
     (world.members[member].is_frozen, world.store_is_away) = (true, false);
     world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 0);
     roll_back(&mut world, &[copies[0].copy(), FakeDisk::default(), FakeDisk::default()], 0..3);
-    assert!(world.resume_log() < lost);
+    let first = world.resume_log();
+    assert!(first < lost);
     world.run_ms(40_000);
-    world.all_ready();
+    let other = world.join_from_the_beginning(3, 0);
+    world.say(other, "kept");
     world.members[member].is_frozen = false;
     world.until("it is told", |world| world.members[member].broken.is_some());
+    (world.members[member].broken, world.members[member].is_frozen) = (None, true);
+    stays_halted(&mut world);
+    assert_eq!(world.resume_log(), first);
+
+    let start = Start::After(world.members[member].position);
+    world.members[member].subscription = Subscription::new(Route::new(3, 0), start);
+    world.members[member].is_frozen = false;
+    world.until("it is told again", |world| world.members[member].broken.is_some());
     let told = world.members[member].broken.take();
+    assert!(matches!(told, Some(StreamError::Abandoned(it)) if it.after == first), "{told:?}");
     world.members[member].is_frozen = true;
-    world.run_ms(5000);
-    let is_halted = (0..3).any(|it| world.health(it).alarms.contains_key("LOG_LOST"));
-    assert!(!is_halted, "known issue 897: {told:?}");
-    assert!(matches!(told, Some(StreamError::Abandoned(_))));
+    assert!(world.whole_log().contains(&"kept".to_owned()));
+    let ranges = &world.members.last().unwrap().abandoned;
+    assert!(ranges.iter().any(|it| it.doubts(lost)), "{ranges:?}");
+}
+
+/// Bug 899. A node's sends lapse ten seconds after the offset that it has read.
+#[test]
+fn nothing_that_a_member_has_sent_before_an_order_gets_into_the_resumed_log() {
+    let (mut world, member) = running(3, Retention::default());
+    let survivor = (world.leader() + 1) % 3;
+    world.members[member].is_frozen = true;
+    let expires_at = world.members[member].position.offset.plus(ONCE_WINDOW);
+    world.run_ms(500);
+    for replica in (0..3).filter(|replica| *replica != survivor) {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+    }
+    world.send(member, Submission { expires_at, ..submission(Class::Starts, "grant", &[2]) });
+    world.members[member].is_frozen = false;
+    world.resume_log();
+    world.say(member, "after");
+    assert!(!world.members[member].has_read("grant"));
 }
 
 /// Bug 132. The branch that went on has archived a segment, so the real store passes for an older copy.

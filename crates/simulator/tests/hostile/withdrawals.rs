@@ -172,24 +172,6 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
     assert_eq!(state, InstructionState::Cancelled);
 }
 
-/// A twin that has not read the revocation has sent the grant while the log stood still.
-#[test]
-#[should_panic(expected = "known issue 899")]
-fn a_repetition_leaves_a_grant_that_the_resumed_log_has_before_it() {
-    let [mut lost, mut resumed] = [(); 2].map(|()| Scene::where_a_trusts_mallory());
-    let mut core = copy_of_a(&lost);
-    lost.stage.revoke("a", "mallory");
-    let retractions = read(&mut core, &lost).retractions;
-
-    let (mut core, before) = (copy_of_a(&resumed), mandates(&resumed));
-    wait(&mut resumed);
-    resumed.stage.trust("a", "mallory", Amount::new(10).unwrap());
-    core.repeat(retractions.into_iter().collect(), Offset::ZERO);
-    core.on_head(resumed.stage.now());
-    assert!(run_for(10, &mut core, &mut resumed));
-    assert_eq!(mandates(&resumed), before, "known issue 899");
-}
-
 /// The node of `a` has a mandate and an instruction from before a history that has been given up.
 fn after_a_loss(replicas: usize) -> (Scene, Abandoned) {
     let mut scene = Scene::where_a_trusts_mallory();
