@@ -36,6 +36,8 @@ The flood of votes then failed once in the whole suite, while the whole outside 
 
 **Two causes were in the system.** A busy member [hung up on its leader](667-a-busy-member-hung-up-on-its-leader.md), and a mediator [slept while its other threads worked](668-a-busy-mediator-passed-for-silent.md). Neither needs a thread to be starved for 100 ms at a stretch, which is all that the tests excuse.
 Both are fixed, and the tests are unchanged. A node that gets no processor for longer than a call may be held still fails them.
+With both fixes, the three floods and the three tests of costly envelopes passed 72 times of 72, at a load average of 150 to 230 on 32 cores. Under `jitter.c`, which puts threads to sleep for up to 0.3 s, one of 24 failed, for a call that was held and then committed.
+The test of half a million names had once failed for a trade that was stopped, before those fixes. Its cause was not recorded, and it has not failed since.
 
 **Seeds.** Of 30,072 new seeds at `31616da`, 15 failed. [Each has been diagnosed](the-seeds-that-failed.md).
 
@@ -44,6 +46,9 @@ A test of twins once found that a replica had no need to restore. Its 20 trades 
 The test of a disk that is older than the log failed once in the same way, and now waits in the same way. What both tests assert is unchanged.
 A second reader confirmed from the code that a sequencer keeps up to three segments in memory and serves them before the archive, so the old tests did not make sure of their premise. The tests of a mediator that is left behind and of a replica's longer history rest on the same premise, and have not been seen to fail.
 The test of a damaged backup did fail once, on a busy machine: the node passed over every damaged backup and then rightly read the whole log, which the sequencers still had in memory. All three now wait in the same way, and assert what they did. A second reader found them as strict.
+
+**What a lone disk keeps.** The feed's tests kill the one sequencer whose disk will survive. One did not first wait until that disk had the test's set-up, and another asked only the feed. A disk that lags, or a leader's that has [no mark yet](898-a-lone-disk-gives-up-its-last-commits.md), would lose it.
+Neither was seen to fail. Both now wait for that sequencer itself, as the third such test did, and assert what they did.
 
 ## The alarm, and peers that are as slow
 
