@@ -4,7 +4,8 @@
 //! given up with it. So the log is kept from the anchor on, whatever later backups cover.
 //!
 //! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
-//! A replica that starts cannot know which one it last named, so it pins all that may be.
+//! A replica that starts cannot know which one it last named, nor which it has asked the store to delete.
+//! So it keeps [all that it finds](Inherited), and lets no more of the log go, until its anchor is a backup that is not in doubt.
 //!
 //! The writer scrubs only the newest backup, and the disk cannot mend an older one. So an older one takes the
 //! anchor's place only once its catalog has been read back, and every part that the newest has given up.
@@ -34,7 +35,26 @@ pub struct Backup {
     pub covers: Timestamp,
 }
 
+/// What a replica finds in the object store when it starts.
+pub struct Inherited {
+    /// Its last anchor is no later than this, though its catalog may be missing.
+    pub through: Timestamp,
+    pub backups: Vec<Backup>,
+    /// How far its last anchor is known to cover the log, from what their catalogs say.
+    pub covered: Timestamp,
+    /// The only one of them whose deletion cannot be under way: the store's last backup, unless there is a later one.
+    pub newest: Option<Name>,
+}
+
+impl Inherited {
+    fn is_in_doubt(&self, name: Name) -> bool {
+        self.newest != Some(name) && self.backups.iter().any(|it| it.name == name)
+    }
+}
+
 pub struct Anchors {
+    /// Until the anchor is a backup that is not in doubt.
+    inherited: Option<Inherited>,
     present: Option<Backup>,
     /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
     candidates: VecDeque<Backup>,
@@ -50,9 +70,11 @@ pub struct Anchors {
 }
 
 impl Anchors {
-    pub fn among(mut backups: Vec<Backup>) -> Self {
+    pub fn among(inherited: Inherited) -> Self {
+        let mut backups = inherited.backups.clone();
         backups.sort_unstable_by_key(|it| (it.name.offset, it.covers));
         Self {
+            inherited: (inherited.through > Timestamp::ZERO).then_some(inherited),
             present: None,
             newest_within: Timestamp::ZERO,
             reached: None,
@@ -101,7 +123,10 @@ impl Anchors {
             let name = self.candidates[place].name;
             match self.read_on(vault, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
                 Ok(()) if self.reading.is_some() => {}
-                Ok(()) => self.present = self.candidates.drain(..=place).next_back(),
+                Ok(()) => {
+                    self.move_to(self.candidates[place]);
+                    self.candidates.drain(..=place);
+                }
                 Err(damage) => {
                     self.damage = Some(damage);
                     self.candidates.remove(place);
@@ -117,6 +142,11 @@ impl Anchors {
             self.damage = Some(damage);
         }
         Ok(())
+    }
+
+    fn move_to(&mut self, anchor: Backup) {
+        self.present = Some(anchor);
+        self.inherited.take_if(|it| !it.is_in_doubt(anchor.name));
     }
 
     /// Reads about this much more of the backup.
@@ -152,11 +182,22 @@ impl Anchors {
             self.beyond.push_back(newest);
         }
         if offset <= archived_through {
-            (self.present, self.reached, self.candidates) = (Some(newest), None, VecDeque::new());
+            self.move_to(newest);
+            (self.reached, self.candidates) = (None, VecDeque::new());
         } else if self.candidates.is_empty() {
             self.candidates.push_back(newest);
         }
-        self.present.map_or(Timestamp::ZERO, |it| it.covers)
+        self.covered()
+    }
+
+    pub fn covered(&self) -> Timestamp {
+        let most = self.inherited.as_ref().map_or(Timestamp::MAX, |it| it.covered);
+        self.present.map_or(Timestamp::ZERO, |it| it.covers.min(most))
+    }
+
+    /// While it is `Some`, every backup up to there must stay, and every part that one may name.
+    pub fn inherited_through(&self) -> Option<Timestamp> {
+        self.inherited.as_ref().map(|it| it.through)
     }
 
     pub fn present(&self) -> Option<Timestamp> {

@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, stream::iter};
 use store::{LsmStore, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 
-use crate::anchor::{Anchors, Backup};
+use crate::anchor::{Anchors, Backup, Inherited};
 use crate::hold::Twins;
-use crate::names::Name;
+use crate::names::{Listing, Name};
 use crate::{Advanced, BackupError, Damage, Limits, Vault, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.
@@ -194,7 +194,8 @@ impl Keeper {
         }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.exemptions.anchor = anchors.present();
-        self.writer.ceiling = ceiling;
+        self.writer.exemptions.inherited_through = anchors.inherited_through();
+        (self.writer.ceiling, self.writer.anchor) = (ceiling, anchors.covered());
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {
                 self.ceiling = Some(ceiling);
@@ -229,19 +230,25 @@ impl Keeper {
 
 /// The replica's backups, up to the one that `store` was last at. Later ones may hold a
 /// history that has been given up, or have been passed over by a restore.
-async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Vec<Backup>, BackupError> {
-    let last = match progress::tip(store)? {
+async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Inherited, BackupError> {
+    let tip = progress::tip(store)?;
+    let last = match tip {
         Some(tip) => tip.offset,
         None => progress::reach(&store.synced())?,
     };
     vault.check().await?;
-    let names = vault.catalogs().await?;
-    let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
-    let read = |name: Name| async move {
-        vault.ceiling(&name).await.map(|covers| Backup { name, covers })
-    };
-    let backups = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
+    let Listing { catalogs, abandoned, .. } = vault.list_without_parts().await?;
+    let names = catalogs.into_iter().map(|(name, _)| name);
+    let newest = tip.filter(|tip| {
+        let mut all = names.clone().chain(abandoned);
+        !all.any(|it| it.replica == tip.replica && it.rank() > tip.rank())
+    });
+    let own = names.filter(|it| it.replica == vault.replica && it.offset <= last);
+    let read = |name: Name| async move { vault.needs(&name).await.map(|needs| (name, needs)) };
+    let read: Vec<_> = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
+    let covered = read.iter().map(|(_, needs)| needs.anchor).max().unwrap_or(Timestamp::ZERO);
+    let backups = read.into_iter().map(|(name, it)| Backup { name, covers: it.ceiling }).collect();
     // An empty mount point has no backups either.
     vault.check_label().await?;
-    Ok(backups)
+    Ok(Inherited { through: last, backups, covered, newest })
 }

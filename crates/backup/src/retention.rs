@@ -29,6 +29,10 @@ pub struct Exemptions {
     pub anchor: Option<Timestamp>,
     /// For each of those whose catalog is damaged, the parts that it may name: all that there were when that was found.
     held: BTreeMap<Timestamp, BTreeSet<PartName>>,
+    /// Every backup up to here is pinned too, as any may be the anchor from before a start.
+    pub inherited_through: Option<Timestamp>,
+    /// Its catalog may be missing, so all the parts stay that the first tidying met.
+    inherited_parts: Option<BTreeSet<PartName>>,
     /// The catalogs whose deletion has failed. The store may still carry it out.
     pub doomed: Vec<Name>,
     /// The catalogs that the last tidying could not read.
@@ -43,7 +47,12 @@ impl Exemptions {
     /// Whether a tidying would now delete a backup that the last one had to keep. An idle replica takes
     /// no more backups, so nothing else would make one due.
     pub fn have_lapsed(&self) -> bool {
-        self.spared.iter().any(|offset| !self.pinned.contains(offset))
+        self.spared.iter().any(|offset| !self.is_pinned(*offset))
+            || (self.inherited_parts.is_some() && self.inherited_through.is_none())
+    }
+
+    fn is_pinned(&self, offset: Timestamp) -> bool {
+        self.pinned.contains(&offset) || Some(offset) <= self.inherited_through
     }
 }
 
@@ -72,9 +81,17 @@ pub async fn tidy(
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
-    Exemptions { pinned, anchor, held, doomed, doubted, spared, has_all_keys }: &mut Exemptions,
+    exemptions: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
+    let all_parts = || listing.parts.keys().copied().collect();
+    let inherited = exemptions.inherited_parts.take();
+    exemptions.inherited_parts =
+        exemptions.inherited_through.map(|_| inherited.unwrap_or_else(all_parts));
+    let offsets = listing.catalogs.iter().map(|(name, _)| name.offset);
+    let pinned = BTreeSet::from_iter(offsets.filter(|it| exemptions.is_pinned(*it)));
+    let Exemptions { anchor, held, inherited_parts, doomed, doubted, spared, has_all_keys, .. } =
+        exemptions;
     spared.clear();
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
     let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
@@ -139,11 +156,10 @@ pub async fn tidy(
     }
     held.retain(|offset, _| damaged.contains(offset));
     for offset in damaged {
-        wanted.extend(
-            &*held.entry(offset).or_insert_with(|| listing.parts.keys().copied().collect()),
-        );
+        wanted.extend(&*held.entry(offset).or_insert_with(all_parts));
         spared.push(offset);
     }
+    wanted.extend(inherited_parts.iter().flatten());
     remove_leftovers(vault, listing).await?;
     if doubted.is_empty() {
         remove_parts(vault, listing, &wanted).await?;

@@ -50,9 +50,17 @@ pub enum Damage {
 
 #[derive(Serialize, Deserialize)]
 struct Catalog {
-    /// Just before the oldest request that was undecided, whatever timeout that was made under.
-    ceiling: Timestamp,
+    needs: Needs,
     heads: Vec<RunHead>,
+}
+
+/// How much of the log a replica needed when it made a backup.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Needs {
+    /// Just before the oldest request that was undecided, whatever timeout that was made under.
+    pub ceiling: Timestamp,
+    /// How far its anchor covered the log.
+    pub anchor: Timestamp,
 }
 
 /// Members may share an object store: each keeps to its own folder.
@@ -279,14 +287,15 @@ impl Vault {
     pub(crate) async fn put(
         &self,
         offset: Timestamp,
-        ceiling: Timestamp,
+        needs: Needs,
         runs: &[Run],
         needed: Vec<String>,
     ) -> Result<Result<Name, Damage>, Error> {
         let (replica, key_epoch) = (self.replica, self.key_epoch);
         let name = Name { replica, offset, hash: Hash::default(), key_epoch };
         let heads = Vec::from_iter(runs.iter().map(Run::head));
-        let catalog = Catalog { ceiling: ceiling.min(offset), heads };
+        let catalog =
+            Catalog { needs: Needs { ceiling: needs.ceiling.min(offset), ..needs }, heads };
         let catalog = postcard::to_stdvec(&catalog).expect("a catalog is plain data");
         let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
         let name = Name { hash: hash(&ciphertext), ..name };
@@ -396,9 +405,9 @@ impl Vault {
         Ok(try_join_all(runs).await?.into_iter().collect())
     }
 
-    /// The backup needs the log after this. A damaged one lets none of it go.
-    pub(crate) async fn ceiling(&self, name: &Name) -> Result<Timestamp, Error> {
-        Ok(self.catalog(name).await?.map_or(Timestamp::ZERO, |it| it.ceiling))
+    /// A damaged backup lets none of the log go.
+    pub(crate) async fn needs(&self, name: &Name) -> Result<Needs, Error> {
+        Ok(self.catalog(name).await?.map(|it| it.needs).unwrap_or_default())
     }
 
     async fn catalog(&self, name: &Name) -> Result<Result<Catalog, Damage>, Error> {

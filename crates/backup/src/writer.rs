@@ -12,6 +12,7 @@ use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
 use crate::names::{Listing, Name, PartName, Voucher};
+use crate::vault::Needs;
 use crate::{BackupError, Damage, Vault, progress, restore, retention};
 
 /// Beyond this many of its own catalogs, a writer forgets those that have been deleted.
@@ -91,6 +92,8 @@ pub struct Writer {
     pub(crate) keeps_old_backups: bool,
     /// The backup that is under way needs the log after this.
     pub(crate) ceiling: Timestamp,
+    /// How far the anchor covers the log. Each catalog records it, for the replica's next start.
+    pub(crate) anchor: Timestamp,
     /// It stays set if an upload fails.
     pub(crate) is_uploading: bool,
     /// Those that it has stored for the last backup.
@@ -126,6 +129,7 @@ impl Writer {
             untidied: (usize::MAX, 0),
             keeps_old_backups: false,
             ceiling: Timestamp::ZERO,
+            anchor: Timestamp::ZERO,
             is_uploading: false,
             vouchers: Vec::new(),
             vouched: None,
@@ -185,7 +189,7 @@ impl Writer {
             self.note(vault, &damage);
             return Ok(None);
         }
-        Ok(if stands { Some((tip, vault.ceiling(&tip).await?)) } else { None })
+        Ok(if stands { Some((tip, vault.needs(&tip).await?.ceiling)) } else { None })
     }
 
     /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it
@@ -558,10 +562,11 @@ impl Writer {
         // A node that has just started has none yet, but needs no more of the log than the backup that
         // its store was last at, which may be a twin's.
         let ceiling = match progress::tip(store)?.filter(|_| self.ceiling == Timestamp::ZERO) {
-            Some(origin) => vault.ceiling(&origin).await?,
+            Some(origin) => vault.needs(&origin).await?.ceiling,
             None => self.ceiling,
         };
-        let tip = match vault.put(progress::reach(view)?, ceiling, &runs, needed).await? {
+        let needs = Needs { ceiling, anchor: self.anchor };
+        let tip = match vault.put(progress::reach(view)?, needs, &runs, needed).await? {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };

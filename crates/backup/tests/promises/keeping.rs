@@ -734,11 +734,78 @@ fn a_backup_whose_deletion_has_timed_out_is_not_named_as_the_anchor() {
     assert!(anchor >= 6 && restorable >= Some(anchor), "{anchor}, {restorable:?}");
 }
 
+/// Bug 832.
 #[test]
-#[should_panic(expected = "known issue 832")]
 fn nor_is_one_whose_deletion_was_asked_for_before_a_restart() {
     let (anchor, restorable) = after_a_late_deletion(true);
-    assert!(restorable >= Some(anchor), "known issue 832: {anchor}, {restorable:?}");
+    assert!(anchor >= 3 && restorable >= Some(anchor), "{anchor}, {restorable:?}");
+}
+
+/// Bug 832. The last backup that such a disk knows of may be the very one.
+#[test]
+fn nor_is_one_that_an_old_disk_takes_for_its_newest() {
+    let (objects, mut replica, _) = with_a_candidate_that_the_newest_backup_has_left();
+    let (old, its_backup) =
+        (replica.node.copy_of_disk(), objects.ending_in("backup").pop().unwrap());
+    replica.work(3).unwrap();
+    replica.node.restart_on(old);
+    replica.restart();
+    replica.archived_through = Timestamp(3 * 302);
+    (0..40).for_each(|_| _ = replica.work(3).unwrap());
+    objects.remove(&its_backup);
+    assert!(restorable_after_a_loss(&mut replica) >= Some(replica.anchor));
+}
+
+/// Bug 831.
+#[test]
+fn an_anchor_whose_catalog_is_missing_at_a_start_is_whole_again_once_that_is_put_back() {
+    let (objects, mut replica, [catalog, _]) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(7);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    let sound = objects.read(&catalog);
+    objects.remove(&catalog);
+    replica.restart();
+    (0..40).for_each(|_| _ = replica.work(3).unwrap());
+    objects.write(&catalog, sound);
+    (0..300).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!(restorable_after_a_loss(&mut replica), Some(6));
+}
+
+/// Bug 832. A full archive would otherwise have to keep more after a restart than before it.
+#[test]
+fn a_replica_that_starts_goes_back_to_no_earlier_anchor_than_its_last_backup_knew() {
+    let (_, mut replica, _) = twins();
+    replica.archived_through = Timestamp(13);
+    (0..7).for_each(|_| _ = replica.work(3).unwrap());
+    for _ in 0..3 {
+        replica.restart();
+        (0..40).for_each(|_| _ = replica.work(3).unwrap());
+        assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (12, Some(12)));
+    }
+}
+
+/// Bugs 831 and 832.
+#[test]
+fn what_a_replica_found_at_its_start_goes_once_the_archive_has_reached_its_last_backup() {
+    for is_missing in [false, true] {
+        let (objects, mut replica, needed) = with_a_candidate_that_the_newest_backup_has_left();
+        if is_missing {
+            objects.remove(&needed[0]);
+        }
+        let usual = stored_bytes(&objects);
+        replica.restart();
+        replica.archived_through = Timestamp(3 * 301);
+        (0..1500).for_each(|_| _ = replica.work(3).unwrap());
+        assert!(stored_bytes(&objects) < 3 * usual);
+
+        replica.archived_through = Timestamp(3 * 302);
+        (0..3).for_each(|_| _ = replica.work(0).unwrap());
+        assert_eq!(
+            (replica.anchor, restorable_after_a_loss(&mut replica)),
+            (3 * 302, Some(3 * 302))
+        );
+        assert!(objects.all().iter().all(|it| !needed.contains(&it.location)));
+    }
 }
 
 /// Bug 704. A node that has just started has yet to learn how far its requests are decided.
