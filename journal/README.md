@@ -124,6 +124,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
 - 831: [tidying deleted an anchor whose catalog was damaged](831-tidying-deleted-a-damaged-anchor.md)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
+- 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 - 760: [a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
 

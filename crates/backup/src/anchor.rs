@@ -5,7 +5,7 @@
 //!
 //! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
 //! A replica that starts cannot know which one it last named, nor which it has asked the store to delete.
-//! So it keeps [all that it finds](Inherited), and lets no more of the log go, until its anchor is a backup that is not in doubt.
+//! So it keeps [all that may be](Inherited) the anchor, and lets no more of the log go, until its anchor is a backup that is not in doubt.
 //!
 //! The writer scrubs only the newest backup, and the disk cannot mend an older one. So an older one takes the
 //! anchor's place only once its catalog has been read back, and every part that the newest has given up.
@@ -15,6 +15,7 @@
 //! beyond a whole backlog, which a full archive cannot take in while it keeps all that follows the anchor.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use object_store::Error;
 use store::lsm::{Run, Table};
@@ -195,9 +196,12 @@ impl Anchors {
         self.present.map_or(Timestamp::ZERO, |it| it.covers.min(most))
     }
 
-    /// While it is `Some`, every backup up to there must stay, and every part that one may name.
-    pub fn inherited_through(&self) -> Option<Timestamp> {
-        self.inherited.as_ref().map(|it| it.through)
+    /// The offsets at which the anchor from before the start may be, until there is one that is not in doubt.
+    /// They begin one backup early: if the anchor's catalog is missing, that one names every part which it shares with older ones.
+    pub fn inherited(&self) -> Option<RangeInclusive<Timestamp>> {
+        let Inherited { through, backups, covered, .. } = self.inherited.as_ref()?;
+        let before = backups.iter().map(|it| it.name.offset).filter(|it| it < covered).max();
+        Some(before.unwrap_or(Timestamp::ZERO)..=*through)
     }
 
     pub fn present(&self) -> Option<Timestamp> {

@@ -194,7 +194,7 @@ impl Keeper {
         }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.exemptions.anchor = anchors.present();
-        self.writer.exemptions.inherited_through = anchors.inherited_through();
+        self.writer.exemptions.inherited = anchors.inherited();
         (self.writer.ceiling, self.writer.anchor) = (ceiling, anchors.covered());
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use object_store::Error;
 use store::lsm::Run;
@@ -29,9 +30,9 @@ pub struct Exemptions {
     pub anchor: Option<Timestamp>,
     /// For each of those whose catalog is damaged, the parts that it may name: all that there were when that was found.
     held: BTreeMap<Timestamp, BTreeSet<PartName>>,
-    /// Every backup up to here is pinned too, as any may be the anchor from before a start.
-    pub inherited_through: Option<Timestamp>,
-    /// Its catalog may be missing, so all the parts stay that the first tidying met.
+    /// Every backup at these offsets is pinned too, as any may be the anchor from before a start.
+    pub inherited: Option<RangeInclusive<Timestamp>>,
+    /// Its catalog may be missing, so all the parts stay that the first tidying met, but for those of earlier backups.
     inherited_parts: Option<BTreeSet<PartName>>,
     /// The catalogs whose deletion has failed. The store may still carry it out.
     pub doomed: Vec<Name>,
@@ -48,11 +49,12 @@ impl Exemptions {
     /// no more backups, so nothing else would make one due.
     pub fn have_lapsed(&self) -> bool {
         self.spared.iter().any(|offset| !self.is_pinned(*offset))
-            || (self.inherited_parts.is_some() && self.inherited_through.is_none())
+            || (self.inherited_parts.is_some() && self.inherited.is_none())
     }
 
     fn is_pinned(&self, offset: Timestamp) -> bool {
-        self.pinned.contains(&offset) || Some(offset) <= self.inherited_through
+        self.pinned.contains(&offset)
+            || self.inherited.as_ref().is_some_and(|it| it.contains(&offset))
     }
 }
 
@@ -85,9 +87,9 @@ pub async fn tidy(
     limits: Limits,
 ) -> Result<(), BackupError> {
     let all_parts = || listing.parts.keys().copied().collect();
-    let inherited = exemptions.inherited_parts.take();
-    exemptions.inherited_parts =
-        exemptions.inherited_through.map(|_| inherited.unwrap_or_else(all_parts));
+    let inherited_from = exemptions.inherited.as_ref().map(|it| *it.start());
+    let known = exemptions.inherited_parts.take();
+    exemptions.inherited_parts = inherited_from.map(|_| known.unwrap_or_else(all_parts));
     let offsets = listing.catalogs.iter().map(|(name, _)| name.offset);
     let pinned = BTreeSet::from_iter(offsets.filter(|it| exemptions.is_pinned(*it)));
     let Exemptions { anchor, held, inherited_parts, doomed, doubted, spared, has_all_keys, .. } =
@@ -118,7 +120,14 @@ pub async fn tidy(
     for (place, (name, catalog_bytes)) in (1usize..).zip(others) {
         let age = place.saturating_sub(planted);
         let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
-        let older = if is_full && !is_pinned { None } else { Some(vault.get(name, &kept).await?) };
+        let released = inherited_parts.as_mut().filter(|_| Some(name.offset) < inherited_from);
+        let is_read = !is_full || is_pinned || released.is_some();
+        let older = if is_read { Some(vault.get(name, &kept).await?) } else { None };
+        if let (Some(parts), Some(Ok(older))) = (released, &older) {
+            for table in older.iter().flat_map(Run::files) {
+                parts.remove(&vault.part(tip.replica, table));
+            }
+        }
         // It goes only if it has failed to open twice.
         if name.rank() > tip.rank() && !matches!(older, Some(Err(Damage::Altered(_)))) {
             return Ok(());

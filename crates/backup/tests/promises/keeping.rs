@@ -784,6 +784,32 @@ fn a_replica_that_starts_goes_back_to_no_earlier_anchor_than_its_last_backup_kne
     }
 }
 
+/// Bug 833. The archive may share the store, and then reaches the last backup only once there is room.
+#[test]
+fn a_replica_that_starts_on_a_full_store_deletes_the_backups_from_before_its_anchor() {
+    for is_missing in [false, true] {
+        let (objects, mut replica, twin) = twins();
+        twin.hold(Need::Backups);
+        for backup in 0..200 {
+            (replica.now, replica.archived_through) =
+                (Duration::ZERO, Timestamp(3 * backup.min(190)));
+            replica.work(3).unwrap();
+        }
+        let anchor = objects.ending_in("backup").remove(189);
+        let (sound, full) = (objects.read(&anchor), stored_bytes(&objects));
+        if is_missing {
+            objects.remove(&anchor);
+        }
+        objects.quota_bytes.store(full, Relaxed);
+        replica.restart();
+        twin.hold(Need::Nothing);
+        (0..3).for_each(|_| _ = replica.work(3));
+        assert!(stored_bytes(&objects) < full / 2);
+        objects.write(&anchor, sound);
+        assert_eq!(restorable_after_a_loss(&mut replica), Some(3 * 190));
+    }
+}
+
 /// Bugs 831 and 832.
 #[test]
 fn what_a_replica_found_at_its_start_goes_once_the_archive_has_reached_its_last_backup() {
