@@ -123,6 +123,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
 - 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
 - 831: [tidying deleted an anchor whose catalog was damaged](831-tidying-deleted-a-damaged-anchor.md)
+- 924: [a backup of a lost branch could become the anchor](924-a-lost-backup-became-the-anchor.md)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)

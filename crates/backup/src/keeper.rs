@@ -246,7 +246,8 @@ async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Inherited, Backu
     let own = names.filter(|it| it.replica == vault.replica && it.offset <= last);
     let read = |name: Name| async move { vault.needs(&name).await.map(|needs| (name, needs)) };
     let read: Vec<_> = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
-    let covered = read.iter().map(|(_, needs)| needs.anchor).max().unwrap_or(Timestamp::ZERO);
+    let certain = read.iter().filter(|(name, _)| !vault.doubts(name));
+    let covered = certain.map(|(_, needs)| needs.anchor).max().unwrap_or(Timestamp::ZERO);
     let backups = read.into_iter().map(|(name, it)| Backup { name, covers: it.ceiling }).collect();
     // An empty mount point has no backups either.
     vault.check_label().await?;

@@ -129,6 +129,11 @@ impl Vault {
         Self { abandoned: abandoned.to_vec(), ..self }
     }
 
+    /// Whether the backup is at an offset that an abandoned history may have used too. It stays, but nothing relies on it.
+    pub(crate) fn doubts(&self, backup: &Name) -> bool {
+        self.abandoned.iter().any(|range| range.doubts(backup.offset))
+    }
+
     /// Reads with any of the member's keys, and writes with those that the registry announces, which
     /// all of its replicas must have. `key_epoch` is how many others it has announced before them.
     pub fn with_keys(self, all: &Keychain, announced: &SecretKeys, key_epoch: u32) -> Self {

@@ -208,6 +208,7 @@ impl Writer {
         };
         // One that is beyond the archive would be given up if the sequencers lost their disks.
         let lasting = of(origin.replica).filter(|it| it.offset <= archived_through);
+        let lasting = lasting.filter(|it| *it == origin || !vault.doubts(it));
         let replaced_through = lasting.map(|it| it.rank().min(origin.rank())).max();
         let is_needless = |it: Name| Some(it.rank()) <= replaced_through;
         if self.keeps_old_backups || !of(vault.replica).all(is_needless) {

@@ -875,6 +875,50 @@ fn a_replica_that_begins_with_nothing_names_no_earlier_backup_as_its_anchor() {
     assert_eq!((fresh.work(9), fresh.anchor), (Ok(9), 0));
 }
 
+/// Bug 924. A slow clock has had both branches use the offsets from 5 to 13, so no range has the lost backups.
+#[test]
+fn a_backup_that_may_be_of_a_lost_branch_does_not_move_the_anchor() {
+    let (_, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let before_the_fork = replica.node.copy_of_disk();
+    (0..3).for_each(|_| _ = replica.work(3).unwrap());
+
+    let lost = Abandoned::between(Timestamp(4), Timestamp(5));
+    let lost = Abandoned { doubted_through: Timestamp(13), ..lost };
+    replica.node.vault = replica.node.vault.clone().without(&[lost]);
+    replica.node.restart_on(before_the_fork);
+    replica.archived_through = Timestamp(14);
+    for entries in [15, 3] {
+        replica.restart();
+        replica.work(entries).unwrap();
+        assert!(replica.anchor <= 3, "the log may be pruned through {}", replica.anchor);
+    }
+    (0..300).for_each(|_| _ = replica.work(3).unwrap());
+    replica.archived_through = Timestamp(4);
+    assert_eq!(restorable_after_a_loss(&mut replica), Some(3));
+
+    replica.archived_through = Timestamp::MAX;
+    assert_eq!(replica.work(3), Ok(replica.anchor));
+}
+
+/// Bug 924. The twin's backup of 9 may be of a lost branch, and that of 12 is beyond the archive.
+#[test]
+fn nor_does_a_twins_stand_in_for_the_anchor_of_a_replica_that_lacks_room() {
+    let (objects, mut ahead, mut behind) = twins();
+    behind.work(3).unwrap();
+    [9, 3].into_iter().for_each(|entries| _ = ahead.work(entries).unwrap());
+    let lost = Abandoned::between(Timestamp(4), Timestamp(5));
+    let lost = Abandoned { doubted_through: Timestamp(10), ..lost };
+    behind.node.vault = behind.node.vault.clone().without(&[lost]);
+    behind.node.restore_lazily();
+    behind.restart();
+    let before = objects.ending_in("backup");
+    objects.quota_bytes.store(0, Relaxed);
+    behind.archived_through = Timestamp(11);
+    (0..3).for_each(|_| _ = behind.work(0).unwrap_err());
+    assert_eq!(objects.ending_in("backup"), before);
+}
+
 /// Bug 602. The archive works off a backlog, and has to keep apart all that follows the anchor.
 #[test]
 fn the_anchor_follows_the_archives_end_through_a_backlog() {
