@@ -23,3 +23,5 @@ On real processes, `checks/breaches/626-*.py` was broken before the fix, and hol
 
 **What it cost.** Keys alone never again prove the kept branch's receipts from the fork to the order. A stream that breaks within the stretch begins again at the fork, and balances cannot be read at those offsets.
 `AbandonedRange` has one more field, which an older verifier passes over.
+
+**A second reader** of the members' side followed a stream, a read, the feed and a receipt through offsets in doubt, by reading, and found no wrong answer. The backups did not know of such offsets, which was [bug 924](924-a-lost-backup-became-the-anchor.md).

@@ -18,3 +18,6 @@ A client of an unseen successor that follows on from the named offset would miss
 **Which test shows it.** `the_leaders_disk_alone_keeps_a_commit_of_the_last_moment`, in `sequencer/src/tests/deposed.rs`, is expected to fail.
 
 **What to do.** Keep the members running until the log has been resumed. Whatever one of them has read is kept.
+
+**The tests of a lost majority** met this bug by chance, and now let a second of the log pass before they kill the sequencer whose disk is to survive (`kill_the_third_after`).
+A second reader accepted that for as long as the expected failure stays. No assertion is weaker, and those tests had assumed, without waiting for it, that the disk could prove its last commit.
