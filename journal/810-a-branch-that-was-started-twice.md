@@ -10,7 +10,6 @@
 **What causes it.** A position says where its last run began, and the log has neither that run nor the one before it. A true history that was restarted twice after the last surviving entry has positions that look just the same.
 
 An order begins two runs, its own and its leader's, so a branch that went on by `resume-log` counts as started twice.
-A second reading found one more gap, by reading alone. The last entries of a deposed leader that old disks have kept, as in [721](721-a-resumed-log-keeps-what-was-never-committed.md), are never in doubt, even if its lost successor had used their offsets.
 
 **What was tried.** If such a position is the proof of the loss, the order sends clients back to what every history must have. If it turns up later and shows the fork, the log halts for a second order.
 Neither can be stretched to a position that shows nothing. The log would then halt again after an ordinary loss, for each member of a history that had been restarted, and every receipt since the ledger's beginning would be in doubt.

@@ -11,4 +11,5 @@
 
 **What it cost.** One more byte in each entry, and eight once the log has been resumed, in format version 4.
 
-**What no fix can reach.** If the store is put back, and every disk that is left stopped before it heard that the archive had the order, then all that survives is just what a void order leaves. Its offset is named again, which is too early and loses nothing.
+**Why the rest is no bug.** If the store is put back, and every disk that is left stopped before it heard that the archive had the order, then its offset is still named again. All that survives is then just what a void order leaves, for which that answer is the only safe one.
+`a_void_order_gives_up_nothing_before_the_offset_of_the_next` demands it. It is true in both cases, as the command says only that later commits may be lost. Nothing more is given up, and a client that goes back there is told again of what stands. Steps 3 and 6 of [the way on](../docs/recovery.md#the-way-on) say so.

@@ -21,3 +21,5 @@ A client of an unseen successor that follows on from the named offset would miss
 
 **The tests of a lost majority** met this bug by chance, and now let a second of the log pass before they kill the sequencer whose disk is to survive (`kill_the_third_after`).
 A second reader accepted that for as long as the expected failure stays. No assertion is weaker, and those tests had assumed, without waiting for it, that the disk could prove its last commit.
+
+Another reader accepted the waits that the tests of a lost majority and of the feed now make before they kill the surviving sequencer. Those tests are about other things, had assumed what that disk could prove without waiting for it, and assert no less. The case that they leave out is this bug's expected failure.

@@ -125,6 +125,15 @@ impl Stamp {
         next
     }
 
+    /// For either of those, if the entries after that offset may be a deposed leader's, which another history lacks.
+    pub fn with_unproven_after(mut self, unproven_after: Option<Timestamp>) -> Self {
+        let Position { epoch, run, .. } = &mut self.position;
+        if run.first_epoch == *epoch {
+            run.after = unproven_after.unwrap_or(run.after);
+        }
+        Self { unproven_after, ..self }
+    }
+
     /// Whether a leader of this ledger made `position`, on this log or on one that has been lost.
     pub fn authenticates(&self, position: Position) -> bool {
         // Compared as numbers, so that the time taken says nothing about which bytes are right.

@@ -155,17 +155,19 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
 }
 
 /// The same for a member's position. Its history may have left the log before the one that an order has given up
-/// in that place. Its clients would then be sent back too little, so that takes an order of its own.
+/// in that place, or have used offsets that no order has put in doubt. Its clients would then be sent back too
+/// little, or not at all, so that takes an order of its own.
 pub fn place_reader(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
-    match place(epochs, head, position) {
-        Placement::Abandoned(Abandoned { after, shared_through, .. })
-            if lacks_epoch(epochs, position)
-                && left_after(epochs, head, position).is_some_and(|it| it < shared_through) =>
-        {
-            Placement::Missing { after }
-        }
-        placement => placement,
-    }
+    let placement = place(epochs, head, position);
+    let Placement::Abandoned(Abandoned { after, .. }) = placement else { return placement };
+    let left = match lacks_epoch(epochs, position) {
+        true => left_after(epochs, head, position).unwrap_or(Timestamp::MAX),
+        false => after,
+    };
+    let sends_back = |it: &Abandoned| {
+        (it.contains(position.offset) || it.doubts(position.offset)) && it.shared_through <= left
+    };
+    if abandoned(epochs).iter().any(sends_back) { placement } else { Placement::Missing { after } }
 }
 
 /// The epoch that was running at `offset`, or else the next to begin.
@@ -286,7 +288,8 @@ fn range(epochs: &[Epoch], after: Timestamp, before: Timestamp) -> Abandoned {
         if order.lost_after == after {
             range.doubted_through = range.doubted_through.max(order.doubted_through);
         }
-        if order.lost_after == after || order.kept_through == after {
+        // The history that an order gives up may have had offsets in any gap that the log has had since.
+        if (order.lost_after..=order.kept_through).contains(&after) {
             range.shared_through = range.shared_through.min(order.shared_through);
         }
     }

@@ -264,7 +264,7 @@ pub struct Run {
     pub first_epoch: [u8; 8],
     /// The first epoch of the run before it.
     pub previous: [u8; 8],
-    /// The offset of the last entry before it.
+    /// The offset of the last entry before it that a majority had. Any later ones may have been a deposed leader's.
     pub after: Timestamp,
     /// None of its offsets is earlier.
     pub began_at: Timestamp,

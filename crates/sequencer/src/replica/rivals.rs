@@ -59,7 +59,9 @@ impl Chosen<'_> {
         };
         let named = listed
             .unwrap_or_else(|| lineage::shared_before_gap(epochs, left.unwrap_or(after)))
-            .min(lost_after);
+            .min(lost_after)
+            // Or the same position would call for another order.
+            .min(left.unwrap_or(lost_after));
         let shared_through = parting.map_or_else(|| self.surely_had(proof).min(named), |_| named);
         let order = Resumed { named, shared_through, ..self.giving_up_after(lost_after) };
         Some(self.doubting_if(overlaps, order))

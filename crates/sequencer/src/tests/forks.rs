@@ -355,3 +355,95 @@ fn every_offset_of_a_branch_with_a_slow_clock_sends_its_client_back() {
         assert!(log.abandoned.iter().all(|it| !it.contains(first_kept) && !it.doubts(named)));
     }
 }
+
+/// Gives the order that a member's position calls for, if it does. Returns what the member is then told.
+fn told_after_an_order(world: &mut World, member: usize) -> Option<StreamError> {
+    world.all_ready();
+    come_back(world, member);
+    world.until("it is answered", |world| world.members[member].broken.is_some());
+    if let Some(StreamError::Fork { .. }) = world.members[member].broken {
+        world.members[member].is_frozen = true;
+        stays_halted(world);
+        world.resume_log();
+        world.all_ready();
+        come_back(world, member);
+        world.until("it is told", |world| world.members[member].broken.is_some());
+    }
+    world.members[member].is_frozen = true;
+    world.members[member].broken.take()
+}
+
+/// Bug 910. The old disks had slow clocks, and their last position lies among the offsets that an earlier order gave up.
+#[test]
+fn one_more_order_is_enough_for_a_member_of_a_branch_that_the_first_knew_nothing_of() {
+    let (mut world, _) = running(3, Retention::default());
+    let old = Copies::of(&world);
+    let real_reader = go_on(&mut world, "real");
+    let real_at = world.members[real_reader].read.last().unwrap().timestamp;
+    let mut real = copy_disks(&world);
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+    let own = old.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    world.run_ms(5000);
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = 0);
+    real[1..].fill_with(FakeDisk::default);
+    Copies { disks: real, store: own }.put_back(&mut world);
+    stays_halted(&mut world);
+    world.resume_log();
+    let told = told_after_an_order(&mut world, forked);
+    assert!(
+        matches!(told, Some(StreamError::Abandoned(it)) if it.shared_through < real_at),
+        "{told:?}"
+    );
+}
+
+/// Bug 911. The order is taken by slow clocks, so the log goes on among offsets that a member who is away has read.
+#[test]
+fn a_member_is_not_sent_back_while_its_clients_would_be_told_nothing() {
+    let (mut world, member) = running(3, Retention::default());
+    let mut old = Copies::of(&world);
+    world.run_ms(15_000);
+    let lost = world.paid_at(member);
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+    old.disks[1..].fill_with(FakeDisk::default);
+    old.put_back(&mut world);
+    stays_halted(&mut world);
+    let named = world.resume_log();
+    world.run_ms(20_000);
+    let told = told_after_an_order(&mut world, member);
+    assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
+    world.whole_log();
+    let ranges = &world.members.last().unwrap().abandoned;
+    let hit = ranges.iter().filter(|it| it.contains(lost) || it.doubts(lost));
+    assert_eq!(hit.map(|it| it.shared_through).min(), Some(named), "{ranges:?}");
+}
+
+/// It is the branch that is given up which has kept the deposed leader's entry. Returns its reader, and the order's offset.
+fn give_up_copies_from_a_failover() -> (World, usize, Timestamp) {
+    let (mut world, _, copies) = copies_from_a_failover(running(3, Retention::default()));
+    let real = copy_disks(&world);
+    let own = copies.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    assert!(world.members[forked].has_read("late"));
+    Copies { disks: real, store: own }.put_back(&mut world);
+    let named = resume_on_the_word_of(&mut world, forked);
+    (world, forked, named)
+}
+
+/// Bug 912.
+#[test]
+fn a_reader_of_old_disks_is_sent_back_before_a_deposed_leaders_entries() {
+    let (mut world, forked, named) = give_up_copies_from_a_failover();
+    assert!(is_put_right(&mut world, forked, named, "late"));
+}
+
+#[test]
+#[should_panic(expected = "known issue 913")]
+fn so_is_one_that_has_stopped_among_those_entries() {
+    let (mut world, forked, _) = give_up_copies_from_a_failover();
+    let late = world.members[forked].read.iter().find(|it| it.common == "late").unwrap().timestamp;
+    world.whole_log();
+    let log = world.members.last().unwrap();
+    assert!(log.read.iter().all(|it| it.timestamp != late));
+    assert!(log.abandoned.iter().any(|it| it.contains(late) || it.doubts(late)), "known issue 913");
+}
