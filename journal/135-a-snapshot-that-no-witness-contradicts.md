@@ -65,3 +65,5 @@ The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the co
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.
 
 **A second reader** accepted the change to the scenario `two_that_lost_touch_are_vouched_for`, whose first step had demanded the behaviour that lost commits. It no longer tries the participant as a witness with the store still away.
+
+Another judged the change to `a_majority_goes_on_whenever_the_others_die`. It asks less of availability, and has to, since its old demand and this fix's test contradict each other on the same inputs. Reading found no halt after a single fault.

@@ -17,3 +17,5 @@ Nothing counts for more than 16 s after it (`participant/src/overload.rs`).
 **What it cost.** A mark is eight bytes longer for each member that it names, and a report by eight bytes, in format version 4.
 
 **A second reader** compared the simulator's changed tests. Their hand-made marks mean what they did, and no assertion is weaker.
+
+Another compared the sequencer's changed tests, in which only the names of fields changed.

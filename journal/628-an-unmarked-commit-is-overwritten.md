@@ -31,3 +31,5 @@ Two ways remain for the copy to be destroyed, each with a further fault. A damag
 only at that start. And a disk that has no room for the copy loses it if the process ends just after it has installed a snapshot.
 
 **What to do.** Copy a disk that turns up before a sequencer is started on it.
+
+**A second reader** looked, by reading, for a sound disk that the new rule would turn away, and for a full disk that the copy would keep from a majority. Neither was found.

@@ -19,3 +19,6 @@ On real processes, `checks/breaches/626-*.py` with `CONTROL=1` was broken before
 
 **What it cost.** A position is about 33 bytes longer, in every entry, batch, note and store of format version 4. Where the fork's place is unknown, clients undo more than they need, perhaps all, and list their contracts afresh if their node has pruned that history.
 That also happens without a fork, if the sequencers were all restarted twice after the last entry that survives.
+
+**A second reader** ran some thousands of random forks on the cores, with old and empty disks, older stores, slow clocks and failovers, and held what each lost branch's clients are told against the log. That found [910](910-a-member-halted-the-log-after-every-order.md) to [913](913-a-deposed-leaders-offsets-are-never-in-doubt.md).
+Every other wrong answer that was looked into involved a branch that had been started more than once, which is 810. The tests that were changed for this bug, 626, 627 and 721 ask no less of a client's answer than before. The old test of 626 asked what no range can do.

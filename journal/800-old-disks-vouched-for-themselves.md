@@ -11,3 +11,5 @@ But replicas upload their waiting segments while the leader waits for a witness.
 **Which tests show it.** `old_disks_do_not_vouch_for_themselves_by_what_they_archive`, in `sequencer/src/tests/old_disks.rs`, failed before the fix, and so did `checks/breaches/800-*.py`.
 
 **What it cost.** If all sequencers start after an outage of the store, or on a new store, they now always need every participant's nodes or `resume-log`.
+
+**A second reader** looked for other ways in which old disks could be their own witness, by reading: notes, an order's time, members' positions and the archive's objections. None was found, and none in the note's time of [811](811-a-stalled-log-outdated-the-stores-note.md).

@@ -18,3 +18,5 @@ Nothing is lost, and the alarm ends when the member has reported a backup to the
 
 **Which test shows it.** `a_pruning_of_an_archive_far_over_its_room_that_was_cut_short_is_not_taken_for_a_gap`, in `sequencer/src/tests/pruning.rs`, is expected to fail.
 The simulator excuses a note of a gap only where it ends at a segment that [had to go first](682-sound-runs-with-a-full-store.md).
+
+**A second reader** compared the test of 138 before and after it was moved into a helper. Its room and its assertions are the same.

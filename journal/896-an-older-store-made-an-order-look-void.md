@@ -13,3 +13,5 @@
 
 **Why the rest is no bug.** If the store is put back, and every disk that is left stopped before it heard that the archive had the order, then its offset is still named again. All that survives is then just what a void order leaves, for which that answer is the only safe one.
 `a_void_order_gives_up_nothing_before_the_offset_of_the_next` demands it. It is true in both cases, as the command says only that later commits may be lost. Nothing more is given up, and a client that goes back there is told again of what stands. Steps 3 and 6 of [the way on](../docs/recovery.md#the-way-on) say so.
+
+**A second reader** found, by reading, no way for the log to record an order that the archive never had.

@@ -11,3 +11,6 @@ The wait comes before the offset is named, so that a member who connects meanwhi
 **Which test shows it.** `nothing_that_a_member_has_sent_before_an_order_gets_into_the_resumed_log`, in `sequencer/src/tests/resumption.rs`, failed without the fix.
 
 **What it cost.** `resume-log` names no offset until the end of the kept log is ten seconds old. Four tests that asked once now ask again while the replica says that it is waiting, as the command does.
+
+**A second reader** accepted the four changed tests, whose assertions are the same. The participant's expected failure was removed, as the log that it built can no longer arise.
+By reading, no send outlasts the wait, whether the order goes on from a disk, from the archive or for want of a witness.
