@@ -11,3 +11,5 @@ That one stays in case the anchor's catalog is missing ([831](831-tidying-delete
 **Which test shows it.** `a_replica_that_starts_on_a_full_store_deletes_the_backups_from_before_its_anchor`, in `backup/tests/promises/keeping.rs`, failed without the fix.
 
 **What it cost.** Until its anchor is beyond doubt, a replica reads each such catalog before it deletes it.
+
+**A second reader** followed a record that lags, a damaged last catalog and a missing anchor, by reading. In none does the range that is kept begin after the anchor.

@@ -834,6 +834,36 @@ fn what_a_replica_found_at_its_start_goes_once_the_archive_has_reached_its_last_
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 926")]
+fn a_part_that_has_been_stored_again_outlasts_a_deletion_that_had_timed_out() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let part = objects.ending_in("part").remove(0);
+    objects.write(&part, vec![0; objects.read(&part).len()]);
+    objects.are_parts_late.store(true, Relaxed);
+    *objects.late_deletions.lock().unwrap() = Some(Vec::new());
+    assert!((0..20).any(|_| replica.work(0).is_err()));
+    let late = objects.late_deletions.lock().unwrap().take().unwrap();
+    assert!((0..20).any(|_| replica.work(0) == Ok(3)));
+    assert_eq!(replica.node.restorable(), Some(3));
+    late.iter().for_each(|path| objects.remove(path));
+    assert_eq!(replica.node.restorable(), Some(3), "known issue 926");
+}
+
+#[test]
+#[should_panic(expected = "known issue 925")]
+fn an_anchor_whose_catalog_is_missing_at_a_start_is_reported() {
+    let (objects, mut replica, [catalog, _]) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(7);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!(replica.anchor, 6);
+    objects.remove(&catalog);
+    replica.restart();
+    (0..40).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(replica.keeper.take_older_damage().is_some(), "known issue 925");
+}
+
 /// Bug 704. A node that has just started has yet to learn how far its requests are decided.
 #[test]
 fn a_backup_that_is_taken_at_a_start_needs_no_more_of_the_log_than_the_one_before() {

@@ -28,6 +28,8 @@ pub struct Objects {
     pub bad_sectors: Mutex<BTreeSet<Path>>,
     /// While it is `Some`, the deletion of a catalog times out, and waits here until the test carries it out.
     pub late_deletions: Mutex<Option<Vec<Path>>>,
+    /// Whether that is so for parts too.
+    pub are_parts_late: AtomicBool,
     /// How many objects the listings have named.
     pub listed: Arc<AtomicU64>,
 }
@@ -42,6 +44,7 @@ impl Objects {
             is_jammed: false.into(),
             bad_sectors: Mutex::default(),
             late_deletions: Mutex::default(),
+            are_parts_late: false.into(),
             listed: Arc::default(),
         })
     }
@@ -123,7 +126,8 @@ impl ObjectStore for Objects {
     ) -> BoxStream<'static, Result<Path>> {
         let paths: Vec<Path> = paths.try_collect().now_or_never().unwrap().unwrap();
         if let Some(late) = &mut *self.late_deletions.lock().unwrap()
-            && paths.iter().any(|it| it.extension() == Some("backup"))
+            && (self.are_parts_late.load(Ordering::Relaxed)
+                || paths.iter().any(|it| it.extension() == Some("backup")))
         {
             late.extend(paths);
             return failure(Error::Generic { store: "test", source: "timed out".into() });
