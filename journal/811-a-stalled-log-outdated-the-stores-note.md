@@ -11,3 +11,6 @@ The full 3 s were tried, and would have let it vouch in `a_note_from_before_a_st
 **Which test shows it.** `a_store_that_was_there_all_along_vouches_for_a_log_that_had_stalled`, in `sequencer/src/tests/old_disks.rs`, failed before the fix.
 
 **What it cost.** A note has one more field, in format version 4.
+
+**A second reader** accepted the change to `a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_positions`, by reading. The forgery now has the new field, and is as far ahead as before, and no assertion has changed.
+In its old form it would no longer have been a note at all, so the test would have passed even if notes were not authenticated.

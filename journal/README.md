@@ -15,9 +15,8 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Participants and clients** | [the store](participant-store.md), [backups](backups.md), [pruning history](pruning-history.md), [reconciling from the disk](reconciling-from-the-disk.md), [a send that went out](a-send-that-went-out.md), [a client that outlasts its node](a-client-that-outlasts-its-node.md) |
 | **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [what a trade leaves](what-a-trade-leaves.md), [spans of contracts](spans-of-contracts.md) |
 | **Integrating** | [JSON from the definition](json-from-the-definition.md), [tokens that name many parties](tokens-that-name-many-parties.md), [a bank's own tokens](a-banks-own-tokens.md), [a newcomer's first trade](a-newcomers-first-trade.md), [the console](the-console.md), [the demo](what-the-demo-shows.md) |
-| **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md), [what it missed](what-the-outside-check-missed.md) |
-| **Attacking it again** | [the fixes to backups](attacking-backups.md), [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [the seeds that failed](the-seeds-that-failed.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [what it missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md) |
+| **Attacking it again** | [the fixes to backups](attacking-backups.md), [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
 | **Reading it again** | [attacking the later fixes](attacking-the-later-fixes.md), [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
 | **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
 | **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
@@ -84,7 +83,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 896: [an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
-- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md)
+- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md) (open)
 - 899: [a repeated revocation undid a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
@@ -336,9 +335,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
 - 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
 - 743: [the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
-- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md)
-- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md)
-- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md)
+- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md) (open)
+- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) (open)
+- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) (open)
 - 744: [reads that had waited together were all answered together](744-reads-that-waited-together-passed-together.md)
 - 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
@@ -359,7 +358,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
 - 600: [sizes told parties apart](600-sizes-tell-parties-apart.md)
 - 601: [two races in the outside check](601-two-races-in-the-outside-check.md)
-- 602: [a full archive stayed full](602-a-full-archive-stayed-full.md)
+- 602: [a full archive stayed full](602-a-full-archive-stayed-full.md) (open in part)
 - 603: [elections prolonged an overload](603-elections-prolong-an-overload.md)
 - [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
@@ -379,5 +378,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)
 - 625: [a second start overwrote a disk that had been turned away](625-a-second-start-overwrote-the-last-witness.md)
 - 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
-- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
+- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md) (open in part)
 - 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md) (open where it cannot be told from a deposed leader's)

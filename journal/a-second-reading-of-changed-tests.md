@@ -207,4 +207,4 @@ Somebody who wrote none of them read these. The verdicts come from reading.
 | Each run of the outside check has a loopback address of its own (`faea8ef`) | Yes. Another program could take the port of a node that was down | Yes. No rule, limit, timing or workload changed. The address is drawn from a generator that no run's seed feeds, and child processes get it from the environment |
 
 **The test of bug 376** now waits until the node's restore has ended before it kills the node. A second reader accepted it for the case that is fixed, where it asks for more than before, since it also checks the balance.
-It is narrower in one way: a node that is killed before its restore has ended is no longer tried. That case is now [bug 763](763-a-rotation-during-a-restore-strands-a-node.md), which has an expected failure of its own.
+It is narrower in one way: a node that is killed before its restore has ended is no longer tried. That case was [bug 763](763-a-rotation-during-a-restore-strands-a-node.md), which has been fixed and has a test of its own.

@@ -1,7 +1,7 @@
 # Attacking the last fixes to recovery
 
 **What was read.** The lease that votes carry, the later cases of bugs 102, 104 and 120, the fixes of 380 to 382, the replay of lost changes between replicas (415), and the vouchers of 398.
-Suspicions were tried on the cores and in the test of the backups, and none on real processes. Bug 365 and one case of 465 have been fixed, and the rest is open.
+Suspicions were tried on the cores and in the test of the backups, and none on real processes. Bug 365 and one case of 465 were fixed at once. Each other bug's entry says what became of it.
 
 | bug | what | new with these fixes |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 Somebody who had not written them read the fixes of 201 to 208, 212, 214, 216, 218, 219, 325, 402, 410 and the revocation of 331, and looked above all for an untrue answer.
 
 **What was found.** A revocation could report success while mandates stood ([288](288-a-revocation-crossed-lost-keys.md)). The fix of 201 kept a final refusal from its caller
-([289](289-an-ended-instruction-was-sent-again.md)). The fixes of 219 and 410 had each missed a case, and their entries have those. One part of 410 is open ([488](488-connections-are-not-counted.md)).
+([289](289-an-ended-instruction-was-sent-again.md)). The fixes of 219 and 410 had each missed a case, and their entries have those. One part of 410 was fixed later ([488](488-connections-are-not-counted.md)).
 Reading found nothing in 207, 216, 218, 325 or 402, and no new test was run against those.
 
 **Whether the tests see their bugs.** Each fix was switched off in turn, and its test was run.
