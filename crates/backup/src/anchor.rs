@@ -22,7 +22,7 @@ use store::lsm::{Run, Table};
 use stream::Timestamp;
 
 use crate::names::Name;
-use crate::{Damage, Vault, retention};
+use crate::{BackupError, Damage, Vault, retention};
 
 /// Of a backup that is to be the anchor, so that no backup waits long for the reading.
 const CANDIDATE_BYTES_AT_ONCE: u64 = 64 << 20;
@@ -100,7 +100,7 @@ impl Anchors {
         archived_through: Timestamp,
         tip: Option<Name>,
         scrubbed: &[Run],
-    ) -> Result<(), Error> {
+    ) -> Result<(), BackupError> {
         let is_within = |it: &Backup| it.name.offset <= archived_through;
         let within = self.beyond.partition_point(is_within);
         if let Some(newest) = self.beyond.drain(..within).next_back() {
@@ -136,11 +136,32 @@ impl Anchors {
             }
             return Ok(());
         }
+        self.look_for_recorded(vault, archived_through).await?;
         // A damaged anchor stays, since the object may be put back, and the log no longer reaches an earlier one.
         if let Some(name) = self.present.map(|it| it.name).filter(|it| Some(*it) != tip)
             && let Err(damage) = self.read_on(vault, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?
         {
             self.damage = Some(damage);
+        }
+        Ok(())
+    }
+
+    /// The anchor that the catalogs record is deleted only for a later one within the archive. So if no backup
+    /// lies between the record and the archive's end, something else has deleted the anchor.
+    async fn look_for_recorded(
+        &mut self,
+        vault: &Vault,
+        archived_through: Timestamp,
+    ) -> Result<(), BackupError> {
+        let recorded = self.inherited.as_ref().map_or(Timestamp::ZERO, |it| it.covered);
+        if recorded <= self.present().unwrap_or(Timestamp::ZERO) || archived_through < recorded {
+            return Ok(());
+        }
+        let (listed, offsets) = (vault.catalogs().await?, recorded..=archived_through);
+        if !listed.iter().any(|it| it.replica == vault.replica && offsets.contains(&it.offset)) {
+            // A share that is not mounted lacks every object.
+            vault.check().await?;
+            self.damage = Some(Damage::AnchorMissing(recorded, archived_through));
         }
         Ok(())
     }

@@ -169,20 +169,26 @@ pub async fn tidy(
         spared.push(offset);
     }
     wanted.extend(inherited_parts.iter().flatten());
-    remove_leftovers(vault, listing).await?;
-    if doubted.is_empty() {
+    remove_leftovers(vault, listing, exemptions).await?;
+    if exemptions.doubted.is_empty() {
         remove_parts(vault, listing, &wanted).await?;
     }
     Ok(())
 }
 
 /// Deletes the replica's catalogs of abandoned histories, and its vouchers for catalogs that have gone.
-pub async fn remove_leftovers(vault: &Vault, listing: &Listing) -> Result<(), Error> {
+/// Those for a pinned one stay, since an operator may put it back.
+pub async fn remove_leftovers(
+    vault: &Vault,
+    listing: &Listing,
+    exemptions: &Exemptions,
+) -> Result<(), Error> {
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == vault.replica);
     let offsets = BTreeSet::from_iter(own.map(|(name, _)| name.offset));
     let abandoned = listing.abandoned.iter().filter(|it| it.replica == vault.replica);
     let vouchers = listing.vouchers.iter().filter(|it| it.replica == vault.replica);
-    let void = vouchers.filter(|it| !offsets.contains(&it.offset)).map(|it| it.to_path());
+    let is_void = |offset| !offsets.contains(&offset) && !exemptions.is_pinned(offset);
+    let void = vouchers.filter(|it| is_void(it.offset)).map(|it| it.to_path());
     for name in Vec::from_iter(abandoned.map(|it| it.to_path()).chain(void)) {
         vault.remove(&vault.path(name)).await?;
     }

@@ -42,6 +42,10 @@ pub enum Damage {
     #[error("{CODE}: no backup reaches {0}")]
     NoneReaches(Timestamp),
     #[error(
+        "{CODE}: the catalog of this replica's anchor is missing; its offset is from {0} to {1}"
+    )]
+    AnchorMissing(Timestamp, Timestamp),
+    #[error(
         "{UNVOUCHED}: the only backups are under retired keys, which a thief may have; name \
          one that you trust as `vouch_for` in node.toml"
     )]

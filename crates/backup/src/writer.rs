@@ -220,7 +220,7 @@ impl Writer {
         for name in of(vault.replica) {
             vault.remove(&vault.path(name.to_path())).await?;
         }
-        retention::remove_leftovers(vault, &listing).await?;
+        retention::remove_leftovers(vault, &listing, &self.exemptions).await?;
         Ok(retention::remove_parts(vault, &listing, &wanted).await?)
     }
 
@@ -601,18 +601,31 @@ impl Writer {
             let table = table.expect("it is among those counted");
             if let Err(damage) = vault.get_part(tip.replica, table).await? {
                 vault.check().await?;
-                let path = vault.path(vault.part(tip.replica, table).to_path());
+                let table = table.clone();
                 self.note(vault, &damage);
                 // Or a listing after a restart would take it for sound. An error in reading may pass,
                 // and then the object may be the only good copy.
-                if !matches!(damage, Damage::Unreadable(_)) {
-                    vault.remove(&path).await?;
+                if matches!(damage, Damage::Altered(_)) {
+                    replace_altered(vault, &store.synced(), &table).await?;
                 }
                 return Ok(Err(damage));
             }
         }
         Ok(Ok(()))
     }
+}
+
+/// Writes over a part, since a deletion may land after the part has been stored again. It deletes only one
+/// that the disk no longer has, or whose room may be needed because the object store answers and yet has not taken the copy.
+async fn replace_altered(vault: &Vault, view: &View, table: &Table) -> Result<(), BackupError> {
+    let mut local = view.runs().iter().flat_map(|run| run.files());
+    if let Some(local) = local.find(|it| it.hash() == table.hash()) {
+        if vault.put_part(local, &view.file(local)?).await.is_ok() {
+            return Ok(());
+        }
+        vault.check().await?;
+    }
+    Ok(vault.remove(&vault.path(vault.part(vault.replica, table).to_path())).await?)
 }
 
 fn parts<'a>(

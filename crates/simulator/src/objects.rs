@@ -184,7 +184,7 @@ impl Damaged {
         };
         // A label that has only got a higher number passes for a new one, and raises no alarm.
         let passes = self.path.as_ref() == "label" && serial(&self.left) > serial(&self.sound);
-        // A node deletes a damaged part before it stores that again, and may have lost its disk in between.
+        // A node may delete a damaged part before it stores that again, and lose its disk in between.
         let is_part = self.path.extension() == Some("part");
         if !passes && found.map_or(is_part, |bytes| bytes == self.left) {
             block_on(real.put(&self.path, self.sound.into())).expect("memory does not fail");

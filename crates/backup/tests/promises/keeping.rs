@@ -7,11 +7,13 @@ use std::time::Duration;
 use futures::executor::block_on;
 use harbourline_backup::{Damage, HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
 use object_store::path::Path;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use shell::objects::Label;
 use store::LsmStore;
 use stream::{Abandoned, Timestamp};
 
-use crate::node::{LIMITS, Node, keys};
+use crate::node::{LIMITS, Node, keys, position};
 use crate::objects::Objects;
 use crate::stored_bytes;
 
@@ -834,8 +836,8 @@ fn what_a_replica_found_at_its_start_goes_once_the_archive_has_reached_its_last_
     }
 }
 
+/// Bug 926.
 #[test]
-#[should_panic(expected = "known issue 926")]
 fn a_part_that_has_been_stored_again_outlasts_a_deletion_that_had_timed_out() {
     let (objects, mut replica, _) = twins();
     replica.work(3).unwrap();
@@ -848,11 +850,90 @@ fn a_part_that_has_been_stored_again_outlasts_a_deletion_that_had_timed_out() {
     assert!((0..20).any(|_| replica.work(0) == Ok(3)));
     assert_eq!(replica.node.restorable(), Some(3));
     late.iter().for_each(|path| objects.remove(path));
-    assert_eq!(replica.node.restorable(), Some(3), "known issue 926");
+    assert_eq!(replica.node.restorable(), Some(3));
+}
+
+/// Lets the replica meet some damage while deletions time out. Returns those, which are yet to land.
+fn find_damage_while_deletions_are_late(objects: &Objects, replica: &mut Replica) -> Vec<Path> {
+    objects.are_parts_late.store(true, Relaxed);
+    *objects.late_deletions.lock().unwrap() = Some(Vec::new());
+    assert!((0..20).any(|_| replica.work(0).is_err()));
+    objects.late_deletions.lock().unwrap().take().unwrap()
+}
+
+/// Bug 926.
+#[test]
+fn so_does_one_that_was_missing_or_whose_replica_restarts_on_finding_the_damage() {
+    for (is_missing, restarts) in [(true, false), (true, true), (false, true)] {
+        let (objects, mut replica, _) = twins();
+        replica.work(3).unwrap();
+        // The first tidying is over, so it is the scrub that meets the damage.
+        replica.work(0).unwrap();
+        let part = objects.ending_in("part").remove(0);
+        match is_missing {
+            true => objects.remove(&part),
+            false => objects.write(&part, vec![0; objects.read(&part).len()]),
+        }
+        let late = find_damage_while_deletions_are_late(&objects, &mut replica);
+        if restarts {
+            replica.restart();
+        }
+        assert!((0..20).any(|_| replica.work(0) == Ok(3)));
+        late.iter().for_each(|path| objects.remove(path));
+        assert_eq!(replica.node.restorable(), Some(3), "{is_missing}, {restarts}");
+    }
+}
+
+/// Its only part is altered, and the store has no room for a second copy.
+fn with_an_altered_part_in_a_full_store() -> (Arc<Objects>, Replica) {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let part = objects.ending_in("part").remove(0);
+    objects.write(&part, vec![0; objects.read(&part).len()]);
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    (objects, replica)
+}
+
+/// Bug 926. Only a promise lets the log be pruned, which is what gives the store room again.
+#[test]
+fn an_altered_part_is_replaced_in_a_full_store_too() {
+    let (_, mut replica) = with_an_altered_part_in_a_full_store();
+    (0..5).for_each(|_| _ = replica.work(0));
+    assert_eq!((replica.told, replica.node.restorable()), (3, Some(3)));
 }
 
 #[test]
-#[should_panic(expected = "known issue 925")]
+#[should_panic(expected = "known issue 927")]
+fn a_part_that_was_deleted_to_make_room_for_its_copy_outlasts_that_deletion() {
+    let (objects, mut replica) = with_an_altered_part_in_a_full_store();
+    let late = find_damage_while_deletions_are_late(&objects, &mut replica);
+    objects.quota_bytes.store(u64::MAX, Relaxed);
+    assert!((0..20).any(|_| replica.work(0) == Ok(3)));
+    late.iter().for_each(|path| objects.remove(path));
+    assert_eq!(replica.node.restorable(), Some(3), "known issue 927");
+}
+
+#[test]
+#[should_panic(expected = "known issue 927")]
+fn a_part_that_an_old_disk_stores_again_outlasts_its_deletion_by_the_tidying() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let (old, part) = (replica.node.copy_of_disk(), objects.ending_in("part").remove(0));
+    // The tidying deletes it. A request that was sent twice for that lands again below.
+    assert!(
+        (0..600).any(|_| replica.work(3).is_ok() && !objects.ending_in("part").contains(&part))
+    );
+    replica.node.restart_on(old);
+    replica.restart();
+    replica.node.read(3000);
+    assert!((0..20).any(|_| replica.work(0) == Ok(3003)));
+    assert_eq!(replica.node.restorable(), Some(3003));
+    objects.remove(&part);
+    assert_eq!(replica.node.restorable(), Some(3003), "known issue 927");
+}
+
+/// Bug 925.
+#[test]
 fn an_anchor_whose_catalog_is_missing_at_a_start_is_reported() {
     let (objects, mut replica, [catalog, _]) = with_a_candidate_that_the_newest_backup_has_left();
     replica.archived_through = Timestamp(7);
@@ -861,7 +942,79 @@ fn an_anchor_whose_catalog_is_missing_at_a_start_is_reported() {
     objects.remove(&catalog);
     replica.restart();
     (0..40).for_each(|_| _ = replica.work(3).unwrap());
-    assert!(replica.keeper.take_older_damage().is_some(), "known issue 925");
+    assert!(replica.keeper.take_older_damage().is_some());
+}
+
+/// Bug 925.
+#[test]
+fn it_is_reported_after_each_start_until_it_is_put_back_and_its_voucher_stays() {
+    let (objects, mut replica, [catalog, _]) = with_a_candidate_that_the_newest_backup_has_left();
+    replica.archived_through = Timestamp(7);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    let voucher = Path::from(format!("member-7/vouchers/0-6-{}", "a".repeat(40)));
+    let (sound, has_voucher) =
+        (objects.read(&catalog), || objects.all().iter().any(|it| it.location == voucher));
+    objects.write(&voucher, Vec::new());
+    objects.remove(&catalog);
+    for _ in 0..3 {
+        (0..40).for_each(|_| _ = replica.work(3).unwrap());
+        assert!(has_voucher());
+        assert!(replica.keeper.take_older_damage().is_some());
+        replica.restart();
+    }
+    replica.work(3).unwrap();
+    assert!(replica.keeper.take_older_damage().is_some());
+    objects.write(&catalog, sound);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert_eq!(replica.keeper.take_older_damage(), None);
+
+    replica.archived_through = Timestamp::MAX;
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(!has_voucher());
+}
+
+/// Bug 925. The anchor that the catalogs record may have been replaced and deleted since.
+#[test]
+fn no_anchor_is_reported_missing_while_nothing_but_the_replica_deletes() {
+    let mut rng = ChaCha8Rng::seed_from_u64(925);
+    let (_, mut replica, _) = twins();
+    let (mut archived, mut old) = (0, replica.node.copy_of_disk());
+    for _ in 0..3000 {
+        let reach = position(&replica.node.store);
+        replica.archived_through = Timestamp(archived);
+        replica.ceiling = Timestamp(reach.saturating_sub(rng.random_range(0..9)));
+        match rng.random_range(0..200) {
+            0..6 => archived = rng.random_range(archived..=reach.max(archived)),
+            6..8 => old = replica.node.copy_of_disk(),
+            draw @ 8..14 => {
+                if draw == 8 {
+                    replica.node.restart_on(old);
+                    old = replica.node.copy_of_disk();
+                }
+                replica.restart();
+                replica.archived_through = Timestamp::ZERO;
+            }
+            _ => {}
+        }
+        _ = replica.work(rng.random_range(0..4));
+        let damage = replica.keeper.take_older_damage();
+        assert!(!damage.is_some_and(|it| it.to_string().contains("anchor")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 928")]
+fn a_missing_anchor_that_is_later_than_the_catalogs_record_is_reported_after_a_start() {
+    let (objects, mut replica, _) = twins();
+    replica.archived_through = Timestamp(4);
+    (0..4).for_each(|_| _ = replica.work(3).unwrap());
+    replica.archived_through = Timestamp(7);
+    replica.work(0).unwrap();
+    assert_eq!(replica.anchor, 6);
+    objects.remove(&objects.ending_in("backup")[1]);
+    replica.restart();
+    (0..40).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(replica.keeper.take_older_damage().is_some(), "known issue 928");
 }
 
 /// Bug 704. A node that has just started has yet to learn how far its requests are decided.
