@@ -19,7 +19,4 @@ A replica that starts knows its backups from a listing. If the anchor's catalog 
 
 Now every part that it may name stays, and every catalog that may be the anchor, until the replica has an anchor that it can be sure of ([832](832-a-late-deletion-takes-the-anchor.md#after-a-restart)).
 `an_anchor_whose_catalog_is_missing_at_a_start_is_whole_again_once_that_is_put_back` failed without that. The cost is the room of the parts that no catalog names, for that long.
-The node does not report such a catalog, since a listing does not show what is missing from it.
-The vouchers of a missing catalog are still deleted, so after a rotation an operator may have to vouch for the one that is put back.
-
-Those two are [bug 925](925-a-missing-anchor-is-not-reported-after-a-start.md).
+The node still did not report such a catalog, and deleted its vouchers. That was [bug 925](925-a-missing-anchor-is-not-reported-after-a-start.md).

@@ -29,6 +29,6 @@ If the archive is behind, the anchor does not follow it through the backlog, as 
 If the deletion does land meanwhile, the node may report `BACKUP_DAMAGED` for a backup that it does not need.
 
 A part is named for its contents, so one that was to be deleted can be stored again under the same name: when it was found damaged, or after a restore from another backup.
-A deletion that lands after that is like any other loss of one object, which the node mends from its disk, or reports if only the anchor needs the part. That is [bug 926](926-a-late-deletion-takes-a-part-that-was-stored-again.md).
+A deletion that lands after that is like any other loss of one object, which the node mends from its disk, or reports if only the anchor needs the part. That was [bug 926](926-a-late-deletion-takes-a-part-that-was-stored-again.md), and what is left of it is [927](927-a-deleted-part-can-still-be-needed-again.md).
 
 **A second reader** found [833](833-a-restart-kept-a-full-store-full.md) and [924](924-a-lost-backup-became-the-anchor.md) in the fix for a restart. The test that was the expected failure has the same assertion, and one more.

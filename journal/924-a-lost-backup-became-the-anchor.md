@@ -11,3 +11,7 @@ A replica that lacked room likewise deleted its own backups for such a one of it
 **Which tests show it.** `a_backup_that_may_be_of_a_lost_branch_does_not_move_the_anchor` and the test after it, in `backup/tests/promises/keeping.rs`, failed without the fix. It has not been run on real processes.
 
 **What it cost.** After such a fork, a member may hold up pruning until the archive has reached its newest backup.
+
+**A second reader** found no fault. The main attack was that a node which starts knows of no fork until it has reached a sequencer, so it believes the lost catalogs' record of the anchor, and tidies meanwhile.
+But it learns where the archive ends only after it has learnt of the fork, and until then every backup that it found is a candidate, and so is pinned. `nor_does_one_cost_the_anchor_before_a_replica_that_starts_has_heard_of_the_fork` checks that for the keeper; the order in which a node learns the two was only read.
+So was the exception for the store's own last backup: it counts only once the node has caught up, and so once the log has accepted the store's position.

@@ -1,13 +1,15 @@
 # Bug 926: a deletion that lands late takes a part that has been stored again
 
-**This bug is open.** It is what is left of [832](832-a-late-deletion-takes-the-anchor.md).
+It was left over from [832](832-a-late-deletion-takes-the-anchor.md). The usual way into it is closed. Two others are still open, as [927](927-a-deleted-part-can-still-be-needed-again.md).
 
-**How it shows.** A node finds a part of its backup damaged, and its deletion times out. It stores the part again, reads it back, and promises the backup. The object store then carries the deletion out, and that backup cannot be restored.
-The node mends it from its disk when it next reads the part. So data is lost only if the disk is lost first, or if only the anchor needs the part by then and the sequencers lose their disks.
+**How it showed.** In a test of the backups, a node found a part of its backup damaged, and its deletion timed out. It stored the part again, read it back, and promised the backup. The object store then carried the deletion out, and that backup could not be restored.
 
-**What causes it.** A part is named for its contents, so the sound copy has the name that was to be deleted.
+**What caused it.** A part is named for its contents, so the sound copy had the name that was to be deleted. The node deleted a damaged part so that a listing after a restart would not take it for sound, and it asked for that even if the part was missing.
 
-**What was considered.** Without the deletion, a listing after a restart would take the damaged part for sound. Not storing it again would leave the backup damaged for certain.
-The copy would need a name of its own, which the catalogs would have to record. That has not been tried.
+**How it was fixed.** A missing part is not deleted. An altered one is written over from the disk as soon as it is found (`replace_altered`, in `backup/src/writer.rs`), which serves a restart just as well. A write that lands late does no harm, since it has the same contents.
+The part is still deleted if the disk no longer has it, or if the object store answers but has not taken the copy. A full store needs that room, and without a sound backup it would never be pruned.
 
-**Which test shows it.** `a_part_that_has_been_stored_again_outlasts_a_deletion_that_had_timed_out`, in `backup/tests/promises/keeping.rs`, is expected to fail.
+**Which tests show it.** `a_part_that_has_been_stored_again_outlasts_a_deletion_that_had_timed_out` and the test after it, in `backup/tests/promises/keeping.rs`, failed without the fix. `an_altered_part_is_replaced_in_a_full_store_too` checks that a full store is no worse off.
+No late deletion has been staged on real processes.
+
+**What it cost.** A full store is offered the part once in vain. No format changed.

@@ -123,8 +123,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
 - 831: [tidying deleted an anchor whose catalog was damaged](831-tidying-deleted-a-damaged-anchor.md)
 - 924: [a backup of a lost branch could become the anchor](924-a-lost-backup-became-the-anchor.md)
-- 925: [an anchor whose catalog is missing at a start is not reported](925-a-missing-anchor-is-not-reported-after-a-start.md) (open)
-- 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md) (open)
+- 925: [an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
+- 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
+- 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md) (open)
+- 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md) (open)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)

@@ -1084,6 +1084,31 @@ fn a_backup_that_may_be_of_a_lost_branch_does_not_move_the_anchor() {
     assert_eq!(replica.work(3), Ok(replica.anchor));
 }
 
+/// Bug 924. Until it has reached a sequencer, it knows neither of the fork nor where the archive ends.
+#[test]
+fn nor_does_one_cost_the_anchor_before_a_replica_that_starts_has_heard_of_the_fork() {
+    let (_, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let before_the_fork = replica.node.copy_of_disk();
+    (0..3).for_each(|_| _ = replica.work(3).unwrap());
+
+    let lost = Abandoned::between(Timestamp(4), Timestamp(5));
+    let lost = Abandoned { doubted_through: Timestamp(13), ..lost };
+    replica.node.restart_on(before_the_fork);
+    replica.node.read(12);
+    for _ in 0..2 {
+        replica.restart();
+        for (known, archived_through) in [(&[][..], 0), (&[lost], 14)] {
+            replica.node.vault = replica.node.vault.clone().without(known);
+            replica.archived_through = Timestamp(archived_through);
+            (0..300).for_each(|_| _ = replica.work(3).unwrap());
+            assert!(replica.anchor <= 3, "the log may be pruned through {}", replica.anchor);
+        }
+    }
+    replica.archived_through = Timestamp(4);
+    assert_eq!(restorable_after_a_loss(&mut replica), Some(3));
+}
+
 /// Bug 924. The twin's backup of 9 may be of a lost branch, and that of 12 is beyond the archive.
 #[test]
 fn nor_does_a_twins_stand_in_for_the_anchor_of_a_replica_that_lacks_room() {
