@@ -1,14 +1,17 @@
-# Bug 913: the offsets of a deposed leader's last entries are never in doubt
+# Bug 913: the offsets of a deposed leader's last entries were never in doubt
 
-**This bug is open.** It is what is left of [721](721-a-resumed-log-keeps-what-was-never-committed.md) and [912](912-clients-kept-a-deposed-leaders-entries.md).
+It is what was left of [721](721-a-resumed-log-keeps-what-was-never-committed.md) and [912](912-clients-kept-a-deposed-leaders-entries.md).
 
-**How it shows.** Copies that were made during a failover go on unnoticed, and so commit up to 24 entries that the real disks never had. If that branch is given up, those offsets are neither abandoned nor in doubt.
-A client whose last offset is one of them gets no `OFFSET_ABANDONED`, and by reading, a receipt of a commit among them passes. A client that has read on is sent back rightly.
-By reading, the same holds if that branch is kept, for any offsets that the lost successor had used within that stretch.
+**How it showed.** Copies that were made during a failover went on unnoticed, and so committed up to 24 entries that the real disks never had. When that branch was given up, those offsets were neither abandoned nor in doubt.
+A client whose last offset was one of them got no `OFFSET_ABANDONED`, and by reading, a receipt of a commit among them passed.
 
-**What causes it.** An order has one range, which begins where the lost branch's own run does. These offsets lie before that, and there may be many kept commits between the two.
+**What caused it.** An order had one range, which began where the lost branch's own run did. These offsets lie before that, and there may be many kept commits between the two.
 
-**What was considered.** The order could doubt all that the kept branch has since those entries. But most copies of a running ledger end in an entry that no majority had, so keys would then prove no receipt from nearly any fork's kept branch.
-A second, short range needs the position and the order to carry both of its ends. That has not been tried.
+**How it was fixed.** A leader's lease keeps its entries earlier than its successor's. So those that the log lacks lie in the gap between the two epochs, where the log has nothing.
+Every gap from an order's `shared_through` to its own range is now listed as abandoned too (`lineage::abandoned`). No kept commit is void or in doubt for that, no format changes, and where a position stands to the log is judged as before.
 
-**Which test shows it.** `so_is_one_that_has_stopped_among_those_entries`, in `sequencer/src/tests/forks.rs`, is expected to fail.
+**Which test shows it.** `so_is_one_that_has_stopped_among_those_entries`, in `sequencer/src/tests/forks.rs`, was the expected failure. It now also follows a client from every offset of the lost branch.
+
+**What it cost.** There is a range for each election in that stretch, which is the whole ledger's if nothing shows where the branches parted. Members account for those as for any other.
+So by reading, a mandate that was narrowed in that stretch is revoked, and a member whose record of retractions does not reach back that far withdraws its parties' consent.
+That also happens without a fork, if the sequencers were all restarted twice after the last entry that survives.

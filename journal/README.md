@@ -284,7 +284,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 910: [a member of a lost branch halted the log again after every order](910-a-member-halted-the-log-after-every-order.md)
 - 911: [a member was sent back, and its clients were told nothing](911-lost-offsets-that-no-order-had-doubted.md)
 - 912: [clients of old disks kept a deposed leader's last entries](912-clients-kept-a-deposed-leaders-entries.md)
-- 913: [the offsets of a deposed leader's last entries are never in doubt](913-a-deposed-leaders-offsets-are-never-in-doubt.md) (open)
+- 913: [the offsets of a deposed leader's last entries were never in doubt](913-a-deposed-leaders-offsets-are-never-in-doubt.md)
+- 914: [the earlier runs of a lost branch were not given up](914-earlier-runs-of-a-lost-branch.md)
+- 915: [a note from before an order was taken to have had the archive](915-a-note-from-before-an-order.md)
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
 - 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)

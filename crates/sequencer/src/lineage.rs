@@ -139,7 +139,7 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
                 let order = resumptions(epochs).into_iter().find(is_given_up);
                 let before = Timestamp(position.offset.0.saturating_add(1));
                 return order.map_or(Placement::Missing { after }, |order| {
-                    Placement::Abandoned(range(epochs, order.lost_after, before))
+                    Placement::Abandoned(range(&resumptions(epochs), order.lost_after, before))
                 });
             }
             after_gap => after_gap,
@@ -148,7 +148,7 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
     match successor {
         Some(&Epoch { after, first, follows_loss: true, .. }) => {
             let before = first.max(Timestamp(position.offset.0.saturating_add(1)));
-            Placement::Abandoned(range(epochs, after, before))
+            Placement::Abandoned(range(&resumptions(epochs), after, before))
         }
         _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
     }
@@ -271,25 +271,29 @@ pub fn resumptions(epochs: &[Epoch]) -> Vec<Resumed> {
 /// In order. If an order's offset lies within an epoch, the log has used the offsets that follow it. Its range is
 /// then empty, and only says which offsets are in doubt, and from where members must account for what was lost.
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {
-    let after_losses = epochs.iter().filter(|epoch| epoch.follows_loss);
-    let mut ranges = Vec::from_iter(after_losses.map(|it| range(epochs, it.after, it.first)));
-    for Resumed { lost_after: after, .. } in resumptions(epochs) {
+    let orders = resumptions(epochs);
+    // A lost history may have had a deposed leader's entries, or an earlier run, in any gap since the two parted.
+    let is_passed =
+        |after| orders.iter().any(|it| (it.shared_through..it.lost_after).contains(&after));
+    let gaps = epochs.iter().filter(|epoch| epoch.follows_loss || is_passed(epoch.after));
+    let mut ranges = Vec::from_iter(gaps.map(|it| range(&orders, it.after, it.first)));
+    for &Resumed { lost_after: after, .. } in &orders {
         if let Err(at) = ranges.binary_search_by_key(&after, |it| it.after) {
-            ranges.insert(at, range(epochs, after, Timestamp(after.0 + 1)));
+            ranges.insert(at, range(&orders, after, Timestamp(after.0 + 1)));
         }
     }
     ranges
 }
 
 /// With all that the orders which gave it up have said of it.
-fn range(epochs: &[Epoch], after: Timestamp, before: Timestamp) -> Abandoned {
+fn range(orders: &[Resumed], after: Timestamp, before: Timestamp) -> Abandoned {
     let mut range = Abandoned::between(after, before);
-    for order in epochs.iter().filter_map(|epoch| epoch.resumption) {
+    for order in orders {
         if order.lost_after == after {
             range.doubted_through = range.doubted_through.max(order.doubted_through);
         }
         // The history that an order gives up may have had offsets in any gap that the log has had since.
-        if (order.lost_after..=order.kept_through).contains(&after) {
+        if (order.shared_through..=order.kept_through).contains(&after) {
             range.shared_through = range.shared_through.min(order.shared_through);
         }
     }

@@ -51,7 +51,8 @@ impl Chosen<'_> {
         let left = lineage::left_after(epochs, head, proof)
             .map(|left| if left < proof.offset { left } else { after });
         let parting = left.or(listed);
-        let overlaps = lineage::may_overlap(epochs, head, proof, parting.unwrap_or(after))
+        let earliest = parting.unwrap_or_else(|| self.surely_had(proof).min(after));
+        let overlaps = lineage::may_overlap(epochs, head, proof, earliest)
             || lineage::was_running_at(epochs, head, Timestamp(after.0 + 1));
         let lost_after = match parting.filter(|_| overlaps) {
             Some(parting) if listed.is_some() => parting.min(after),
@@ -63,6 +64,8 @@ impl Chosen<'_> {
             // Or the same position would call for another order.
             .min(left.unwrap_or(lost_after));
         let shared_through = parting.map_or_else(|| self.surely_had(proof).min(named), |_| named);
+        // A run that the position says nothing of may have used any of the log's offsets since then.
+        let lost_after = if overlaps && parting.is_none() { shared_through } else { lost_after };
         let order = Resumed { named, shared_through, ..self.giving_up_after(lost_after) };
         Some(self.doubting_if(overlaps, order))
     }
@@ -77,7 +80,10 @@ impl Chosen<'_> {
     /// How much of the log the history of `proof` must have. A leader leaves a note only if its log has all of the archive.
     fn surely_had(&self, proof: Position) -> Timestamp {
         let Self { epochs, head, found, .. } = *self;
-        let is_noted = found.positions().any(|it| it.run == proof.run);
+        // An order goes on beyond every note, and the archive then has more than their writers had.
+        let resumed_at = found.base.as_ref().map(|it| it.checkpoint.stamp.resumed.at);
+        let is_noted =
+            found.positions().any(|it| it.run == proof.run && Some(it.offset) >= resumed_at);
         let archived = found.base.as_ref().filter(|_| is_noted).and_then(|base| {
             let end = base.checkpoint.stamp.position;
             match lineage::place(epochs, head, end) {

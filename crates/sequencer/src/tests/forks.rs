@@ -437,13 +437,93 @@ fn a_reader_of_old_disks_is_sent_back_before_a_deposed_leaders_entries() {
     assert!(is_put_right(&mut world, forked, named, "late"));
 }
 
+/// Bug 913.
 #[test]
-#[should_panic(expected = "known issue 913")]
 fn so_is_one_that_has_stopped_among_those_entries() {
     let (mut world, forked, _) = give_up_copies_from_a_failover();
     let late = world.members[forked].read.iter().find(|it| it.common == "late").unwrap().timestamp;
     world.whole_log();
     let log = world.members.last().unwrap();
     assert!(log.read.iter().all(|it| it.timestamp != late));
-    assert!(log.abandoned.iter().any(|it| it.contains(late) || it.doubts(late)), "known issue 913");
+    assert!(log.abandoned.iter().any(|it| it.contains(late) || it.doubts(late)));
+    assert!(log.abandoned.iter().all(|it| it.doubted_through == Timestamp::ZERO));
+    assert_every_client_is_put_right(&mut world, forked);
+}
+
+/// Wherever in `member`'s history a client has stopped, it has just what the log has once it has gone back as it is told.
+fn assert_every_client_is_put_right(world: &mut World, member: usize) {
+    world.members[member].is_frozen = true;
+    world.whole_log();
+    let (lost, log) = (&world.members[member], world.members.last().unwrap());
+    let ranges = &log.abandoned;
+    assert!(log.read.iter().all(|it| ranges.iter().all(|range| !range.contains(it.timestamp))));
+    for offset in lost.read.iter().map(|it| it.timestamp).chain([lost.position.offset]) {
+        let hit = ranges.iter().filter(|it| it.contains(offset) || it.doubts(offset));
+        let kept = hit.map(|it| it.shared_through).min().unwrap_or(offset);
+        let [before, after] =
+            [lost, log].map(|it| Vec::from_iter(it.read.iter().filter(|it| it.timestamp <= kept)));
+        assert!(before == after, "a client at {offset} keeps all up to {kept}, by {ranges:?}");
+    }
+}
+
+/// Bug 914. The position that proves the fork is later than all that the real disks had.
+#[test]
+fn a_slow_run_is_in_doubt_although_its_branch_has_been_started_again() {
+    let (mut world, _) = running(3, Retention::default());
+    let old = Copies::of(&world);
+    go_on(&mut world, "real");
+    world.run_ms(10_000);
+    let real = copy_disks(&world);
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+    let own = old.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = 0);
+    restart_all(&mut world);
+    world.say(forked, "restarted");
+    Copies { disks: real, store: own }.put_back(&mut world);
+    resume_on_the_word_of(&mut world, forked);
+    assert_every_client_is_put_right(&mut world, forked);
+}
+
+/// Bug 914. The two branches have taken turns, with right clocks, so nothing needs to be in doubt.
+#[test]
+fn a_run_in_an_earlier_gap_of_the_log_is_given_up_too() {
+    let (mut world, _) = running(3, Retention::default());
+    let (mut idle, mut forked) = (Copies::of(&world), 0);
+    for text in ["real", "forked", "real again", "forked again"] {
+        forked = go_on(&mut world, text);
+        std::mem::replace(&mut idle, Copies::of(&world)).put_back(&mut world);
+    }
+    resume_on_the_word_of(&mut world, forked);
+    assert_every_client_is_put_right(&mut world, forked);
+    sent_back_to(&mut world, forked);
+}
+
+/// Bug 915. A member has read further than its branch's last note, and than the slow clocks that took the first order.
+#[test]
+fn a_note_from_before_an_order_does_not_say_that_its_branch_had_the_archive() {
+    let (mut world, _) = running(3, Retention::default());
+    let old = Copies::of(&world);
+    go_on(&mut world, "real");
+    let mut real = copy_disks(&world);
+    old.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    restart_all(&mut world);
+    world.run_ms(3000);
+    // The leader after the order then leaves one replica's note as it is.
+    let leader = world.leader();
+    world.restart(leader, |_, _| {});
+    world.all_ready();
+    world.run_ms(3000);
+    let store = world.store.fork();
+    world.run_ms(30_000);
+    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+    real[1..].fill_with(FakeDisk::default);
+    Copies { disks: real, store }.put_back(&mut world);
+    world.label_store(1);
+    stays_halted(&mut world);
+    world.resume_log();
+    let told = told_after_an_order(&mut world, forked);
+    assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
+    assert_every_client_is_put_right(&mut world, forked);
 }
