@@ -287,6 +287,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 913: [the offsets of a deposed leader's last entries were never in doubt](913-a-deposed-leaders-offsets-are-never-in-doubt.md)
 - 914: [the earlier runs of a lost branch were not given up](914-earlier-runs-of-a-lost-branch.md)
 - 915: [a note from before an order was taken to have had the archive](915-a-note-from-before-an-order.md)
+- 916: [a claim of keys at an offset in doubt was not searched for again](916-a-claim-of-keys-in-doubt.md)
+- 917: [a lost claim of keys is not made again once its offset has been passed](917-a-lost-claim-whose-offset-was-passed.md) (open)
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
 - 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)

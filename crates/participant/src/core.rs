@@ -308,7 +308,10 @@ impl Participant {
     }
 
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
-        self.key_fates.retain(|it| it.abandoned_with(&ranges).is_none());
+        // What it has found since it was first told is of the branch that is kept.
+        if ranges[..] != self.context.abandoned[..] {
+            self.key_fates.retain(|it| it.abandoned_with(&ranges, self.position.offset).is_none());
+        }
         (self.context.abandoned, self.doubts_key_fates) = (ranges.into(), true);
         self.state.set_context(&self.context);
     }
@@ -426,8 +429,9 @@ impl Participant {
     fn search_for_key_fate(&mut self, batch: &Batch) -> Result<Option<Effects>, Fault> {
         let (keyring, governance) = (&self.context.keyring, &self.governance);
         if self.fate_search.is_none() && self.doubts_key_fates {
-            let db = self.state.snapshot();
-            self.fate_search = FateSearch::needed_again(&*db, &self.context, &self.key_fates)?;
+            let (db, read) = (self.state.snapshot(), self.position.offset);
+            self.fate_search =
+                FateSearch::needed_again(&*db, &self.context, &self.key_fates, read)?;
             self.doubts_key_fates = self.fate_search.is_some();
         }
         if self.fate_search.is_none() {

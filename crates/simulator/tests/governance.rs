@@ -10,7 +10,7 @@ use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation, TradeKey
 use participant::{Desk, Holdings, Participant};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
 use store::{MemoryStore, Store};
-use stream::{Batch, MemberId, Position, Submission};
+use stream::{Abandoned, Batch, MemberId, Position, Submission};
 
 fn add_party(name: &str, host: &str) -> Change {
     Change::AddParty { party: party(name), host: host.into() }
@@ -360,13 +360,81 @@ fn twins_store_alike_if_a_claim_comes_too_late() {
     assert!(rows(whole) == lacking && rows(resumed) == lacking);
 }
 
-/// Bug 250. The node has applied its rotation, and the claim that it had read ahead to is given up.
+/// Bug 250.
 #[test]
 fn a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_another_outcome() {
+    lose_a_claim(Abandoned::between);
+}
+
+/// Bug 916.
+#[test]
+fn so_is_one_whose_offset_is_in_doubt() {
+    lose_a_claim(in_doubt_between);
+}
+
+fn in_doubt_between(after: Offset, before: Offset) -> Abandoned {
+    let doubted_through = Offset(before.0 - 1);
+    Abandoned { doubted_through, ..Abandoned::between(after, Offset(after.0 + 1)) }
+}
+
+/// Bug 916. Each search ends with a new connection, on which the node is told the ranges again.
+#[test]
+fn a_claim_in_doubt_that_stands_holds_no_node_up() {
     let (mut stage, mint) = (Stage::default(), member("mint"));
     stage.delay("mint");
     stage.rotate_keys("mint");
-    let (lost, after) = (*stage.registry.roster.keys(mint).unwrap(), stage.now());
+    let after = stage.now();
+    stage.pause("mint");
+    stage.let_through("mint");
+    stage.stop_reading_at("mint", after);
+    let through = Position { offset: stage.now(), ..Position::default() };
+    let later = stage.log.iter().filter(|it| it.timestamp > after);
+    let later = later.filter_map(|it| it.submission.delivery_to(mint, it.sender, it.timestamp));
+    let batch = Batch { deliveries: later.collect(), through };
+
+    let (held, governance) = (stage.keyring(mint), keys(MemberId::GOVERNANCE).public());
+    let mut core =
+        Participant::open(mint, held.keychain().clone(), governance, Arc::new(stage.disk("mint")))
+            .unwrap();
+    for searches in [true, false] {
+        core.on_abandoned(vec![in_doubt_between(after, Offset::MAX)]);
+        core.on_head(through.offset);
+        assert_eq!(core.on_batch(&batch, &|_, _| Ok(Vec::new())).unwrap().rewinds, searches);
+    }
+    assert_eq!(core.position(), through);
+}
+
+#[test]
+#[should_panic(expected = "known issue 917")]
+fn a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch() {
+    let (mut stage, mint) = (Stage::default(), member("mint"));
+    stage.delay("mint");
+    stage.rotate_keys("mint");
+    let after = stage.now();
+    stage.pause("mint");
+    stage.let_through("mint");
+    stage.stop_reading_at("mint", after);
+
+    let (held, governance) = (stage.keyring(mint), keys(MemberId::GOVERNANCE).public());
+    let disk = Arc::new(stage.disk("mint"));
+    let mut core = Participant::open(mint, held.keychain().clone(), governance, disk).unwrap();
+    let [passed, resumed] = [1, 2].map(|it| stage.now().plus(Duration::from_secs(it)));
+    let read_nothing = |core: &mut Participant, offset| {
+        let through = Position { offset, ..Position::default() };
+        core.on_head(offset);
+        core.on_batch(&Batch { deliveries: Vec::new(), through }, &|_, _| Ok(Vec::new())).unwrap()
+    };
+    read_nothing(&mut core, passed);
+    core.on_abandoned(vec![in_doubt_between(after, resumed)]);
+    assert!(read_nothing(&mut core, resumed).notices.len() == 1, "known issue 917");
+}
+
+/// The node has applied its rotation, and the claim that it had read ahead to is given up with this `range`.
+fn lose_a_claim(range: fn(Offset, Offset) -> Abandoned) {
+    let (mut stage, mint) = (Stage::default(), member("mint"));
+    stage.delay("mint");
+    stage.rotate_keys("mint");
+    let (lost, after) = (*stage.registry.roster.keys(mint).expect("a member"), stage.now());
     stage.pause("mint");
     stage.let_through("mint");
     stage.stop_reading_at("mint", after);
@@ -376,8 +444,9 @@ fn a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_an
 
     let (held, governance) = (stage.keyring(mint), keys(MemberId::GOVERNANCE).public());
     let disk = Arc::new(stage.disk("mint"));
-    let mut core = Participant::open(mint, held.keychain().clone(), governance, disk).unwrap();
-    core.on_abandoned(vec![stream::Abandoned::between(after, before)]);
+    let mut core =
+        Participant::open(mint, held.keychain().clone(), governance, disk).expect("a store");
+    core.on_abandoned(vec![range(after, before)]);
     core.on_head(before);
     let mut read = |offset| {
         let resumed = stage.log.iter().filter(|it| (before..=offset).contains(&it.timestamp));
@@ -386,7 +455,7 @@ fn a_claim_that_was_lost_with_its_history_is_made_again_and_no_store_outlives_an
         let through = Position { offset, ..Position::default() };
         core.on_batch(&Batch { deliveries: resumed.collect(), through }, &|_, _| Ok(Vec::new()))
     };
-    assert_eq!(read(before).unwrap().notices.len(), 1);
+    assert_eq!(read(before).expect("it reads").notices.len(), 1);
     let Err(participant::Fault::ReadByAbandonedFate(range)) = read(stage.now()) else { panic!() };
     assert!(range.contains(after));
 }

@@ -20,7 +20,7 @@ use stream::{Abandoned, Batch, Class, Delivery, MemberId, Submission};
 
 use super::{Fault, Step};
 use crate::Context;
-use crate::schema::KEY_FATES;
+use crate::schema::{KEY_FATES, POSITION};
 
 const PURPOSE: Purpose = "harbourline claim of keys";
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -36,8 +36,10 @@ pub struct KeyFate {
 }
 
 impl KeyFate {
-    pub fn abandoned_with(&self, ranges: &[Abandoned]) -> Option<Abandoned> {
-        ranges.iter().find(|range| range.contains(self.decided_at)).copied()
+    /// An offset in doubt counts too, until the node has `read` that far on the branch that is kept.
+    pub fn abandoned_with(&self, ranges: &[Abandoned], read: Offset) -> Option<Abandoned> {
+        let at = self.decided_at;
+        ranges.iter().find(|range| range.contains(at) || (range.doubts(at) && read < at)).copied()
     }
 }
 
@@ -104,10 +106,12 @@ impl FateSearch {
         db: &dyn Read,
         context: &Context,
         known: &[KeyFate],
+        read: Offset,
     ) -> Result<Option<Self>, StoreError> {
         let open =
             filed_fates(db)?.into_iter().filter(|it| known.iter().all(|k| k.keys != it.keys));
-        let mut undone = open.filter_map(|it| Some((it, it.abandoned_with(&context.abandoned)?)));
+        let mut undone =
+            open.filter_map(|it| Some((it, it.abandoned_with(&context.abandoned, read)?)));
         Ok(undone.next().map(|(fate, range)| Self {
             undone: Some((fate, range)),
             ..Self::new(fate.keys, fate.announced_at, context.keyring.roster().clone())
@@ -139,7 +143,8 @@ impl FateSearch {
         match self.undone {
             Some((earlier, range)) if earlier.heir.is_some() != heir.is_some() => {
                 let after = Offset(self.announced_at.0 - 1);
-                Err(Fault::ReadByAbandonedFate(Abandoned::between(after, range.before)))
+                let before = range.before.max(Offset(range.doubted_through.0 + 1));
+                Err(Fault::ReadByAbandonedFate(Abandoned::between(after, before)))
             }
             _ => Ok(KeyFate { keys: self.keys, heir, announced_at: self.announced_at, decided_at }),
         }
@@ -184,8 +189,9 @@ impl Step<'_> {
         if self.key_fates.is_empty() || self.context.abandoned.is_empty() {
             return Ok(());
         }
+        let read = POSITION.get(&self.db, &())?.map_or(Offset::ZERO, |(_, it)| it.offset);
         for filed in filed_fates(&self.db)? {
-            let is_undone = filed.abandoned_with(&self.context.abandoned).is_some();
+            let is_undone = filed.abandoned_with(&self.context.abandoned, read).is_some();
             if let Some(fate) = self.key_fates.iter().find(|it| is_undone && it.keys == filed.keys)
             {
                 self.set_key_fate(*fate)?;
