@@ -11,4 +11,4 @@ Clients of the old disks were sent back to just after those entries, and so kept
 
 **What it cost.** Such an order may name an offset that is earlier by 24 entries at most.
 
-**What was left.** A client whose last offset is among those very entries was told nothing. That is [913](913-a-deposed-leaders-offsets-are-never-in-doubt.md).
+**What was left.** A client whose last offset is among those very entries was told nothing. That was [913](913-a-deposed-leaders-offsets-are-never-in-doubt.md).

@@ -12,3 +12,5 @@ The replica never claimed again. Had the keys then been given up, it would have 
 **What it cost.** Such a node reads ahead once more.
 
 **What is left** is [917](917-a-lost-claim-whose-offset-was-passed.md).
+
+**A second reader** compared the changed tests of this bug and of 913. The test of bug 250 has the same range and assertions, and that of 913 has two more assertions.

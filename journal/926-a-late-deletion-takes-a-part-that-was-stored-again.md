@@ -13,3 +13,5 @@ The part is still deleted if the disk no longer has it, or if the object store a
 No late deletion has been staged on real processes.
 
 **What it cost.** A full store is offered the part once in vain. No format changed.
+
+**A second reader** compared the former expected failures of this bug and of 925. Only their marks have gone.
