@@ -15,7 +15,7 @@ Both branches may have an entry at the very same offset, so no range can say whi
 An order doubts all that the kept log has since the fork if the other branch's [run](724-a-client-of-old-disks-misses-the-real-branch.md) overlaps it in time. So it does if either branch has since been started
 more than a second behind most clocks, or with a clock behind its own end, since nobody knows how far the other got. A fork with right clocks has nothing in doubt.
 
-**What is left** is [810](810-a-branch-that-was-started-twice.md). A twin's claim to new keys that was decided at a lost offset in doubt was not searched for again, which was [bug 916](916-a-claim-of-keys-in-doubt.md).
+**What was left** is fixed as [810](810-a-branch-that-was-started-twice.md). A twin's claim to new keys that was decided at a lost offset in doubt was not searched for again, which was [bug 916](916-a-claim-of-keys-in-doubt.md).
 
 **Which tests show it.** `the_abandoned_ranges_doubt_what_a_fork_with_a_slow_clock_has_lost_and_void_nothing_that_stands`, in `sequencer/src/tests/resumption.rs`, takes the place of the expected failure.
 `every_offset_of_a_branch_with_a_slow_clock_sends_its_client_back`, in `forks.rs`, tries either branch as the kept one, and one or three slow clocks. The simulator's tests `hostile/ids.rs` and `receipts.rs` have what a node and a verifier answer.

@@ -12,7 +12,7 @@ If the log has the position's own run, the other history only went further. If i
 If it has neither, the other branch was started more than once, and nothing shows the place. `earliest_offset` is then the end of the archive if that branch has left a note, and otherwise the first offset of the ledger.
 A member that turns up after an order, with a position which shows an earlier fork than the order knew, halts the log once more, so that a second order can say so.
 
-**What is left** is [810](810-a-branch-that-was-started-twice.md).
+**What was left** is fixed as [810](810-a-branch-that-was-started-twice.md).
 
 **Which tests show it.** `so_it_is_if_they_have_archived_nothing`, in `sequencer/src/tests/forks.rs`, was the expected failure. The tests after it try a note and a member as the only witness, with and without restarts, and that ordinary elections send nobody too far back.
 On real processes, `checks/breaches/626-*.py` with `CONTROL=1` was broken before the fix, and holds with it.

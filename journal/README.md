@@ -280,7 +280,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)
 - 723: [a snapshot that was stuck in its connection kept the leader from stepping down](723-a-stuck-snapshot-kept-the-lead.md)
 - 724: [a client of old disks could miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md)
-- 810: [a position does not say where a branch began that was started twice](810-a-branch-that-was-started-twice.md) (open)
+- 810: [a position does not say where a branch began that was started twice](810-a-branch-that-was-started-twice.md)
 - 910: [a member of a lost branch halted the log again after every order](910-a-member-halted-the-log-after-every-order.md)
 - 911: [a member was sent back, and its clients were told nothing](911-lost-offsets-that-no-order-had-doubted.md)
 - 912: [clients of old disks kept a deposed leader's last entries](912-clients-kept-a-deposed-leaders-entries.md)

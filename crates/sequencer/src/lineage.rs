@@ -156,12 +156,12 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
 
 /// The same for a member's position. Its history may have left the log before the one that an order has given up
 /// in that place, or have used offsets that no order has put in doubt. Its clients would then be sent back too
-/// little, or not at all, so that takes an order of its own.
+/// little, or not at all, so that takes an order of its own. If it does not say where it left, that may be anywhere.
 pub fn place_reader(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
     let placement = place(epochs, head, position);
     let Placement::Abandoned(Abandoned { after, .. }) = placement else { return placement };
     let left = match lacks_epoch(epochs, position) {
-        true => left_after(epochs, head, position).unwrap_or(Timestamp::MAX),
+        true => left_after(epochs, head, position).unwrap_or(founded_at(epochs)),
         false => after,
     };
     let sends_back = |it: &Abandoned| {

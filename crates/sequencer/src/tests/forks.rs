@@ -279,10 +279,10 @@ fn a_branch_that_an_order_knew_nothing_of_takes_another() {
     assert!(is_put_right_after_the_order(false));
 }
 
+/// Bug 810.
 #[test]
-#[should_panic(expected = "known issue 810")]
 fn so_it_does_if_it_has_been_started_again() {
-    assert!(is_put_right_after_the_order(true), "known issue 810");
+    assert!(is_put_right_after_the_order(true));
 }
 
 /// Bug 724. However often the lead has moved in the lost history, it had all that the copies have.
