@@ -10,3 +10,5 @@ Such a member rightly halted the log once more. But it did so again after each f
 **Which test shows it.** `one_more_order_is_enough_for_a_member_of_a_branch_that_the_first_knew_nothing_of`, in `sequencer/src/tests/forks.rs`, failed without the fix.
 
 **What it cost.** A client that names an offset in such a range goes back as far as the later order says, whichever lost history it had read.
+
+**A second reader** followed the fixes of 910 to 912 for positions in a gap, within a later epoch and beyond the log's end, by reading, and found none that halts the log again after its order.

@@ -14,4 +14,8 @@ Every gap from an order's `shared_through` to its own range is now listed as aba
 
 **What it cost.** There is a range for each election in that stretch, which is the whole ledger's if nothing shows where the branches parted. Members account for those as for any other.
 So by reading, a mandate that was narrowed in that stretch is revoked, and a member whose record of retractions does not reach back that far withdraws its parties' consent.
-That also happens without a fork, if the sequencers were all restarted twice after the last entry that survives.
+If the order falls back on the ledger's first offset, no member's record does, so **every member revokes all mandates and cancels all open instructions**. That also happens without a fork,
+if the sequencers were all restarted twice after the last entry that survives, and the object store has no note of that history or nothing archived. It errs on the safe side, and has no test.
+A timeout has its deadline for its offset, which may lie in such a gap. A client that names that offset is then sent back without need.
+
+**A second reader** followed the ranges of 913 to 915 into receipts, backups, clients' offsets and members' accounts, by reading, and found no kept commit made void. The last two costs above are that reader's.

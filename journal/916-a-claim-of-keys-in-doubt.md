@@ -14,3 +14,5 @@ The replica never claimed again. Had the keys then been given up, it would have 
 **What is left** is [917](917-a-lost-claim-whose-offset-was-passed.md).
 
 **A second reader** compared the changed tests of this bug and of 913. The test of bug 250 has the same range and assertions, and that of 913 has two more assertions.
+
+**A second reader** followed the search through reconnections, a restart and a hold, by reading. For a claim that stands it ends. One narrow wait is described under [917](917-a-lost-claim-whose-offset-was-passed.md).

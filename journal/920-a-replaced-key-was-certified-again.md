@@ -11,3 +11,5 @@ It pinned that key again and reported success, although the key may have been re
 
 **What it cost.** The file grows by one line for each replacement. That is explanatory text by RFC 7468, which readers of PEM pass over. A replacement that was made by mistake cannot be taken back, so it takes another new key.
 Records know nothing of a replacement that they have missed, or that an earlier build has made.
+
+**A second reader** followed repeated replacements, the states of the lock, repeated waivers and the errors of the handshake (920 to 923), by reading, and found nothing.

@@ -15,3 +15,5 @@ No late deletion has been staged on real processes.
 **What it cost.** A full store is offered the part once in vain. No format changed.
 
 **A second reader** compared the former expected failures of this bug and of 925. Only their marks have gone.
+
+**A second reader** found, by reading, that the overwrite has the name and sealing of an ordinary upload, that the part is read back before it counts as sound, and that the report of 925 deletes nothing.
