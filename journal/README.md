@@ -85,6 +85,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 896: [an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
 - 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md) (open)
 - 899: [a repeated revocation undid a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
+- 930: [an order with slow clocks put the log ten seconds ahead](930-an-order-with-slow-clocks-put-the-log-ahead.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
 - 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)

@@ -88,8 +88,8 @@ pub struct Audit {
     look_at: Option<Duration>,
     /// The job that is out began before the hearing.
     is_look_stale: bool,
-    /// Whether it has forgotten what it had found before the present halt.
-    has_seen_halt: bool,
+    /// When it saw the present halt, and forgot what it had found before.
+    halted_at: Option<Duration>,
     /// `None` until the first answer.
     found: Option<Result<Box<End>, String>>,
     /// Whether the latest look began while the store was there, so that waiting for another is no use.
@@ -112,7 +112,7 @@ impl Audit {
             doubted: None,
             look_at: Some(Duration::ZERO),
             is_look_stale: false,
-            has_seen_halt: false,
+            halted_at: None,
             found: None,
             was_store_present: false,
             has_passed: false,
@@ -153,10 +153,16 @@ impl Audit {
 
     /// A replica that runs does not look at the archive, so what it knows as it halts may be of any age.
     pub fn note_halt(&mut self, now: Duration, is_halted: bool) {
-        if !std::mem::replace(&mut self.has_seen_halt, is_halted) && is_halted {
-            self.has_passed = false;
+        if !is_halted {
+            self.halted_at = None;
+        } else if self.halted_at.is_none() {
+            (self.halted_at, self.has_passed) = (Some(now), false);
             self.look_afresh(now);
         }
+    }
+
+    pub fn halted_for(&self, now: Duration) -> Duration {
+        self.halted_at.map_or(Duration::ZERO, |at| now.saturating_sub(at))
     }
 
     /// Forgets what it has found, and whatever a job that is out will find.

@@ -94,10 +94,12 @@ impl Replica {
             return waiting("a disk or an archive that holds any of the log");
         }
         // What members have sent before the loss must lapse, or a grant could get in ahead of the repetition of an
-        // earlier revocation. Nor does the archive keep tags. So their window must pass, and if the clocks allow, it
-        // waits for that. A log that ran ahead of them could be resumed again at an offset that it had used.
+        // earlier revocation. Nor does the archive keep tags. So their window must pass, and it waits for that.
+        // A log that ran ahead of the clocks could be resumed again at an offset that it had used.
         let (floor, time) = (end.plus(ONCE_WINDOW), self.clock.latest(now));
-        if (end..floor).contains(&time) {
+        // Clocks that are behind the end say nothing of its age, but it is at least as old as the halt.
+        let may_be_recent = time < end && self.audit.halted_for(now.monotonic) < ONCE_WINDOW;
+        if may_be_recent || (end..floor).contains(&time) {
             return waiting("ten seconds to pass since the end of the log");
         }
         if confirmed != Some(lost_after) {

@@ -276,6 +276,20 @@ fn nothing_that_a_member_has_sent_before_an_order_gets_into_the_resumed_log() {
     assert!(!world.members[member].has_read("grant"));
 }
 
+/// Bug 930. Clocks that are behind the log's end cannot tell when that is ten seconds old.
+#[test]
+fn an_order_with_slow_clocks_does_not_put_the_log_ahead_of_the_true_time() {
+    let (mut world, member) = running(3, Retention::default());
+    world.members[member].is_frozen = true;
+    let copies = copy_disks(&world);
+    world.machines.iter_mut().for_each(|machine| machine.clock_error_s = -1000);
+    roll_back(&mut world, &[copies[0].copy(), FakeDisk::default(), FakeDisk::default()], 0..3);
+    world.resume_log();
+    let latecomer = world.join_from_the_beginning(3, 0);
+    let ahead = world.paid_at(latecomer).since(world.true_time());
+    assert!(ahead < Duration::from_secs(1), "the log is {ahead:?} ahead");
+}
+
 /// Bug 132. The branch that went on has archived a segment, so the real store passes for an older copy.
 #[test]
 fn a_real_store_that_is_refused_as_an_older_copy_still_bears_witness() {
