@@ -51,6 +51,8 @@ pub struct Objects {
     copied_at: Duration,
     /// What was stored in this time is lost, and no operator has accepted that yet.
     pub unaccepted_loss: Option<Range<Duration>>,
+    /// No operator puts these back unless a sequencer asks for one by name.
+    pub left_damaged: Vec<Damaged>,
 }
 
 impl Objects {
@@ -108,6 +110,13 @@ impl Objects {
             Damaged { bucket: bucket.clone(), path, sound, left }
         };
         (0..count).map(damage).collect()
+    }
+
+    /// Puts back the object that an order to resume the log says it `waits_for`, if a fault has damaged that.
+    pub fn put_back_named(&mut self, waits_for: &str) {
+        let name = waits_for.strip_suffix(", which is damaged, to be put back");
+        let named = self.left_damaged.extract_if(.., |it| Some(it.path.as_ref()) == name);
+        named.for_each(Damaged::put_back);
     }
 
     /// Whether any process can have failed to store something after `time`, or it has ever lost anything.

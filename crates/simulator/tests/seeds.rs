@@ -368,3 +368,9 @@ fn a_disk_that_turns_up_after_old_disks_have_gone_on_ends_no_other_replica() {
 fn the_operator_is_not_asked_to_give_up_what_a_deposed_leaders_successor_has_on_its_disk() {
     passing([58_070_000_904], 1);
 }
+
+/// These stand for the runs of bug 935 only until the dice shift.
+#[test]
+fn a_log_for_which_no_witness_can_vouch_goes_on_once_the_operator_follows_the_guide() {
+    passing([10_580_000_657, 52_080_000_416, 52_080_000_912], 1);
+}

@@ -11,9 +11,10 @@ use stream::wire::{Reply, Resumption};
 use stream::{Position, Timestamp};
 
 use super::{LOOK_EVERY, Simulation, TIME_TO_END};
+use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::disk::Platter;
-use crate::environment::{Breach, Checked, narrate, require};
+use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::faults::Event::Start;
 use crate::faults::pause;
 use crate::nodes::{EPOCH, HostileNode, Loss, ParticipantNode, Process, SequencerNode};
@@ -41,6 +42,12 @@ struct Wreck {
     disks: Vec<(ProcessId, Platter)>,
     /// Whether the next disk to take the operator's order is to be lost too.
     cuts_the_order_short: bool,
+}
+
+/// Whether a fault of the object store can be why it does not vouch for the log.
+fn may_lack_a_recent_note(env: &Environment) -> bool {
+    let noted_by = env.witness.log.last_stamped_at().since(EPOCH).saturating_sub(NOTES_VOUCH_FOR);
+    env.objects.was_disturbed_after(noted_by)
 }
 
 impl Simulation<'_> {
@@ -84,14 +91,12 @@ impl Simulation<'_> {
                 return Ok(());
             }
             let is_blank = |it: &ParticipantNode| it.position() == Some(Position::default());
-            let noted_by =
-                env.witness.log.last_stamped_at().since(EPOCH).saturating_sub(NOTES_VOUCH_FOR);
             let has_cause = |what: String| {
                 what.contains(&HostileNode::MEMBER.to_string())
                     || nodes.participants.iter().any(is_blank)
             };
             let is_waiting = |it: &SequencerNode| it.missing_witnesses(env).is_some_and(has_cause);
-            if env.objects.was_disturbed_after(noted_by)
+            if may_lack_a_recent_note(env)
                 && let Some(leader) = nodes.sequencers.iter().position(is_waiting)
             {
                 if proposed.is_some() && wreck.is_none() {
@@ -101,10 +106,14 @@ impl Simulation<'_> {
                     env.witness.log.expect_loss(Vec::new(), false, head);
                     wreck = Some(Wreck { head, disks: Vec::new(), cuts_the_order_short: false });
                 }
-                if let Some(Reply::Resumption(Resumption::Proposed { lost_after, .. })) =
-                    nodes.sequencers[leader].order_to_resume(env, proposed)?
-                {
-                    proposed = Some(lost_after);
+                match nodes.sequencers[leader].order_to_resume(env, proposed)? {
+                    Some(Reply::Resumption(Resumption::Proposed { lost_after, .. })) => {
+                        proposed = Some(lost_after);
+                    }
+                    Some(Reply::Resumption(Resumption::Waiting(what))) => {
+                        env.objects.put_back_named(&what);
+                    }
+                    _ => {}
                 }
             }
             self.run_until(self.env.now() + LOOK_EVERY)?;
@@ -425,7 +434,9 @@ impl Simulation<'_> {
         while self.env.now() < calm_since + millis(1_500) {
             self.run_until(self.env.now() + LOOK_EVERY)?;
             let mut obstacle = self.unrecovered(absent);
-            if self.nodes.sequencers.iter().any(|it| it.has_halted(&self.env)) {
+            if self.nodes.sequencers.iter().any(|it| it.has_halted(&self.env))
+                || absent.is_some_and(|it| self.lacks_the_word_of(it))
+            {
                 obstacle.get_or_insert_with(|| "an operator".to_owned());
                 proposed.into_iter().for_each(|after| self.env.witness.log.give_up_after(after));
                 match self.nodes.sequencers[replica].order_to_resume(&mut self.env, proposed)? {
@@ -493,6 +504,15 @@ impl Simulation<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the leader waits for the `absent` node to vouch for its log, since the object store has missed its notes.
+    fn lacks_the_word_of(&self, absent: ProcessId) -> bool {
+        let Self { env, nodes, .. } = self;
+        let absent = nodes.participants.iter().find(|it| it.process == absent);
+        let member = absent.map(|it| member_of(it.node.participant).to_string());
+        let mut waits = nodes.sequencers.iter().filter_map(|it| it.missing_witnesses(env));
+        may_lack_a_recent_note(env) && member.is_some_and(|it| waits.any(|what| what.contains(&it)))
     }
 
     /// Once the `chosen` replica has the order on its disk, the log must go on without another.
