@@ -374,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
 - 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
 - 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)
+- 935: [the simulator's operator did not follow the guide where no witness could vouch](935-halts-for-want-of-a-witness.md)
 - 811: [a log that had stalled made the store's note too old to vouch](811-a-stalled-log-outdated-the-stores-note.md)
 - 780: [four replicas of five waited for a witness](780-votes-in-touch-were-not-counted.md)
 - 781: [a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
