@@ -66,6 +66,12 @@ impl Chosen<'_> {
         let shared_through = parting.map_or_else(|| self.surely_had(proof).min(named), |_| named);
         // A run that the position says nothing of may have used any of the log's offsets since then.
         let lost_after = if overlaps && parting.is_none() { shared_through } else { lost_after };
+        // An earlier order was not enough for a position that does not show its fork, and nothing short of this is.
+        let is_given_up = matches!(lineage::place(epochs, head, proof), Placement::Abandoned(_));
+        let shared_through = match is_given_up && left.is_none() {
+            true => lineage::founded_at(epochs),
+            false => shared_through,
+        };
         let order = Resumed { named, shared_through, ..self.giving_up_after(lost_after) };
         Some(self.doubting_if(overlaps, order))
     }

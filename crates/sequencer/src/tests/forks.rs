@@ -373,6 +373,43 @@ fn told_after_an_order(world: &mut World, member: usize) -> Option<StreamError> 
     world.members[member].broken.take()
 }
 
+/// Bug 940. The real disks have run again, so they are kept although the archive has the other branch.
+/// Its member is back before the archive has heard of any order.
+#[test]
+fn one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_twice() {
+    let (mut world, member) = running(3, SMALL);
+    fill_a_segment(&mut world);
+    world.say(member, "shared");
+    world.run_ms(500);
+    let old = Copies::of(&world);
+    go_on(&mut world, "real");
+    let real = copy_disks(&world);
+    let own = old.put_back(&mut world);
+    let forked = go_on(&mut world, "forked");
+    restart_all(&mut world);
+    world.say(forked, "restarted");
+    world.run_ms(1500);
+    let other = Copies { disks: real, store: own }.put_back(&mut world);
+    go_on(&mut world, "again");
+    world.store = other;
+    world.label_store(1);
+    stays_halted(&mut world);
+    world.resume_log();
+    world.machines.iter_mut().for_each(|it| it.store_late_ms = 200);
+
+    let answer = |world: &mut World| {
+        come_back(world, forked);
+        world.until("it is answered", |world| world.members[forked].broken.is_some());
+        world.members[forked].is_frozen = true;
+        world.members[forked].broken.take()
+    };
+    assert!(matches!(answer(&mut world), Some(StreamError::Fork { .. })));
+    stays_halted(&mut world);
+    world.resume_log();
+    let told = answer(&mut world);
+    assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
+}
+
 /// Bug 910. The old disks had slow clocks, and their last position lies among the offsets that an earlier order gave up.
 #[test]
 fn one_more_order_is_enough_for_a_member_of_a_branch_that_the_first_knew_nothing_of() {
