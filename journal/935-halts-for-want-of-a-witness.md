@@ -17,3 +17,6 @@ The promises and the runbook now say that damage or short outages can leave the 
 Seed 52080000439 still waited for ever. With this change it got its order through, and then showed the jump of the log's time that is [930](930-an-order-with-slow-clocks-put-the-log-ahead.md).
 
 **What it cost.** Nothing more than 800 did. To look again sooner after a failure would make the last case rarer, but would not remove it.
+
+**A second reader** found that putting back the named object is as strict as before, and that the new order meets the same checks of its offset. Its condition was too wide, since any earlier damage to the store, however old, counted as a missing note.
+Only an outage in the log's last 3 s counts now, as that reader proposed.

@@ -121,8 +121,12 @@ impl Objects {
 
     /// Whether any process can have failed to store something after `time`, or it has ever lost anything.
     pub fn was_disturbed_after(&self, time: Duration) -> bool {
+        self.has_lost || self.was_out_after(time)
+    }
+
+    pub fn was_out_after(&self, time: Duration) -> bool {
         let ends = [self.away_until, self.full_until, self.replaced_until];
-        self.has_lost || ends.iter().chain(self.away_from.values()).any(|end| *end > time)
+        ends.iter().chain(self.away_from.values()).any(|end| *end > time)
     }
 
     pub fn bucket(&mut self) -> Bucket {

@@ -44,10 +44,9 @@ struct Wreck {
     cuts_the_order_short: bool,
 }
 
-/// Whether a fault of the object store can be why it does not vouch for the log.
-fn may_lack_a_recent_note(env: &Environment) -> bool {
-    let noted_by = env.witness.log.last_stamped_at().since(EPOCH).saturating_sub(NOTES_VOUCH_FOR);
-    env.objects.was_disturbed_after(noted_by)
+/// Only a fault of the object store after this time can be why it does not vouch for the log.
+fn noted_by(env: &Environment) -> Duration {
+    env.witness.log.last_stamped_at().since(EPOCH).saturating_sub(NOTES_VOUCH_FOR)
 }
 
 impl Simulation<'_> {
@@ -96,7 +95,7 @@ impl Simulation<'_> {
                     || nodes.participants.iter().any(is_blank)
             };
             let is_waiting = |it: &SequencerNode| it.missing_witnesses(env).is_some_and(has_cause);
-            if may_lack_a_recent_note(env)
+            if env.objects.was_disturbed_after(noted_by(env))
                 && let Some(leader) = nodes.sequencers.iter().position(is_waiting)
             {
                 if proposed.is_some() && wreck.is_none() {
@@ -512,7 +511,8 @@ impl Simulation<'_> {
         let absent = nodes.participants.iter().find(|it| it.process == absent);
         let member = absent.map(|it| member_of(it.node.participant).to_string());
         let mut waits = nodes.sequencers.iter().filter_map(|it| it.missing_witnesses(env));
-        may_lack_a_recent_note(env) && member.is_some_and(|it| waits.any(|what| what.contains(&it)))
+        env.objects.was_out_after(noted_by(env))
+            && member.is_some_and(|it| waits.any(|what| what.contains(&it)))
     }
 
     /// Once the `chosen` replica has the order on its disk, the log must go on without another.
