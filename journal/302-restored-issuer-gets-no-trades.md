@@ -29,3 +29,7 @@ Every guarantee held in both, over 4,801,640 trades each, and a new trade with t
 On a quiet machine, with the nodes' data on its disk, a release build of `ac11f11` ran it with seed 2731 at 3,913 trades a second and a p99 of 25 ms. Every guarantee held, over 4,796,969 trades.
 A new trade with the cash issuer committed 1.3 s after its start, all was normal after 2.9 s, and every trade of a bystander committed. Of the fundable trades, 145 timed out.
 The size of the archive was not recorded in that run.
+
+A release build of `ac0ad77` ran it with seed 4702, beside other work that kept the load between 25 and 87. Every guarantee held, over 4,799,024 trades, at 3,884 a second and a p99 of 883 ms.
+The archive was measured every half minute, and from the first minute on it stayed between 958 and 989 MiB. A new trade with the cash issuer committed 2.3 s after its start, all was normal after 3.2 s, and every trade of a bystander committed.
+A run of `546e983` with seed 4701, which other work had starved at a load of 200 to 300, also held every guarantee, but committed only 40,028 trades.

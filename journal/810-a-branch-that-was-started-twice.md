@@ -17,3 +17,5 @@ In 512 random forks on the cores, the wrong answers fell from 14 to none.
 
 **What it cost.** The two kinds of history look the same. So the log halts for a further order after an ordinary loss too, if a member turns up late whose lost history had been started twice, and clients with a lost offset then begin afresh.
 Those 512 forks took 863 orders in place of 774. To do without the halt, a position would need the list of all its runs.
+
+**A second reader** found no lost data or wrong answer in this fix, by reading, but a halt that could repeat, which was [940](940-one-member-halted-the-log-after-every-order.md). The further order is also needed if the first went by the archive or a note, and a member of that history then connects.

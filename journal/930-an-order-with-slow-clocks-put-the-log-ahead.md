@@ -10,3 +10,5 @@ It did not wait if most clocks were behind the end itself, since that could take
 **Which test shows it.** `an_order_with_slow_clocks_does_not_put_the_log_ahead_of_the_true_time`, in `sequencer/src/tests/resumption.rs`. Without the fix, the log was 9.3 s ahead.
 
 **What it cost.** With slow clocks too, `resume-log` now waits for up to ten seconds, and again if that replica restarts. If the clocks pass the log's end meanwhile, it waits for them as usual, which makes twenty seconds at most.
+
+**A second reader** followed the wait across repeated surveys, a restart, a second order, and clocks that pass the log's end meanwhile, by reading, and found no lost data, wrong answer or endless wait.

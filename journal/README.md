@@ -127,6 +127,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 925: [an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
 - 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
 - 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md) (open)
+- 941: [on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) (open)
 - 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md) (open)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
@@ -374,6 +375,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
 - 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
 - 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)
+- 940: [one member could halt the log again after every order](940-one-member-halted-the-log-after-every-order.md)
 - 935: [the simulator's operator did not follow the guide where no witness could vouch](935-halts-for-want-of-a-witness.md)
 - 811: [a log that had stalled made the store's note too old to vouch](811-a-stalled-log-outdated-the-stores-note.md)
 - 780: [four replicas of five waited for a witness](780-votes-in-touch-were-not-counted.md)

@@ -1,0 +1,13 @@
+# Bug 941: on a starved machine, trades that an overload has held up are told that they expired
+
+**This bug is open.** It is what is left of [209](209-expiry-said-under-overload.md).
+
+**How it shows.** The script of 209 gives a whole cluster two cores and 7,000 trades a second. If other work competes for those cores as well, some instructions that were funded and sent in time end as `EXPIRED`, and not as `OVERLOADED_UNTIL_DEADLINE`.
+At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70,000. They do not settle, and no party is told that they did. Only the reason is wrong.
+
+**What causes it.** That has not been traced in those runs. The fix of 209 rests on some node having seen a sign of the overload, and told a sequencer, before the log passes the settle-by time, and a node that gets no turn can do neither.
+The fix of [603](603-elections-prolong-an-overload.md) is not the cause, since a build from before it failed in three runs of three at the same load.
+
+**What was tried.** Nothing yet.
+
+**Which test shows it.** `checks/breaches/941-expiry-said-on-a-starved-machine.py` is expected to fail. It depends on timing.
