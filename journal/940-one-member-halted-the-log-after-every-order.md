@@ -12,3 +12,5 @@ The log halted, and did so again after each of three more orders.
 **Which test shows it.** `one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_twice`, in `sequencer/src/tests/forks.rs`, failed without the fix.
 
 **What it cost.** The second order has the [cost of 913](913-a-deposed-leaders-offsets-are-never-in-doubt.md), although the archive knew where the branches had parted.
+
+**A second reader** found, by reading, that the fix voids and doubts nothing more, and that the second order is enough for that position.
