@@ -127,6 +127,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 925: [an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
 - 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
 - 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md) (open)
+- 942: [after a resumption, a member with new keys can wait for its operator](942-a-member-waits-after-a-resumption.md) (open)
 - 941: [on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) (open)
 - 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md) (open)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
