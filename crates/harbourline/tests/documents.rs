@@ -10,8 +10,14 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-fn entries(folder: &str) -> impl Iterator<Item = PathBuf> {
-    fs::read_dir(root().join(folder)).expect(folder).map(|entry| entry.expect("an entry").path())
+fn entries(folder: impl AsRef<Path>) -> impl Iterator<Item = PathBuf> {
+    let listing = fs::read_dir(root().join(folder)).expect("a folder");
+    listing.map(|entry| entry.expect("an entry").path())
+}
+
+/// The files in a folder, and in all folders below it.
+fn files_below(folder: &Path) -> Vec<PathBuf> {
+    entries(folder).flat_map(|it| if it.is_dir() { files_below(&it) } else { vec![it] }).collect()
 }
 
 #[derive(Default)]
@@ -23,8 +29,9 @@ struct Page {
 }
 
 impl Page {
+    /// The pages at the project's root, and those below `folders`.
     fn all_in(folders: &[&str]) -> Vec<Self> {
-        let files = folders.iter().flat_map(|folder| entries(folder));
+        let files = entries(".").chain(folders.iter().flat_map(|it| files_below(it.as_ref())));
         files.filter(|file| file.extension().is_some_and(|it| it == "md")).map(Self::read).collect()
     }
 
@@ -67,7 +74,7 @@ fn anchor(heading: &str) -> String {
 #[test]
 fn every_link_leads_to_a_file_and_a_heading_that_exist() {
     let mut broken = Vec::new();
-    for page in Page::all_in(&[".", "docs", "journal", "checks/promises", "checks/breaches"]) {
+    for page in Page::all_in(&["docs", "journal", "checks/promises", "checks/breaches"]) {
         let dead = page.links.iter().filter(|link| !link.contains("://") && !page.resolves(link));
         broken.extend(dead.map(|link| format!("{}: {link}", page.file.display())));
     }
@@ -79,7 +86,7 @@ fn every_link_leads_to_a_file_and_a_heading_that_exist() {
 fn every_path_into_a_crate_exists() {
     let crates = root().join("crates");
     let mut broken = Vec::new();
-    for page in Page::all_in(&[".", "docs"]) {
+    for page in Page::all_in(&["docs"]) {
         let paths = page.code_spans.iter().map(|span| span.trim_start_matches("crates/"));
         let paths = paths.filter(|path| path.contains("/src/") || path.contains("/tests/"));
         // A pattern such as `{roll,pacing}.rs`, or a command, is no path.
@@ -94,7 +101,8 @@ fn every_path_into_a_crate_exists() {
 fn the_journals_index_lists_every_entry() {
     let index = Page::read(root().join("journal/README.md"));
     let is_listed = |file: &PathBuf| index.links.iter().any(|link| file.ends_with(link));
-    let missing = entries("journal").filter(|file| *file != index.file && !is_listed(file));
+    let files = files_below("journal".as_ref());
+    let missing = files.into_iter().filter(|file| *file != index.file && !is_listed(file));
     assert_eq!(Vec::from_iter(missing), Vec::<PathBuf>::new());
 }
 
@@ -125,6 +133,10 @@ fn every_test_that_stands_for_a_promise_exists() {
     assert!(tests.is_empty(), "{tests:#?}");
 }
 
+fn bug_number(text: &str) -> String {
+    text.chars().take_while(char::is_ascii_digit).collect()
+}
+
 /// The numbers of the tests that are expected to panic with `known issue NUMBER`.
 fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
     for path in fs::read_dir(folder).expect("a folder").flatten().map(|entry| entry.path()) {
@@ -133,7 +145,7 @@ fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
         } else if path.extension().is_some_and(|it| it == "rs") {
             let source = fs::read_to_string(path).expect("a source file");
             let marks = source.split("should_panic(expected = \"known issue ").skip(1);
-            numbers.extend(marks.map(|rest| rest.chars().take(3).collect()));
+            numbers.extend(marks.map(bug_number));
         }
     }
 }
@@ -144,13 +156,13 @@ fn every_known_issue_has_a_test_that_shows_it_and_every_expected_failure_is_a_kn
     let section =
         readme.split("\n## ").find(|it| it.starts_with("Known issues")).expect("the section");
     let lines = section.lines().filter_map(|line| line.strip_prefix("- **"));
-    let known = BTreeSet::from_iter(lines.map(|line| String::from_iter(line.chars().take(3))));
+    let known = BTreeSet::from_iter(lines.map(bug_number));
     let mut shown = BTreeSet::new();
     collect_expected_failures(&root().join("crates"), &mut shown);
     assert_eq!(Vec::from_iter(shown.difference(&known)), [""; 0], "the README lacks these");
     let scripts = entries("checks/breaches")
         .filter(|it| fs::read_to_string(it).is_ok_and(|it| !it.contains("This case is fixed.")))
-        .filter_map(|it| it.file_name()?.to_str()?.get(..3).map(str::to_owned));
+        .filter_map(|it| it.file_name()?.to_str().map(bug_number));
     shown.extend(scripts);
     assert_eq!(Vec::from_iter(known.difference(&shown)), [""; 0], "no test shows these");
 }
