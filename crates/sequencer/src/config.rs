@@ -1,3 +1,4 @@
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ pub struct Config {
     pub replica: u8,
     /// For members and the other replicas alike.
     pub listen: String,
-    /// Where this node dials each replica. There are three or five.
+    /// Where this node dials each replica. There are three to five.
     pub replicas: Vec<String>,
     /// Its own address, if it has moved since the ledger was founded. It tells the other replicas,
     /// which cannot count on the log for it: one that starts must reach all before it reads any.
@@ -87,6 +88,10 @@ impl Retention {
     }
 }
 
+/// How many replicas a ledger may have.
+pub const REPLICA_COUNTS: RangeInclusive<usize> = 3..=MAX_REPLICAS;
+pub(crate) const MAX_REPLICAS: usize = 5;
+
 /// Which replica this is, of how many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seat {
@@ -96,27 +101,28 @@ pub struct Seat {
 
 impl Seat {
     pub fn new(replica: u8, replica_count: usize) -> Result<Self, NodeError> {
-        match replica_count {
-            3 | 5 if usize::from(replica) < replica_count => {
-                Ok(Self { replica, replica_count: replica_count as u8 })
-            }
-            _ => Err(NodeError::permanent(
-                "BAD_CONFIG",
-                format!(
-                    "there is no replica {replica} of {replica_count}; \
-                     list three or five replicas, and count them from zero"
-                ),
-            )),
+        if !REPLICA_COUNTS.contains(&replica_count) || usize::from(replica) >= replica_count {
+            let message = format!(
+                "there is no replica {replica} of {replica_count}; \
+                 list three to five replicas, and count them from zero"
+            );
+            return Err(NodeError::permanent("BAD_CONFIG", message));
         }
+        Ok(Self { replica, replica_count: replica_count as u8 })
     }
 
     pub(crate) fn others(self) -> impl Iterator<Item = u8> {
         (0..self.replica_count).filter(move |replica| *replica != self.replica)
     }
 
+    /// Whether so many replicas are more than half of all.
+    pub(crate) fn is_majority(self, count: usize) -> bool {
+        2 * count > usize::from(self.replica_count)
+    }
+
     /// Whether so many replicas include two of every majority, and so one that remembers each commit.
     pub(crate) fn are_enough_despite_a_snapshot(self, count: usize) -> bool {
-        let all = usize::from(self.replica_count);
-        count >= all.min(all / 2 + 2)
+        let largest_minority = usize::from(self.replica_count - 1) / 2;
+        count >= largest_minority + 2
     }
 }

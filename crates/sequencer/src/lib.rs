@@ -21,7 +21,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use config::{Config, Retention, Seat};
+pub use config::{Config, REPLICA_COUNTS, Retention, Seat};
 pub use consensus::PeerMessage;
 pub use entry::{Entry, Stamp};
 pub use node::run;

@@ -47,8 +47,8 @@ impl Consortium {
 
     fn check_counts(&self) -> Result<(), String> {
         let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
-        if ![3, 5].contains(&sequencers) {
-            return Err(format!("there are {sequencers} sequencers. List 3 or 5."));
+        if !sequencer::REPLICA_COUNTS.contains(&sequencers) {
+            return Err(format!("there are {sequencers} sequencers. List from 3 to 5."));
         }
         if mediators != 2 {
             return Err(format!("there are {mediators} mediators. List 2."));

@@ -113,8 +113,8 @@ pub async fn retirement(
     is_retired: bool,
 ) -> Result<Order, ClusterError> {
     let (replicas, node) = (Replicas::of(cluster, folder)?, cluster.node(node)?);
-    if node.role != Role::Sequencer || replicas.count != 5 {
-        let message = "only one of five sequencers can be retired. Replace it instead.";
+    if node.role != Role::Sequencer || replicas.count <= 3 {
+        let message = "only one of four or more sequencers can be retired. Replace it instead.";
         return Err(ClusterError::new("INVALID_REQUEST", message));
     }
     let (replica, deadline, mut latest) = (node.replica as u8, Instant::now() + PATIENCE, 0);

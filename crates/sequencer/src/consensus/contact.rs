@@ -22,6 +22,7 @@ use stream::Position;
 use super::Consensus;
 use super::entries::to_raft;
 use super::message::{Body, Call, PeerMessage};
+use crate::config::MAX_REPLICAS;
 use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
@@ -52,13 +53,13 @@ pub struct Stretch {
 #[derive(Default)]
 pub struct Contact {
     /// By replica, when it last heard that one.
-    peer_heard_at: [Option<Duration>; 5],
+    peer_heard_at: [Option<Duration>; MAX_REPLICAS],
     /// By replica, since when it has heard that one on one connection, with no gap in which to put it back.
-    unbroken_since: [Option<Duration>; 5],
+    unbroken_since: [Option<Duration>; MAX_REPLICAS],
     /// By replica, what that one last said of the same, and when it began to say so.
-    heard_by: [(Option<Duration>, Duration); 5],
+    heard_by: [(Option<Duration>, Duration); MAX_REPLICAS],
     /// By replica, what it said in the last pre-vote that was counted.
-    pre_voted_in: [Option<Duration>; 5],
+    pre_voted_in: [Option<Duration>; MAX_REPLICAS],
     /// When it last heard a leader or led, or else an election checked the log.
     heard_at: Duration,
     /// The last time at which it is known to have had every commit.
@@ -74,9 +75,9 @@ pub struct Contact {
     /// Set until the leader has readmitted it under this nonce. Every message names it.
     pub lapse: Option<u64>,
     /// For a leader, by follower: its lapse, and when that was first heard of.
-    lapses: [Option<(u64, Duration)>; 5],
+    lapses: [Option<(u64, Duration)>; MAX_REPLICAS],
     /// For a leader, by follower: when the last heartbeat was sent that it answered with no entry that the leader lacks.
-    agreed_at: [Option<Duration>; 5],
+    agreed_at: [Option<Duration>; MAX_REPLICAS],
 }
 
 impl Contact {
@@ -322,7 +323,7 @@ impl Consensus {
     pub(super) fn step_down_if_isolated(&mut self, now: Duration) {
         let heard = self.seat.others().filter(|peer| self.contact.hears(now, *peer)).count();
         if matches!(self.node.raft.state, StateRole::Leader | StateRole::Candidate)
-            && 2 * (heard + 1) <= usize::from(self.seat.replica_count)
+            && !self.seat.is_majority(heard + 1)
         {
             self.step_down();
         }

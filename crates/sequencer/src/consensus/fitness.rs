@@ -105,9 +105,8 @@ impl Consensus {
         let next = log.committed.min(log.persisted) + 1;
         let fit = || self.detector.fitness(now).filter_map(|(_, peer)| peer.received);
         let holders = 1 + fit().filter(|last| last.term == term && last.index >= next).count();
-        let majority = usize::from(self.seat.replica_count / 2 + 1);
         let has_hung = self.detector.has_hung_alone(now);
-        let is_stuck = holders < majority || has_hung;
+        let is_stuck = !self.seat.is_majority(holders) || has_hung;
         // A peer whose link to this replica is cut may well reach the others.
         let is_unheard = |peer: &u8| {
             self.retired() != Some(*peer) && self.detector.fitness(now).all(|(it, _)| it != *peer)
@@ -119,6 +118,6 @@ impl Consensus {
             .any(|(peer, _)| self.awaits_snapshot(peer) || self.is_gaining(now, peer));
         let unheard = self.seat.others().filter(is_unheard).filter(|_| has_hung || !is_repairing);
         let voters = fit().count() + unheard.count();
-        (next <= self.last_index() && is_stuck && voters >= majority).then_some(next)
+        (next <= self.last_index() && is_stuck && self.seat.is_majority(voters)).then_some(next)
     }
 }

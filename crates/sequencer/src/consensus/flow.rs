@@ -15,6 +15,7 @@ use raft::eraftpb::MessageType::MsgAppend;
 
 use super::message::Call;
 use super::{Consensus, raft_id};
+use crate::config::MAX_REPLICAS;
 use crate::entry::LogId;
 
 /// A new term wastes what is in flight, so the window is no larger than the busiest log needs.
@@ -24,7 +25,7 @@ pub const MAX_APPENDS_IN_FLIGHT: usize = 64;
 const PROGRESS_LASTS: Duration = Duration::from_secs(10);
 
 /// By replica, when it last acknowledged entries that it had lacked.
-pub type Progressed = [Option<Duration>; 5];
+pub type Progressed = [Option<Duration>; MAX_REPLICAS];
 
 impl Consensus {
     /// Gives Raft the message that `call` has been made into.

@@ -17,6 +17,7 @@ use stream::Timestamp;
 use super::Consensus;
 use super::message::{Body, Call};
 use crate::Output;
+use crate::config::MAX_REPLICAS;
 
 /// How much should be left of a lease when its grant arrives. It is more than the time between two heartbeats.
 const LEASE: Duration = Duration::from_millis(120);
@@ -65,8 +66,8 @@ impl Leave {
 struct Held {
     term: u64,
     /// By replica.
-    through: [Timestamp; 5],
-    round_trips: [Option<Duration>; 5],
+    through: [Timestamp; MAX_REPLICAS],
+    round_trips: [Option<Duration>; MAX_REPLICAS],
     /// The log's time, while it wants to stamp.
     wanted_from: Option<Timestamp>,
     asked: Leave,
@@ -139,7 +140,7 @@ impl Consensus {
         let needed = time.plus(LONGEST_ENTRY).max(held.released_through);
         let followers = held.through.iter().filter(|through| needed < **through).count();
         self.leading() == Some(held.term)
-            && 2 * (followers + 1) > usize::from(self.seat.replica_count)
+            && self.seat.is_majority(followers + 1)
             && time > self.predecessors_grant(now).through
     }
 

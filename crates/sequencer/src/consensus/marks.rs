@@ -14,6 +14,7 @@ use super::Consensus;
 use super::doubt::Doubt;
 use super::message::Body;
 use super::survey::Unproven;
+use crate::config::MAX_REPLICAS;
 use crate::entry::LogId;
 use crate::{Now, Write};
 
@@ -22,7 +23,7 @@ const GOSSIP_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     /// The greatest that is known of each replica, in their order.
-    by_replica: [LogId; 5],
+    by_replica: [LogId; MAX_REPLICAS],
     /// The term in which the log was last resumed. An operator has given up what earlier marks prove.
     void_before: u64,
     /// The latest that any replica has found.
@@ -113,7 +114,8 @@ mod tests {
     #[test]
     fn a_round_is_repeated_until_an_old_disk_knows_that_it_is_old() {
         let mut restart = Restart::new(Seat::new(0, 3).unwrap(), Default::default(), 0);
-        let marks = Marks { by_replica: [LogId { term: 1, index: 1 }; 5], ..Marks::default() };
+        let marks =
+            Marks { by_replica: [LogId { term: 1, index: 1 }; MAX_REPLICAS], ..Marks::default() };
         let aware = Report { is_suspect: true, is_restarting: true, marks, ..Report::default() };
         let unaware = Report { is_restarting: true, ..Report::default() };
         let survivor = Report { marks, ..Report::default() };

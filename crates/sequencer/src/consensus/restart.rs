@@ -16,7 +16,7 @@
 //!    floor, ignores Raft, and keeps asking. A round in which a replica answered before it had learned
 //!    that its disk is [old](super::marks) is repeated.
 //!
-//! Of five replicas, one that an operator has [retired](super::retirement) is not asked.
+//! Of four or more replicas, one that an operator has [retired](super::retirement) is not asked.
 //!
 //! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker

@@ -1,10 +1,10 @@
-//! Fencing a replica that is gone, so that the other four of five can restart without its answer.
+//! Fencing a replica that is gone, so that the others can restart without its answer.
 //!
-//! **Invariant.** Skipping a retired replica is as safe as if its disk had been wiped, which five
-//! survive beside one other. It holds even if the replica still runs, because every message carries
+//! **Invariant.** Skipping a retired replica is as safe as if its disk had been wiped, which four
+//! or more survive beside one other. It holds even if the replica still runs, because every message carries
 //! the sender's [`Retirement`]. So whoever answers a question has first stopped hearing that replica,
 //! and sending it votes or acknowledgements, and what it had sent before shows in the answer. A replica
-//! that is reinstated goes through the restart rule before it counts again. Majorities stay three of five.
+//! that is reinstated goes through the restart rule before it counts again. A majority keeps its size.
 
 use std::time::Duration;
 
@@ -72,7 +72,7 @@ impl Consensus {
 
     /// Only one replica is retired at a time, and none of three, which could then lose no other disk.
     pub fn can_set_retired(&self, replica: u8, is_retired: bool) -> bool {
-        self.seat.replica_count == 5
+        self.seat.replica_count > 3
             && replica < self.seat.replica_count
             && self.retired() == (!is_retired).then_some(replica)
     }

@@ -14,6 +14,7 @@ use stream::{Position, Timestamp};
 
 use super::lease::Grant;
 use super::marks::Marks;
+use crate::config::MAX_REPLICAS;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -50,7 +51,7 @@ pub struct Unproven {
 }
 
 /// A run of each replica, in their order. See [`super::restart`].
-pub type Runs = [Option<u64>; 5];
+pub type Runs = [Option<u64>; MAX_REPLICAS];
 
 /// What a replica answers about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,7 +100,8 @@ impl Subject {
     fn answer_round(&mut self, term: u64, synced: LogId) {
         self.settle();
         let (nonce, report) = (self.nonce, Report { term, synced, ..Report::default() });
-        let report = Box::new(Report { runs: [None, Some(1), Some(2), None, None], ..report });
+        let mut report = Box::new(report);
+        report.runs[1..3].copy_from_slice(&[Some(1), Some(2)]);
         for peer in 1..3 {
             self.hear(peer, 0, Body::Answer { nonce, report: report.clone() });
         }

@@ -52,21 +52,21 @@ impl Replica {
     pub(super) fn make_up_lost_time(&mut self, now: Now) -> bool {
         let Some(counted) = self.clock.counted(now) else { return true };
         let (lost, walls) = (&mut self.lost_time, self.clock.walls_heard_lately(now));
-        let count = usize::from(self.consensus.seat().replica_count);
+        let seat = self.consensus.seat();
         let ahead_by = |gap| walls.iter().filter(|wall| wall.since(counted) > gap).count();
         let ahead = ahead_by(LEAST_GAP);
-        if lost.is_unaudited && 2 * ahead_by(LEAST_OWN_STEP) > count {
+        if lost.is_unaudited && seat.is_majority(ahead_by(LEAST_OWN_STEP)) {
             self.audit.begin_hearing(now.monotonic, false);
             self.leader.take().into_iter().for_each(|it| it.resign(None, &mut self.connections));
             return false;
         }
-        if ahead < walls.len() || 2 * ahead < count {
+        if ahead < walls.len() || !seat.is_majority(ahead) {
             (lost.asking_since, lost.is_refuted) = (None, false);
-            return 2 * ahead < count || now.monotonic >= lost.settling_until;
+            return !seat.is_majority(ahead) || now.monotonic >= lost.settling_until;
         }
         let time = walls.into_iter().fold(now.wall, Timestamp::min);
         let gap = time.since(counted);
-        if ahead < count || gap > FAR_APART {
+        if ahead < seat.replica_count.into() || gap > FAR_APART {
             // What they said before may be from before they woke.
             let since = *lost.asking_since.get_or_insert_with(|| {
                 self.clock_witnesses = Default::default();
