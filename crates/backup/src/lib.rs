@@ -32,6 +32,7 @@ mod abandoned;
 mod anchor;
 mod hold;
 mod keeper;
+mod legacy;
 mod names;
 mod parts;
 mod periods;

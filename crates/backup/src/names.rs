@@ -23,13 +23,14 @@ pub struct Name {
     pub hash: Hash,
     /// How often the member's keys had been rotated, which says what key it is under.
     pub key_epoch: u32,
+    pub version: Version,
 }
 
 impl Name {
     pub fn to_path(self) -> String {
         let (replica, offset, hash) = (self.replica, self.offset.0, hex::encode(self.hash));
         let epoch = if self.key_epoch > 0 { format!("-{}", self.key_epoch) } else { String::new() };
-        format!("replica-{replica}/{offset:020}-{hash}{epoch}.v{}.backup", Version::CURRENT.0)
+        format!("replica-{replica}/{offset:020}-{hash}{epoch}.v{}.backup", self.version)
     }
 
     /// A backup under later keys outranks any under earlier ones, which a thief may have made.
@@ -50,6 +51,7 @@ impl Name {
             offset: Timestamp(fields.next()?.parse().ok()?),
             hash: Hash::from_hex(fields.next()?).ok()?,
             key_epoch: fields.next()?.parse().unwrap_or(0),
+            version: version_of(path)?,
         };
         (name.to_path() == path).then_some(name)
     }
@@ -61,18 +63,20 @@ pub struct PartName {
     pub replica: u8,
     /// A keyed hash of the table, so that nobody can use it to test a guess at the contents.
     pub hash: Hash,
+    pub version: Version,
 }
 
 impl PartName {
     pub fn to_path(self) -> String {
         let (replica, hash) = (self.replica, hex::encode(self.hash));
-        format!("replica-{replica}/{PARTS}/{hash}.v{}.part", Version::CURRENT.0)
+        format!("replica-{replica}/{PARTS}/{hash}.v{}.part", self.version)
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
         let mut fields = path.strip_prefix("replica-")?.split(['/', '.']);
         let replica = fields.next()?.parse().ok()?;
-        let name = Self { replica, hash: Hash::from_hex(fields.nth(1)?).ok()? };
+        let hash = Hash::from_hex(fields.nth(1)?).ok()?;
+        let name = Self { replica, hash, version: version_of(path)? };
         (name.to_path() == path).then_some(name)
     }
 }
@@ -104,14 +108,8 @@ impl Voucher {
 
 /// `None` if the object is no part of a backup. Whatever else changes, names end in `.vVERSION.KIND`.
 pub fn version_of(path: &str) -> Option<Version> {
-    let (stem, kind) = path.rsplit_once('/')?.1.rsplit_once('.')?;
-    match stem.rsplit_once(".v") {
-        Some((_, number)) => number.parse().ok().map(Version),
-        None => {
-            let has_old_form = stem.split('-').take(2).map(str::len).eq([20, 40]);
-            (has_old_form && ["backup", "part"].contains(&kind)).then_some(Version::UNMARKED)
-        }
-    }
+    let (stem, _kind) = path.rsplit_once('/')?.1.rsplit_once('.')?;
+    stem.rsplit_once(".v")?.1.parse().ok().map(Version)
 }
 
 /// What the object store holds of all the member's replicas.

@@ -5,13 +5,15 @@ use std::ops::Range;
 use envelope::SymmetricKey;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::{Error, ObjectStoreExt};
-use shell::version;
+use shell::version::Version;
 use store::StoreError;
 use store::lsm::{Remote, Table, TableRange};
 
 use crate::names::PartName;
 use crate::{BackupError, Damage, Vault, progress};
 
+/// The format that last changed a part. A later catalog names the same parts, so an upgrade stores none again.
+const VERSION: Version = Version(4);
 const RANGES_AT_ONCE: usize = 32;
 const PAGE_BYTES: usize = 4096;
 const SEALED_PAGE_BYTES: usize = PAGE_BYTES + SymmetricKey::OVERHEAD_BYTES;
@@ -24,7 +26,7 @@ pub fn sealed_bytes(table: &Table) -> u64 {
 impl Vault {
     pub(crate) fn part(&self, replica: u8, table: &Table) -> PartName {
         let hash = self.naming_key.fingerprint(&table.hash());
-        PartName { replica, hash: *hash.first_chunk().expect("it has 32 bytes") }
+        PartName { replica, hash: *hash.first_chunk().expect("it has 32 bytes"), version: VERSION }
     }
 
     pub(crate) async fn put_part(&self, table: &Table, file: &[u8]) -> Result<(), Error> {
@@ -129,7 +131,7 @@ impl Vault {
 
     fn page_context(&self, name: PartName, page: u64) -> Vec<u8> {
         let context = ("part", self.member, name.replica, name.hash, page);
-        version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
+        name.version.marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
 }
 

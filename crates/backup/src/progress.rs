@@ -1,8 +1,10 @@
 //! What backups keep in the store itself: how far its writes reach, and the name of its last backup.
 
+use shell::version::Version;
 use store::{Changes, LsmStore, Read, StoreError};
 use stream::Timestamp;
 
+use crate::legacy::v4;
 use crate::names::Name;
 
 /// Keys that begin with this byte are this crate's. They differ between replicas.
@@ -10,7 +12,13 @@ pub const OWN_ROWS: u8 = u8::MAX;
 const REACH: [u8; 2] = [OWN_ROWS, b'r'];
 const LAST_CHANGE: [u8; 2] = [OWN_ROWS, b'c'];
 /// Takes the place of the last backup in a label that still names earlier ones.
-const NO_TIP: Name = Name { replica: 0, offset: Timestamp::ZERO, hash: [0; 20], key_epoch: 0 };
+const NO_TIP: Name = Name {
+    replica: 0,
+    offset: Timestamp::ZERO,
+    hash: [0; 20],
+    key_epoch: 0,
+    version: Version::OLDEST,
+};
 
 /// Adds to a write that it takes the store to `offset`, which must be greater each time.
 pub fn record(changes: &mut Changes, offset: Timestamp) {
@@ -40,12 +48,29 @@ fn read_offset(db: &dyn Read, key: &[u8]) -> Result<Timestamp, StoreError> {
 
 /// A store's label names the backup that it last made, or that it was restored from.
 pub fn label(tip: Name) -> Vec<u8> {
-    postcard::to_stdvec(&tip).expect("a name is plain data")
+    encode_label(tip, None)
 }
 
 /// The label of a store whose replica has made or [adopted](crate::Vault::adopts) the backup `tip`, and those `earlier`.
 pub fn label_as_made(tip: Name, earlier: &[Name]) -> Vec<u8> {
-    postcard::to_stdvec(&(tip, earlier)).expect("a name is plain data")
+    encode_label(tip, Some(earlier))
+}
+
+/// A label has the version of the newest backup that it names, so a build that reads those reads it too.
+fn encode_label(tip: Name, earlier: Option<&[Name]>) -> Vec<u8> {
+    match earlier.into_iter().flatten().map(|it| it.version).fold(tip.version, Version::max) {
+        v4::VERSION => v4::write_label(&tip, earlier),
+        version => {
+            version.marked(&postcard::to_stdvec(&(tip, earlier)).expect("a name is plain data"))
+        }
+    }
+}
+
+fn decode_label(label: &[u8]) -> Option<(Name, Option<Vec<Name>>)> {
+    match Version::split(label) {
+        (None, label) => v4::read_label(label),
+        (Some(_), rest) => postcard::from_bytes(rest).ok(),
+    }
 }
 
 /// `None` unless the replica is known to have made the backup that the label names. Any other may be a forgery.
@@ -55,13 +80,12 @@ pub fn last_made(label: &[u8]) -> Option<Name> {
 
 /// The same, after the earlier backups that the replica is known to have made.
 pub fn all_made(label: &[u8]) -> Vec<Name> {
-    let made = postcard::from_bytes::<(Name, Vec<Name>)>(label);
-    let names = made.map(|(tip, earlier)| [earlier, vec![tip]].concat()).unwrap_or_default();
-    names.into_iter().filter(|it| *it != NO_TIP).collect()
+    let made = decode_label(label).and_then(|(tip, earlier)| Some([earlier?, vec![tip]].concat()));
+    made.into_iter().flatten().filter(|it| *it != NO_TIP).collect()
 }
 
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {
-    postcard::from_bytes(label).map_err(|_| damaged())
+    decode_label(label).map(|(tip, _)| tip).ok_or_else(damaged)
 }
 
 pub fn tip(store: &LsmStore) -> Result<Option<Name>, StoreError> {

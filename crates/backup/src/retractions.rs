@@ -8,10 +8,10 @@
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use shell::version::{self, Version};
+use shell::version::Version;
 use stream::Timestamp;
 
-use crate::{BackupError, Vault};
+use crate::{BackupError, Vault, names};
 
 const FOLDER: &str = "retractions";
 const READS_AT_ONCE: usize = 16;
@@ -30,14 +30,18 @@ impl Vault {
         self.check_version().await?;
         let (starts, copies) = self.list_retractions().await?;
         let read = |(at, path): (Timestamp, Path)| async move {
-            Ok::<_, BackupError>((at, self.read(&path, None).await?.ok()))
+            let ciphertext = self.read(&path, None).await?.ok();
+            Ok::<_, BackupError>((at, names::version_of(path.as_ref()).zip(ciphertext)))
         };
         let read = iter(copies).map(read).buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await?;
         let (mut whole_after, mut copies) = (starts.iter().map(|it| it.0).max(), Vec::new());
-        for (at, ciphertext) in read {
+        for (at, stored) in read {
             let mut keys = std::iter::once(&self.key).chain(&self.other_keys);
-            let context = self.retraction_context(at);
-            match ciphertext.and_then(|it| keys.find_map(|key| key.decrypt(&context, &it).ok())) {
+            let copy = stored.and_then(|(version, ciphertext)| {
+                let context = self.retraction_context(version, at);
+                keys.find_map(|key| key.decrypt(&context, &ciphertext).ok())
+            });
+            match copy {
                 Some(copy) => copies.push(copy),
                 None => whole_after = whole_after.map(|start| start.max(at)),
             }
@@ -47,8 +51,9 @@ impl Vault {
 
     /// `latest` is the offset of the latest retraction in the `copy`.
     pub async fn put_retractions(&self, latest: Timestamp, copy: &[u8]) -> Result<(), BackupError> {
-        let ciphertext = self.key.encrypt(&self.retraction_context(latest), copy);
-        let (hash, version) = (blake3::hash(&ciphertext), Version::CURRENT.0);
+        let version = self.protocol.version();
+        let ciphertext = self.key.encrypt(&self.retraction_context(version, latest), copy);
+        let hash = blake3::hash(&ciphertext);
         let name = format!("{}-{}-{:.16}.v{version}.copy", self.replica, latest.0, hash.to_hex());
         self.check_label().await?;
         self.objects.put(&self.folder(FOLDER).join(name), ciphertext.into()).await?;
@@ -91,8 +96,8 @@ impl Vault {
         Ok(own.partition(|(_, path)| path.extension().is_none()))
     }
 
-    fn retraction_context(&self, latest: Timestamp) -> Vec<u8> {
+    fn retraction_context(&self, version: Version, latest: Timestamp) -> Vec<u8> {
         let context = (FOLDER, self.member, self.replica, latest);
-        version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
+        version.marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
 }

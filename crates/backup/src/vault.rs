@@ -11,7 +11,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use shell::objects::Guard;
-use shell::version;
+use shell::version::Protocol;
 use store::lsm::{Run, RunHead, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
@@ -92,6 +92,8 @@ pub struct Vault {
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
     pub(crate) abandoned: Vec<Abandoned>,
+    /// It writes only what this allows, and reads every object by the version in its name.
+    pub(crate) protocol: Protocol,
 }
 
 impl Vault {
@@ -119,6 +121,7 @@ impl Vault {
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
+            protocol: Protocol::default(),
         }
     }
 
@@ -126,6 +129,11 @@ impl Vault {
     pub fn guarded(self, ledger: &str) -> Self {
         let guard = Guard::new(ledger, &self.member.to_string(), self.replica);
         Self { guard: Some(Arc::new(guard)), ..self }
+    }
+
+    /// A writer then stores only what the builds of that protocol can restore.
+    pub fn under(self, protocol: Protocol) -> Self {
+        Self { protocol, ..self }
     }
 
     /// A restore then passes over every backup of those histories, and a writer deletes its own.
@@ -300,8 +308,8 @@ impl Vault {
         runs: &[Run],
         needed: Vec<String>,
     ) -> Result<Result<Name, Damage>, Error> {
-        let (replica, key_epoch) = (self.replica, self.key_epoch);
-        let name = Name { replica, offset, hash: Hash::default(), key_epoch };
+        let (replica, key_epoch, version) = (self.replica, self.key_epoch, self.protocol.version());
+        let name = Name { replica, offset, hash: Hash::default(), key_epoch, version };
         let heads = Vec::from_iter(runs.iter().map(Run::head));
         let catalog =
             Catalog { needs: Needs { ceiling: needs.ceiling.min(offset), ..needs }, heads };
@@ -461,7 +469,7 @@ impl Vault {
     /// So a catalog that is renamed does not open.
     fn context(&self, name: &Name) -> Vec<u8> {
         let context = ("catalog", self.member, name.replica, name.offset);
-        version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
+        name.version.marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
 }
 

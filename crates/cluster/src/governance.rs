@@ -15,6 +15,7 @@ mod orders;
 mod proposal;
 mod rekeying;
 mod rotation;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -39,6 +40,7 @@ pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
 pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
+pub use self::upgrade::Stragglers;
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
@@ -111,6 +113,8 @@ pub struct Made {
     pub updates: BTreeMap<String, PathBuf>,
     /// What the operator must still see to, though the change is in force.
     pub warning: Option<String>,
+    /// Only an upgrade has these.
+    pub stragglers: Option<Stragglers>,
 }
 
 /// Gives a quorum's signatures on the draft with this digest, or says why there are none.
@@ -285,6 +289,7 @@ impl Governance {
                 Change::ReleaseArchive { .. } | Change::WaiveLegs { .. } | Change::Suspend { .. },
                 _,
             ) => self.make(&change, approve).await?,
+            (Change::Upgrade(protocol), _) => self.enact_upgrade(*protocol, approve).await?,
             _ => self.enact_and_record(&change, approve).await?,
         };
         Ok(Made { what: outcome_in_words(&change), ..made })
@@ -578,5 +583,6 @@ fn outcome_in_words(change: &Change) -> String {
         Change::SetGovernors { threshold, .. } => {
             format!("A change takes {threshold} of the governors")
         }
+        Change::Upgrade(protocol) => format!("Format version {} is in force", protocol.version()),
     }
 }

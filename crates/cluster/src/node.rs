@@ -67,7 +67,7 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
     tokio::spawn(health::serve(shell::listen(&node.health)?, reports, data_dir, seed_file));
     pid_file.map(PidFile::announce).transpose()?;
     let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
-    tracing::info!(name, pid, version, format_version = Version::CURRENT.0, "starting");
+    tracing::info!(name, pid, version, format_version = Version::newest().0, "starting");
     let started = metrics::Labelled::<Gauge>::new("start_seconds", "When it started", "version");
     started.of(version).set(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64));
 

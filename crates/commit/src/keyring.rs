@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use envelope::{Channels, Keychain, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
 use shell::NodeError;
+use shell::version::Protocol;
 use stream::{MemberId, Timestamp};
 use tree::Hash;
 
@@ -189,6 +190,11 @@ impl Keyring {
     /// For the requests that this node seals itself.
     pub fn channels(&self) -> &Channels {
         &self.channels
+    }
+
+    /// A member that has yet to read its own admission keeps to the oldest protocol.
+    pub fn protocol(&self) -> Protocol {
+        if self.roster.members.is_empty() { Protocol::OLDEST } else { self.roster.protocol() }
     }
 
     pub fn roster(&self) -> &Roster {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
-use shell::version::{self, Mismatch};
+use shell::version::{self, Mismatch, Protocol};
 use stream::{
     Amendment, Charter, Council, Delivery, MemberId, PassHashes, Pins, Policy, Terms, Timestamp,
 };
@@ -127,6 +127,10 @@ impl Roster {
     pub const DECISION_TIMEOUTS: RangeInclusive<Duration> =
         Duration::from_millis(500)..=Duration::from_secs(60);
 
+    pub fn protocol(&self) -> Protocol {
+        self.charter.protocol
+    }
+
     pub fn keys(&self, member: MemberId) -> Option<&PublicKeys> {
         self.members.get(&member).map(|member| &member.keys)
     }
@@ -225,7 +229,7 @@ impl Roster {
     /// For a change that is known to count. A body that makes no sense changes only the charter, as
     /// it does at the sequencer.
     pub fn after(&self, change: &Amendment, at: Timestamp) -> Result<Amended, Mismatch> {
-        let body = decode(version::unmarked(&change.body, "the log")?);
+        let body = decode(version::unmarked(&change.body, "the log")?.1);
         let Body { roster: delta, directory } =
             body.unwrap_or(Body { roster: None, directory: None });
         let mut next = self.clone();

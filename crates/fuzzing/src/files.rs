@@ -69,7 +69,7 @@ pub mod backups {
     use object_store::memory::InMemory;
     use object_store::path::Path;
     use object_store::{ObjectStore, ObjectStoreExt};
-    use shell::version::{self, Version};
+    use shell::version::Version;
     use simulator::stage::{keys, member};
     use store::{LsmStore, MemoryDisk, lsm};
     use stream::Timestamp;
@@ -88,7 +88,7 @@ pub mod backups {
     }
 
     fn context() -> Vec<u8> {
-        version::marked(&encode(&("catalog", member("a"), 0u8, Timestamp(1))))
+        Version::CURRENT.marked(&encode(&("catalog", member("a"), 0u8, Timestamp(1))))
     }
 
     async fn back_up() -> Option<(InMemory, Vec<u8>)> {

@@ -22,7 +22,7 @@ use crate::output::Output;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 static VERSIONS: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (format version {})", env!("CARGO_PKG_VERSION"), Version::CURRENT.0)
+    format!("{} (format version {})", env!("CARGO_PKG_VERSION"), Version::newest())
 });
 
 /// A settlement ledger in which each party sees only its own part of a trade.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use commit::Keyring;
 use ledger::{Instrument, Leg, Offset, Party, Problem};
 use seal::{Directory, Registry};
+use shell::version::Protocol;
 use stream::{Abandoned, MemberId};
 
 use crate::schema::Names;
@@ -25,6 +26,10 @@ pub struct Context {
 impl Context {
     pub fn me(&self) -> MemberId {
         self.keyring.me()
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        self.keyring.protocol()
     }
 
     pub fn registry(&self) -> Registry {

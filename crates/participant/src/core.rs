@@ -85,7 +85,7 @@ use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
 use self::waivers::GivenUp;
 use crate::diary::Diary;
-use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, read_roster};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
 /// Longer than between the empty batches that a quiet member gets.
@@ -210,7 +210,7 @@ impl Participant {
             return Err(Fault::AnotherMembersStore(owner));
         }
         let mut keyring = Keyring::new(me, keys).ignoring(&key_claims::void_keys(&*db)?)?;
-        if let Some(roster) = ROSTER.get(&*db, &())?.filter(|it| it.members.contains_key(&me)) {
+        if let Some(roster) = read_roster(&*db)?.filter(|it| it.members.contains_key(&me)) {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();

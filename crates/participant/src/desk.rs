@@ -36,7 +36,7 @@ pub use self::news::{News, Subscription};
 pub(crate) use self::notices::Withdrawal;
 pub(crate) use self::receipts::stored_commit;
 use crate::Context;
-use crate::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, ROSTER};
+use crate::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, read_roster};
 
 pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
 
@@ -92,7 +92,7 @@ impl<'a> Desk<'a> {
 
     /// As of [`Self::offset`].
     pub fn registry(&self) -> Answer<Registry> {
-        let roster = ROSTER.get(self.db, &())?.ok_or(Problem::from(Code::NotReady))?;
+        let roster = read_roster(self.db)?.ok_or(Problem::from(Code::NotReady))?;
         Ok(Registry { roster, directory: DIRECTORY.get(self.db, &())?.unwrap_or_default() })
     }
 

@@ -4,6 +4,7 @@ mod accounts;
 mod instructions;
 mod mandates;
 mod names;
+mod roster;
 mod trades;
 mod updates;
 
@@ -17,26 +18,30 @@ use ledger::{
     Term, TradeKey,
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
+use shell::version::Protocol;
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Side, Timer};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
+pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
 use crate::core::{Accounts, Flight, KeyFate, Resource};
 use crate::overload::{Bottleneck, Episode};
 use crate::table::Table;
 
-/// The store's format version, as raw bytes. Its key never changes, and every store that was written
-/// before versions has a row there too.
-pub const VERSION: Table<(), ()> = Table::new(b'P');
+/// The mark of the store's format version. Neither its key nor its form ever changes.
+pub const VERSION: Table<(), [u8; 5]> = Table::new(b'P');
+/// The protocol that is in force at [`POSITION`]. Without a row, it is the oldest.
+const PROTOCOL: Table<(), Protocol> = Table::new(b'^');
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
 pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'@');
 /// Even an envelope that changed nothing else stays in the log until a backup has passed it.
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
-pub const ROSTER: Table<(), Roster> = Table::new(b'R');
+/// See [`read_roster`].
+const ROSTER: Table<(), Roster> = Table::new(b'R');
 /// What each roster changed, so that old receipts can be verified. None is ever pruned.
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 /// Whether the keys of each of this member's rotations were claimed, or are void.

@@ -9,6 +9,7 @@ use envelope::PublicKeys;
 use ledger::{Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
+use shell::version::Protocol;
 use stream::{Council, GovernorKeys, MemberId, Quota, Terms, Timestamp};
 
 use crate::{Directory, Listing, Registry};
@@ -70,6 +71,8 @@ pub enum Change {
         remove: Vec<String>,
         threshold: usize,
     },
+    /// Puts a later protocol in force. No change ever brings an earlier one back.
+    Upgrade(Protocol),
 }
 
 /// What can be suspended.
@@ -153,6 +156,10 @@ impl Change {
             Self::SetGovernors { add, remove, threshold } => {
                 let council = roster.charter.council.take();
                 roster.charter.council = Some(seat(council, add, remove, *threshold)?);
+            }
+            Self::Upgrade(protocol) => {
+                protocol.version().check("The upgrade").map_err(crate::version_problem)?;
+                roster.charter.protocol = roster.protocol().max(*protocol);
             }
         }
         Ok(registry)

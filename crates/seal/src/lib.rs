@@ -40,8 +40,7 @@ pub use view::{
     Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,
 };
 
-/// Fails unless this build reads `what`, which a client has handed in.
-pub fn check_version(version: shell::version::Version, what: &str) -> Result<(), ledger::Problem> {
-    let checked = version.check(what);
-    checked.map_err(|it| ledger::Problem::new(ledger::Code::VersionMismatch, it.sentence()))
+/// The problem with something of another version that a client has handed in.
+pub fn version_problem(mismatch: shell::version::Mismatch) -> ledger::Problem {
+    ledger::Problem::new(ledger::Code::VersionMismatch, mismatch.sentence())
 }

@@ -10,7 +10,7 @@ use commit::codec::encode;
 use commit::{Body, Roster};
 use envelope::{Purpose, SecretKeys};
 use ledger::Problem;
-use shell::{Fingerprint, version};
+use shell::Fingerprint;
 use stream::{Amendment, Approval, Charter, Council, MemberId, Submission, Timestamp};
 
 use crate::change::{refused, seat};
@@ -74,12 +74,13 @@ impl Publication {
             (after != before).then(|| after.changes_since(before, overlap)).unzip();
         parts.extend(policy.map(|policy| (MemberId::SEQUENCER, encode(&policy).into())));
         let directory = delta.map(|delta| key.encrypt(&OpenChange { key_before, delta, holders }));
-        let council = after.charter.council.clone().filter(|_| after.charter != before.charter);
+        let council =
+            after.charter.council.clone().filter(|it| Some(it) != before.charter.council.as_ref());
         let amendment = Amendment {
             previous: before.charter.last,
             council,
             parts: Amendment::digest_of_parts(&parts),
-            body: version::marked(&encode(&Body { roster, directory })).into(),
+            body: after.protocol().version().marked(&encode(&Body { roster, directory })).into(),
             approval: Approval::default(),
         };
         Ok(Self { amendment, parts })

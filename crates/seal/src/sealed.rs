@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use commit::codec::{decode, encode, require};
+use commit::codec::{decode, encode};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
 use envelope::{Channels, Seed};
 use ledger::{Code, NameWidths, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use shell::version::{self, Version};
+use shell::version::Version;
 use stream::MemberId;
 use tree::Blinding;
 
@@ -175,27 +175,22 @@ fn key_id(roster: &Roster, member: MemberId) -> Option<[u8; 8]> {
 }
 
 impl Sealed {
+    /// The format that last changed a sealed trade. Every node since then takes what this library seals.
+    const VERSION: Version = Version(4);
+
     pub fn encode(&self) -> Vec<u8> {
-        version::marked(&encode(self))
+        Self::VERSION.marked(&encode(self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
-        let not_sealed = |_| {
+        let not_sealed = || {
             Problem::new(
                 Code::InvalidRequest,
                 "These bytes are not a trade that the library sealed",
             )
         };
-        let (version, rest) = Version::split(bytes);
-        if version == Version::UNMARKED {
-            // Only bytes in the form that a trade had before versions are named as one.
-            let old = decode::<(u64, usize, BTreeMap<MemberId, Bytes>)>(rest);
-            old.and_then(|old| {
-                require(old.2.contains_key(&MemberId::MEDIATOR) && encode(&old) == rest)
-            })
-            .map_err(not_sealed)?;
-        }
-        crate::check_version(version, "The sealed trade")?;
-        decode(rest).map_err(not_sealed)
+        let (Some(version), rest) = Version::split(bytes) else { return Err(not_sealed()) };
+        version.check("The sealed trade").map_err(crate::version_problem)?;
+        decode(rest).map_err(|_| not_sealed())
     }
 }

@@ -35,10 +35,14 @@ pub fn put_salted(buffer: &mut Vec<u8>, salt: Salt, pieces: &[&[u8]]) {
     pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
 }
 
-/// Appends one record that holds the mark of this build's version, and then `value`.
-pub fn put_value<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
-    let value = postcard::to_stdvec(value).expect("our records serialise");
-    put(buffer, &[&Version::CURRENT.mark(), &value]);
+/// Appends one record that holds the mark of `version`, and then a `value` that every format encodes alike.
+pub fn put_value<T: Serialize>(buffer: &mut Vec<u8>, version: Version, value: &T) {
+    put_marked(buffer, version, &postcard::to_stdvec(value).expect("our records serialise"));
+}
+
+/// The same, for a `value` that is already encoded in the form of `version`.
+pub fn put_marked(buffer: &mut Vec<u8>, version: Version, value: &[u8]) {
+    put(buffer, &[&version.mark(), value]);
 }
 
 /// The size, header included, of the record that `bytes` begin with.
@@ -69,8 +73,17 @@ pub fn take_value<T: DeserializeOwned>(
     bytes: &mut Bytes,
     what: impl Display,
 ) -> Result<Option<T>, Mismatch> {
+    Ok(take_marked(bytes, what)?.and_then(|(_, value)| postcard::from_bytes(&value).ok()))
+}
+
+/// The same, for a value that must be decoded in the form of its version.
+pub fn take_marked(
+    bytes: &mut Bytes,
+    what: impl Display,
+) -> Result<Option<(Version, Bytes)>, Mismatch> {
     let Some(record) = take(bytes) else { return Ok(None) };
-    Ok(postcard::from_bytes(version::unmarked(&record, what)?).ok())
+    let (version, value) = version::unmarked(&record, what)?;
+    Ok(Some((version, record.slice_ref(value))))
 }
 
 /// It covers the length, so that a run of zeros is not a valid empty record.

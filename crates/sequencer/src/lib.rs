@@ -20,6 +20,7 @@ mod spare;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 pub use config::{Config, REPLICA_COUNTS, Retention, Seat};
 pub use consensus::PeerMessage;

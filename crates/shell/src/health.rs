@@ -38,6 +38,8 @@ pub struct Health {
     pub leader: bool,
     /// Sequencers only: the bytes of all submissions in the committed log.
     pub sequenced_bytes: u64,
+    /// Sequencers only: the format version that governance has put in force.
+    pub protocol_version: Option<u32>,
     /// Participants only: its disk has every change up to here. While it is busy that is up to
     /// a backup's interval behind, and during a restore it stands still.
     pub flushed: u64,
@@ -63,7 +65,7 @@ pub struct Health {
     pub backup_age_ms: Option<u64>,
     pub usage: Option<Usage>,
     pub disk: Option<Disk>,
-    /// The one that the node's build writes and reads. Zero for a build from before versions.
+    /// The newest format that the node's build reads and writes.
     pub format_version: u32,
 }
 
@@ -111,7 +113,7 @@ impl Source {
             health.alarms.entry(Mismatch::CODE.to_owned()).or_insert(refusals);
         }
         Health {
-            format_version: Version::CURRENT.0,
+            format_version: Version::newest().0,
             warning: health.alarms.values().cloned().reduce(|all, next| format!("{all}; {next}")),
             backup_age_ms: health.backed_up_at.map(|at| at.elapsed().as_millis() as u64),
             usage: Usage::of(std::process::id()),

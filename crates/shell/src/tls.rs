@@ -4,13 +4,14 @@
 //! own files, and a replica holds each member's [pin](Connection::pin) against the registry.
 //!
 //! Both ends agree on the format version in the handshake, by ALPN, so it costs no round trip. Each
-//! offers `harbourline/N` and then plain `harbourline`. Ends that have only the second in common
-//! write their marks to each other, and hang up. A build from before versions offers neither.
+//! offers `harbourline/N` for every version that it speaks, newest first, and then plain `harbourline`.
+//! Ends that have only the last in common write their newest versions to each other, and hang up.
 //!
 //! A caller's first message also has a [knock](crate::knock), by which a replica tells it from a flood.
 
 use std::fmt::Display;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 use crate::knock::Knocker;
 pub use crate::pins::Connection;
 use crate::pins::{Pins, read_authority};
-use crate::version::Version;
+use crate::version::{Mismatch, Version};
 use crate::{Fingerprint, Identity, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
@@ -50,7 +51,7 @@ pub struct TlsFiles {
 #[derive(Clone)]
 pub struct Tls {
     identity: Identity,
-    version: Version,
+    versions: RangeInclusive<Version>,
     sequencers: Arc<Pins>,
     knocker: Option<Arc<Knocker>>,
     connector: TlsConnector,
@@ -67,11 +68,11 @@ pub struct Hello {
 
 impl Tls {
     pub fn load(files: &TlsFiles) -> Result<Self, NodeError> {
-        Self::load_as(files, Version::CURRENT)
+        Self::load_as(files, Version::on_links())
     }
 
-    /// Speaks as a build of another version would, which only a test has reason to do.
-    pub fn load_as(files: &TlsFiles, version: Version) -> Result<Self, NodeError> {
+    /// Speaks as a build of these versions would, which only a test has reason to do.
+    pub fn load_as(files: &TlsFiles, versions: RangeInclusive<Version>) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();
         let (root, pinned) = read_authority(authority)?;
@@ -96,7 +97,7 @@ impl Tls {
                 builder.with_client_auth_cert(vec![own.clone()], secret.clone_key())
             })
             .map_err(unusable(key))?;
-        let knocker = Knocker::new(&own, &secret).filter(|_| version != Version::UNMARKED);
+        let knocker = Knocker::new(&own, &secret);
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
@@ -107,20 +108,19 @@ impl Tls {
             .map_err(unusable(key))?;
         // Without resumption, every connection proves its certificate afresh.
         server.send_tls13_tickets = 0;
-        if version != Version::UNMARKED {
-            server.alpn_protocols =
-                vec![format!("{ANY_VERSION}/{}", version.0).into(), ANY_VERSION.into()];
-        }
+        let numbers = (versions.start().0..=versions.end().0).rev();
+        let names = numbers.map(|number| format!("{ANY_VERSION}/{number}").into());
+        server.alpn_protocols = names.chain([ANY_VERSION.into()]).collect();
         let (connector, server) = (Arc::new(client).into(), Arc::new(server));
         let (sequencers, knocker) = (Pins::watch(authority, pinned)?, knocker.map(Arc::new));
-        Ok(Self { identity, version, sequencers, knocker, connector, server, verifier })
+        Ok(Self { identity, versions, sequencers, knocker, connector, server, verifier })
     }
 
     pub fn identity(&self) -> Identity {
         self.identity
     }
 
-    /// Fails unless whoever answers at `address` proves to be `peer`, and has this version.
+    /// Fails unless whoever answers at `address` proves to be `peer`, and shares a version with this end.
     pub async fn connect(&self, address: &str, peer: Identity) -> io::Result<Connection> {
         let socket = crate::net::connect(address).await?;
         let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
@@ -131,7 +131,7 @@ impl Tls {
         self.agree(peer, stream.into()).await
     }
 
-    /// Fails unless the caller proves an identity that the authority issued, and has this version.
+    /// Fails unless the caller proves an identity that the authority issued, and shares a version with this end.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Connection)> {
         self.answer(self.hear(socket).await?).await
     }
@@ -159,21 +159,28 @@ impl Tls {
             self.sequencers.read_again();
         }
         let mut connection = Connection::new(stream, peer, self.sequencers.clone())?;
-        let theirs = match connection.protocol() {
-            None => Version::UNMARKED,
-            Some(protocol) if protocol != ANY_VERSION.as_bytes() => return Ok(connection),
+        let found = match connection.protocol() {
+            None => None,
+            Some(_) if connection.version().is_some() => return Ok(connection),
             Some(_) => {
-                let mut mark = self.version.mark();
+                let mut mark = self.versions.end().mark();
                 connection.write_all(&mark).await?;
                 connection.flush().await?;
                 connection.read_exact(&mut mark).await?;
                 Version::split(&mark).0
             }
         };
-        if let Err(mismatch) = theirs.check(format_args!("the link with {peer}")) {
-            mismatch.raise_alarm();
-        }
+        let (what, readable) = (format!("the link with {peer}"), self.versions.clone());
+        Mismatch { what, found, readable }.raise_alarm();
         Err(io::Error::other("the other end has another format version"))
+    }
+}
+
+impl Connection {
+    /// The newest version that both ends speak. Every connection that [`Tls`] returns has one.
+    pub fn version(&self) -> Option<Version> {
+        let name = str::from_utf8(self.protocol()?).ok()?;
+        name.strip_prefix(ANY_VERSION)?.strip_prefix('/')?.parse().ok().map(Version)
     }
 }
 
@@ -230,6 +237,29 @@ mod tests {
         assert_eq!(meet(&server, &client, Identity::Sequencer(1)).await, None);
         assert_eq!(meet(&server, &node(&theirs, &ours, member), replica).await, None);
         assert_eq!(meet(&client, &client, member).await, None);
+    }
+
+    #[tokio::test]
+    async fn two_ends_use_the_newest_version_that_both_speak() {
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let speaking = |identity: Identity, newest| {
+            let files = authority
+                .issue_files(identity, &folder.path().join(format!("{identity}-{newest}")));
+            Tls::load_as(&files.unwrap(), Version(5)..=Version(newest)).unwrap()
+        };
+        let servers = [5, 6].map(|newest| (newest, speaking(Identity::Sequencer(0), newest)));
+        let clients = [5, 6].map(|newest| (newest, speaking(Identity::Member(7), newest)));
+        let listener = crate::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        for (ours, server) in &servers {
+            for (theirs, client) in &clients {
+                let accept = async { server.accept(listener.accept().await?.0).await };
+                let (accepted, dialled) =
+                    tokio::join!(accept, client.connect(&address, server.identity()));
+                let agreed = [accepted.unwrap().1.version(), dialled.unwrap().version()];
+                assert_eq!(agreed, [Some(Version(*ours.min(theirs))); 2]);
+            }
+        }
     }
 
     /// Any stranger can get a replica's certificate, by beginning a handshake with it.

@@ -1,4 +1,8 @@
-//! Format versioning: one number for all that nodes store and send, and one way to refuse another.
+//! Format versions: which of them this build reads, which it writes, and one way to refuse the others.
+//!
+//! A reader takes the version from the object itself, and decodes an old form through its [`Frozen`]
+//! type. A writer uses the version of the [`Protocol`] in force, so the previous release can be put
+//! back until governance has raised that. The two ends of a link use the newest version that both speak.
 //!
 //! | what | where its version is |
 //! | --- | --- |
@@ -14,25 +18,34 @@
 //! covered by a checksum or is part of a name, so damage does not pass for another version: data
 //! counts as older than versions only if it is intact and has no mark.
 
+mod frozen;
+mod protocol;
+
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
+pub use self::frozen::Frozen;
+pub use self::protocol::{Feature, Protocol};
 use crate::{Alarm, NodeError};
 
-/// Builds from before versions read these bytes as the number 65535. That is no format and no
-/// member of theirs, so they refuse a marked data directory and do not try to repair it.
+/// See [`Version::newest`].
+pub const NEXT_FORMAT_VARIABLE: &str = "HARBOURLINE_TEST_NEXT_FORMAT";
+/// Every mark begins with these bytes.
 const MAGIC: [u8; 3] = [0xff, 0xff, 0x03];
 /// How long a refusal keeps the alarm raised. Whatever was refused is tried again sooner.
 const ALARM_LASTS: Duration = Duration::from_secs(15);
 const MAX_REFUSALS_SHOWN: usize = 3;
 
 /// The latest refusal of each thing. A process is one node, so it has one list.
-static REFUSALS: Mutex<BTreeMap<String, (Instant, Version)>> = Mutex::new(BTreeMap::new());
+static REFUSALS: Mutex<BTreeMap<String, (Instant, Mismatch)>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// Something is in a format that this build does not read. It is intact, and must be left so.
@@ -41,46 +54,83 @@ pub struct Version(pub u32);
 pub struct Mismatch {
     /// Such as "the store". It names no party, instrument or trade.
     pub what: String,
-    pub found: Version,
+    /// It is `None` for what has no mark.
+    pub found: Option<Version>,
+    /// The versions of such a thing that this build reads.
+    pub readable: RangeInclusive<Version>,
 }
 
 impl Version {
-    /// The only one that this build writes and reads. `tests/formats` says when it must go up.
-    pub const CURRENT: Self = Self(4);
-    /// Of whatever was written before formats had versions.
-    pub const UNMARKED: Self = Self(0);
+    /// The oldest format whose stored data this build reads. It never goes up.
+    pub const OLDEST: Self = Self(4);
+    /// The oldest format that this build speaks on a link.
+    const OLDEST_ON_LINKS: Self = Self(5);
+    /// The format of this release. `tests/formats` says when it must go up.
+    pub const CURRENT: Self = Self(5);
+
+    /// The newest format that this process reads and writes.
+    ///
+    /// Tests of upgrades have a debug build act as the next release, whose format differs only in its
+    /// number. A release build has no such switch.
+    pub fn newest() -> Self {
+        static IS_NEXT: LazyLock<bool> =
+            LazyLock::new(|| std::env::var_os(NEXT_FORMAT_VARIABLE).is_some());
+        Self(Self::CURRENT.0 + u32::from(cfg!(debug_assertions) && *IS_NEXT))
+    }
+
+    pub fn on_links() -> RangeInclusive<Self> {
+        Self::OLDEST_ON_LINKS..=Self::newest()
+    }
 
     pub fn mark(self) -> [u8; 5] {
         let [high, low] = u16::try_from(self.0).expect("a mark has 16 bits").to_be_bytes();
         [MAGIC[0], MAGIC[1], MAGIC[2], high, low]
     }
 
-    /// The version that intact `bytes` are marked with, and what follows the mark.
-    pub fn split(bytes: &[u8]) -> (Self, &[u8]) {
+    /// Returns `bytes` behind this version's mark.
+    pub fn marked(self, bytes: &[u8]) -> Vec<u8> {
+        [&self.mark(), bytes].concat()
+    }
+
+    /// The version that intact `bytes` are marked with, if any, and what follows the mark.
+    pub fn split(bytes: &[u8]) -> (Option<Self>, &[u8]) {
         match bytes.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk) {
-            Some((number, rest)) => (Self(u16::from_be_bytes(*number).into()), rest),
-            None => (Self::UNMARKED, bytes),
+            Some((number, rest)) => (Some(Self(u16::from_be_bytes(*number).into())), rest),
+            None => (None, bytes),
         }
     }
 
     /// Fails unless this build reads `what`, which has this version.
     pub fn check(self, what: impl fmt::Display) -> Result<(), Mismatch> {
-        if self == Self::CURRENT {
-            return Ok(());
-        }
-        Err(Mismatch { what: what.to_string(), found: self })
+        check(Some(self), what).map(drop)
     }
 }
 
-/// `bytes` behind this build's mark.
-pub fn marked(bytes: &[u8]) -> Vec<u8> {
-    [&Version::CURRENT.mark(), bytes].concat()
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
-/// What follows the mark, if this build reads it. `bytes` must be known to be intact.
-pub fn unmarked(bytes: &[u8], what: impl fmt::Display) -> Result<&[u8], Mismatch> {
-    let (version, rest) = Version::split(bytes);
-    version.check(what).map(|()| rest)
+/// Returns the version that `what` was `found` to have, if it has one and this build reads that.
+pub fn check(found: Option<Version>, what: impl fmt::Display) -> Result<Version, Mismatch> {
+    check_within(Version::OLDEST..=Version::newest(), found, what)
+}
+
+/// The same, for a thing of which this build reads only these versions.
+pub fn check_within(
+    readable: RangeInclusive<Version>,
+    found: Option<Version>,
+    what: impl fmt::Display,
+) -> Result<Version, Mismatch> {
+    let version = found.filter(|version| readable.contains(version));
+    version.ok_or_else(|| Mismatch { what: what.to_string(), found, readable })
+}
+
+/// The version of `bytes` and what follows the mark, if this build reads them. They must be known to be intact.
+pub fn unmarked(bytes: &[u8], what: impl fmt::Display) -> Result<(Version, &[u8]), Mismatch> {
+    let (found, rest) = Version::split(bytes);
+    check(found, what).map(|version| (version, rest))
 }
 
 impl Mismatch {
@@ -88,18 +138,21 @@ impl Mismatch {
 
     /// Without the code, and without a full stop.
     pub fn sentence(&self) -> String {
-        let (what, current) = (&self.what, Version::CURRENT.0);
         let found = match self.found {
-            Version::UNMARKED => "is from before format versions".to_owned(),
-            Version(found) => format!("has format version {found}"),
+            None => "is from before format versions".to_owned(),
+            Some(found) => format!("has format version {found}"),
         };
-        format!("{what} {found}, and this build reads only version {current}")
+        let readable = match self.readable.clone().into_inner() {
+            (oldest, newest) if oldest == newest => format!("version {newest}"),
+            (oldest, newest) => format!("versions {oldest} to {newest}"),
+        };
+        format!("{} {found}, and this build reads only {readable}", self.what)
     }
 
     /// Raises the node's alarm for a while, for a refusal after which the node carries on.
     pub fn raise_alarm(&self) {
         let mut refusals = recent_refusals();
-        if refusals.insert(self.what.clone(), (Instant::now(), self.found)).is_none() {
+        if refusals.insert(self.what.clone(), (Instant::now(), self.clone())).is_none() {
             tracing::error!(code = Self::CODE, what = self.sentence(), "alarm raised");
         }
     }
@@ -108,14 +161,13 @@ impl Mismatch {
 /// The text of the alarm, if it is raised.
 pub fn alarm() -> Option<String> {
     let refusals = recent_refusals();
-    let shown = refusals.iter().take(MAX_REFUSALS_SHOWN);
-    let shown = shown.map(|(what, (_, found))| Mismatch { what: what.clone(), found: *found });
+    let shown = refusals.values().take(MAX_REFUSALS_SHOWN).map(|(_, refusal)| refusal);
     let others = refusals.len().saturating_sub(MAX_REFUSALS_SHOWN);
     let others = (others > 0).then(|| format!("the log names {others} more"));
     shown.map(|it| it.sentence()).chain(others).reduce(|all, next| format!("{all}; {next}"))
 }
 
-fn recent_refusals() -> parking_lot::MutexGuard<'static, BTreeMap<String, (Instant, Version)>> {
+fn recent_refusals() -> parking_lot::MutexGuard<'static, BTreeMap<String, (Instant, Mismatch)>> {
     let mut refusals = REFUSALS.lock();
     refusals.retain(|_, (at, _)| at.elapsed() < ALARM_LASTS);
     refusals
@@ -135,14 +187,17 @@ mod tests {
     #[test]
     fn a_mark_keeps_its_form_and_a_refusal_names_both_versions() {
         assert_eq!(Version(258).mark(), [0xff, 0xff, 0x03, 1, 2]);
-        assert_eq!(unmarked(&marked(b"rest"), "it"), Ok(&b"rest"[..]));
-        let reads = format!("and this build reads only version {}", Version::CURRENT.0);
-        let refusal = |bytes| unmarked(bytes, "it").unwrap_err().to_string();
-        let later = Version(258).mark();
-        assert_eq!(
-            refusal(&later),
-            format!("VERSION_MISMATCH: it has format version 258, {reads}")
-        );
+        for version in [Version::OLDEST, Version::CURRENT] {
+            assert_eq!(unmarked(&version.marked(b"rest"), "it"), Ok((version, &b"rest"[..])));
+        }
+        let reads = format!("and this build reads only versions 4 to {}", Version::CURRENT);
+        let refusal = |bytes: &[u8]| unmarked(bytes, "it").unwrap_err().to_string();
+        for number in [1, 2, 3, Version::CURRENT.0 + 1, 258] {
+            assert_eq!(
+                refusal(&Version(number).mark()),
+                format!("VERSION_MISMATCH: it has format version {number}, {reads}")
+            );
+        }
         assert!(refusal(b"rest").contains("it is from before format versions"));
     }
 }

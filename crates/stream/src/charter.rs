@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
+use shell::version::{Protocol, Version};
 use signing::{Signature, Verifier};
 
 use crate::{Class, MemberId, Submission, Timestamp};
@@ -111,6 +112,11 @@ impl Amendment {
         postcard::from_bytes(common.strip_prefix(&[HEADING])?).ok()
     }
 
+    /// The protocol that is in force from this change on, which this build may not know.
+    pub fn protocol(&self) -> Option<Protocol> {
+        Version::split(&self.body).0.map(Protocol::of)
+    }
+
     fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![HEADING]).expect("it always encodes").into()
     }
@@ -149,6 +155,9 @@ pub struct Charter {
     pub last: Fingerprint,
     /// `None` before the first change.
     pub council: Option<Council>,
+    /// The newest that any change has had. A participant stores it in a row of its own.
+    #[serde(skip)]
+    pub protocol: Protocol,
 }
 
 impl Charter {
@@ -186,13 +195,17 @@ impl Charter {
                 self.admits(&change, at)
                     && change.parts == Amendment::digest_of_parts(&submission.parts)
                     && is_unpadded(&change)
+                    // No leader orders an upgrade at which it would have to stop.
+                    && change.protocol().is_none_or(|it| it.version() <= Version::newest())
             })
     }
 
     pub fn follow(&mut self, change: &Amendment) {
+        let protocol = change.protocol().unwrap_or(self.protocol);
         if self.council.is_none() {
-            self.ledger = change.previous;
+            (self.ledger, self.protocol) = (change.previous, protocol);
         }
+        self.protocol = self.protocol.max(protocol);
         self.last = change.digest();
         self.council = change.council.clone().or(self.council.take());
     }

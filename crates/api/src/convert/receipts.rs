@@ -8,11 +8,14 @@ use prost::bytes::Bytes;
 use seal::{Authority, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shell::version::Version;
+use shell::version::{self, Version};
 use tree::Blinding;
 
 use super::registry::{key, member_id, read_directory, write_directory};
 use crate::v1;
+
+/// The format that last changed how a receipt is hashed and signed. Every build since then verifies it.
+const VERSION: Version = Version(4);
 
 impl From<Receipt> for v1::Receipt {
     fn from(Receipt { finality, host_signature }: Receipt) -> Self {
@@ -44,7 +47,7 @@ impl From<Receipt> for v1::Receipt {
             root: bytes(&root),
             mediator_signature: bytes(&mediator_signature),
             host_signature: bytes(&host_signature),
-            version: Version::CURRENT.0,
+            version: VERSION.0,
             sides_hash: trade.sides.as_ref().map(bytes).unwrap_or_default(),
         }
     }
@@ -57,7 +60,9 @@ impl TryFrom<v1::Receipt> for Receipt {
     fn try_from(message: v1::Receipt) -> Result<Self, Problem> {
         // Something with neither a version nor a root was never a receipt.
         if message.version > 0 || !message.root.is_empty() {
-            seal::check_version(Version(message.version), "The receipt")?;
+            let found = (message.version > 0).then_some(Version(message.version));
+            version::check_within(VERSION..=VERSION, found, "The receipt")
+                .map_err(seal::version_problem)?;
         }
         let receipt = read(&message).filter(|it| v1::Receipt::from(it.clone()) == message);
         receipt.ok_or_else(|| Problem::new(Code::InvalidReceipt, "The receipt is not well formed"))

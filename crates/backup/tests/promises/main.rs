@@ -271,12 +271,11 @@ fn an_unreachable_store_is_never_taken_for_no_backup() {
 #[test]
 fn a_backup_of_another_version_is_never_passed_over_written_beside_or_deleted() {
     let (offset, hash) = (format!("{:020}", 7), "a".repeat(40));
-    let old = format!("replica-1/{offset}-{hash}-{hash}.backup");
-    for (name, version) in [(old.as_str(), 0), ("replica-0/any-later-form.v999.part", 999)] {
+    let old = format!("replica-1/{offset}-{hash}.v3.backup");
+    for (name, version) in [(old.as_str(), 3), ("replica-0/any-later-form.v999.part", 999)] {
         let (objects, path) = (Objects::new(), format!("member-7/{name}").into());
         let mut node = Node::new(&objects, 0);
-        let is_named =
-            |error| matches!(error, Some(BackupError::Version(it)) if it.found.0 == version);
+        let is_named = |error| matches!(error, Some(BackupError::Version(it)) if it.found.unwrap().0 == version);
         objects.write(&path, vec![1]);
         node.read(3);
         assert!(is_named(node.restore(0).err()) && is_named(node.advance().err()));

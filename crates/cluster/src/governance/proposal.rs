@@ -397,6 +397,11 @@ fn motion_in_words(
                 format!("From then on a change takes {threshold} of these governors: {names}.");
             removed.chain(added).chain([quorum]).collect()
         }
+        Change::Upgrade(protocol) => vec![
+            format!("Put format version {} in force for good.", protocol.version()),
+            "A node whose build lacks it stops there, and no such build can be put back."
+                .to_owned(),
+        ],
     };
     if let Change::RotateKeys { name, lost, .. } = change {
         lines.extend(lost.iter().map(|keys| {

@@ -14,6 +14,7 @@ use crate::operator::*;
 use crate::support::trading::commit;
 use crate::support::{self, PATIENCE, TestCluster, eventually, harbourline};
 
+const EARLIER: Version = Version(Version::OLDEST.0 - 1);
 const LATER: Version = Version(Version::CURRENT.0 + 1);
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -60,14 +61,12 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     fs::rename(named(Version::CURRENT), named(LATER)).unwrap();
     assert_refuses(&test, node, &disk, &sentence("the store", LATER)).await;
     fs::remove_file(named(LATER)).unwrap();
-    // Before versions, this row held the store's owner and its position.
+    set_row(EARLIER.marked(&[]));
+    assert_refuses(&test, node, &disk, &sentence("the store", EARLIER)).await;
     set_row(vec![4; 18]);
-    assert_refuses(&test, node, &disk, &sentence("the store", Version::UNMARKED)).await;
-    // Those builds kept their rows in RocksDB, whose files this one cannot read at all.
-    set_row(version::marked(&[]));
-    fs::write(store.join("CURRENT"), "MANIFEST-000005\n").unwrap();
-    assert_refuses(&test, node, &disk, &sentence("the store", Version::UNMARKED)).await;
-    fs::remove_file(store.join("CURRENT")).unwrap();
+    let unmarked = version::check(None, "the store").unwrap_err().sentence();
+    assert_refuses(&test, node, &disk, &unmarked).await;
+    set_row(Version::CURRENT.marked(&[]));
     // A store that has only lost the file is still this build's.
     test.bring_up(node).await;
     test.nodes.stop(node).await.unwrap();
@@ -81,10 +80,10 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     let ours = format!(".v{}.", Version::CURRENT.0);
     let piece =
         files(&backups).into_keys().find(|it| it.to_str().unwrap().contains(&ours)).unwrap();
-    let old = piece.to_str().unwrap().replace(&ours, ".");
+    let old = piece.to_str().unwrap().replace(&ours, &format!(".v{EARLIER}."));
     fs::rename(&piece, &old).unwrap();
     let what = format!("a backup in {member}/");
-    assert_refuses(&test, node, &backups, &sentence(&what, Version::UNMARKED)).await;
+    assert_refuses(&test, node, &backups, &sentence(&what, EARLIER)).await;
     fs::rename(old, piece).unwrap();
     test.bring_up(node).await;
 
@@ -97,7 +96,7 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     let text = fs::read_to_string(&file).unwrap();
     let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("ledger =")));
     fs::write(file, lines.join("\n")).unwrap();
-    let refusal = sentence("the sequencer's data directory", Version::UNMARKED);
+    let refusal = version::check(None, "the sequencer's data directory").unwrap_err().sentence();
     assert_refuses(&test, "sequencer-0", &disk, &refusal).await;
 }
 
@@ -113,12 +112,15 @@ async fn both_ends_of_a_link_name_the_other_version_and_trades_go_on() {
         };
         let [authority, certificate, key] =
             [files.authority, files.certificate, files.key].map(|path| folder.join(path));
-        Tls::load_as(&TlsFiles { authority, certificate, key }, version).unwrap()
+        Tls::load_as(&TlsFiles { authority, certificate, key }, version..=version).unwrap()
     };
     let address = |node| test.cluster().node(node).unwrap().address.clone().unwrap();
-    let link = |tls: &Tls, found| sentence(&format!("the link with {}", tls.identity()), found);
+    let link = |tls: &Tls, found| {
+        let what = format!("the link with {}", tls.identity());
+        version::check_within(Version::on_links(), Some(found), what).unwrap_err().sentence()
+    };
 
-    for (caller, version) in [("bank-c", LATER), ("sequencer-2", Version::UNMARKED)] {
+    for (caller, version) in [("bank-c", LATER), ("sequencer-2", Version::OLDEST)] {
         let tls = tls_as(caller, version);
         assert!(tls.connect(&address("sequencer-0"), Identity::Sequencer(0)).await.is_err());
         let is_named =

@@ -12,7 +12,9 @@ use seal::{Directory, DirectoryKey, Era};
 use stream::Delivery;
 
 use super::{Fault, Step};
-use crate::schema::{DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, ROSTER, SEALED_DIRECTORY};
+use crate::schema::{
+    DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, SEALED_DIRECTORY, read_roster, write_roster,
+};
 
 impl Step<'_> {
     pub(super) fn on_amendment(
@@ -20,14 +22,14 @@ impl Step<'_> {
         delivery: &Delivery,
         founder: &PublicKeys,
     ) -> Result<(), Fault> {
-        let earlier = ROSTER.get(&self.db, &())?.unwrap_or_default();
+        let earlier = read_roster(&self.db)?.unwrap_or_default();
         let Some(Amended { roster, directory }) = earlier.amended(delivery, founder)? else {
             return Ok(());
         };
         if earlier.members.is_empty() || roster.edition != earlier.edition {
             ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
         }
-        ROSTER.put(&mut self.db, &(), &roster);
+        write_roster(&mut self.db, &roster);
         if roster.members.contains_key(&self.context.me()) {
             self.file_key_fate(&earlier, &roster)?;
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();

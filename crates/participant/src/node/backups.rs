@@ -15,6 +15,7 @@ use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
 use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
 use serde::{Deserialize, Serialize};
+use shell::version::Protocol;
 use shell::{Alarm, ObjectStoreConfig};
 use store::{Folder, LsmStore, Store, StoreError};
 use stream::Timestamp;
@@ -22,7 +23,7 @@ use stream::Timestamp;
 use super::merger::MAX_REST;
 use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
-use super::{Config, STORE_DIRECTORY};
+use super::{Config, STORE_DIRECTORY, store_version};
 use crate::{Context, GROWING_TABLES};
 
 /// An object store that hangs takes minutes to fail a call.
@@ -76,7 +77,9 @@ pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, Strin
 }
 
 pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
-    vault.with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
+    vault
+        .with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
+        .under(keyring.protocol())
 }
 
 /// Lets the node's last backup be restored once the `next` keys are announced, although the node may
@@ -192,6 +195,7 @@ async fn back_up(
     let mut spread = interval.mul_f64(rand::random());
     let (mut decided_through, mut recorded) = (Timestamp::ZERO, String::new());
     let seed_file = Arc::new(SeedFile { path: config.seed.clone(), last_read: Mutex::default() });
+    let mut named = Protocol::OLDEST;
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
@@ -203,6 +207,10 @@ async fn back_up(
         let Context { keyring, abandoned, .. } = serving.state.context();
         if !keeper.is_midway() {
             decided_through = reports.send()?;
+            if keyring.protocol() > named {
+                named = keyring.protocol();
+                store_version::name(&config.data_dir.join(STORE_DIRECTORY), named.version())?;
+            }
         }
         let step = async {
             if vault.is_err() {

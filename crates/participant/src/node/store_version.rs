@@ -16,61 +16,62 @@ use crate::schema::VERSION;
 
 const WHAT: &str = "the store";
 const FILE_PREFIX: &str = "format-version-";
-/// Builds from before versions kept their rows in RocksDB, which always has this file.
-const UNMARKED_FILE: &str = "CURRENT";
 
-/// Creates the store if there is none.
+/// Creates the store if there is none. A new one has the oldest version until the log raises that.
 pub fn open(directory: &Path, remote: Arc<dyn Remote>) -> Result<LsmStore, Stop> {
-    if directory.join(UNMARKED_FILE).exists() {
-        Version::UNMARKED.check(WHAT)?;
+    let named = named_versions(directory);
+    named.iter().try_for_each(|version| version.check(WHAT))?;
+    // Opening it to write would change its files. If it cannot be read, that opening says why.
+    if named.is_empty()
+        && let Ok(Some(checked)) = look_at(directory).and_then(|db| stored_version(&db))
+    {
+        checked?;
     }
-    let named = named_version(directory);
-    match named {
-        Some(version) => version.check(WHAT)?,
-        // Opening it to write would change its files. If it cannot be read, that opening says why.
-        None => {
-            if let Ok(Some(version)) = look_at(directory).and_then(|db| stored_version(&db)) {
-                version.check(WHAT)?;
-            }
-        }
-    }
-    let folder = Folder::create(directory).map_err(|it| StoreError::Unavailable(it.to_string()))?;
+    let folder = Folder::create(directory).map_err(unavailable)?;
     let store = LsmStore::open(Arc::new(folder), Limits::default(), Some(remote))?;
-    match stored_version(&store.synced())? {
-        Some(version) => version.check(WHAT)?,
-        None => store.write(&[(vec![VERSION.tag()], Some(version::marked(&[])))].into())?,
+    let stored = stored_version(&store.synced())?.transpose()?;
+    if stored.is_none() {
+        store.write(&[(vec![VERSION.tag()], Some(Version::OLDEST.mark().into()))].into())?;
     }
-    if named.is_none() {
-        let file = directory.join(format!("{FILE_PREFIX}{}", Version::CURRENT.0));
-        fs::write(file, "The name of this file gives the format of the store.\n")
-            .map_err(|error| StoreError::Unavailable(error.to_string()))?;
-    }
+    name(directory, stored.unwrap_or(Version::OLDEST))?;
     Ok(store)
+}
+
+/// Makes the file's name say `version`, which the synced rows must have.
+pub fn name(directory: &Path, version: Version) -> Result<(), StoreError> {
+    let file = |version| directory.join(format!("{FILE_PREFIX}{version}"));
+    let named = named_versions(directory);
+    if named.is_empty() {
+        let text = "The name of this file gives the format of the store.\n";
+        return fs::write(file(version), text).map_err(unavailable);
+    }
+    let mut others = named.into_iter().filter(|it| *it != version);
+    others.try_for_each(|other| fs::rename(file(other), file(version))).map_err(unavailable)
 }
 
 /// For a tool that only looks.
 pub fn open_read_only(directory: &Path) -> Result<View, StoreError> {
-    let check = |version: Option<Version>| {
-        let checked = version.map_or(Ok(()), |version| version.check(WHAT));
-        checked.map_err(|mismatch: Mismatch| StoreError::Unavailable(mismatch.to_string()))
-    };
-    check(named_version(directory))?;
+    named_versions(directory).iter().try_for_each(|it| it.check(WHAT)).map_err(unavailable)?;
     let store = look_at(directory)?;
-    check(stored_version(&store)?).map(|()| store)
+    stored_version(&store)?.transpose().map_err(unavailable)?;
+    Ok(store)
 }
 
 fn look_at(directory: &Path) -> Result<View, StoreError> {
     LsmStore::inspect(Arc::new(Folder::pinning(directory)))
 }
 
-/// If files name several versions, one that this build does not read.
-fn named_version(directory: &Path) -> Option<Version> {
-    let names = fs::read_dir(directory).ok()?.flatten().map(|file| file.file_name());
-    let versions = names.filter_map(|name| name.to_str()?.strip_prefix(FILE_PREFIX)?.parse().ok());
-    versions.map(Version).max_by_key(|version| *version != Version::CURRENT)
+fn named_versions(directory: &Path) -> Vec<Version> {
+    let names = fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.file_name());
+    let numbers = names.filter_map(|name| name.to_str()?.strip_prefix(FILE_PREFIX)?.parse().ok());
+    numbers.map(Version).collect()
 }
 
 /// `None` if the store is new.
-fn stored_version(db: &View) -> Result<Option<Version>, StoreError> {
-    Ok(db.get(&[VERSION.tag()])?.map(|row| Version::split(&row).0))
+fn stored_version(db: &View) -> Result<Option<Result<Version, Mismatch>>, StoreError> {
+    Ok(db.get(&[VERSION.tag()])?.map(|row| version::check(Version::split(&row).0, WHAT)))
+}
+
+fn unavailable(error: impl ToString) -> StoreError {
+    StoreError::Unavailable(error.to_string())
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
+use shell::version::Protocol;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::kept::Direction;
@@ -27,6 +28,7 @@ pub struct Local {
     /// Where the replica's own segments begin. It has seen all before there in the archive.
     pub(crate) boundary: Arc<Boundary>,
     pub(crate) lineage: Lineage,
+    pub(crate) protocol: Protocol,
 }
 
 /// A `serial` is that of the store's label, as the last review found it.
@@ -125,7 +127,8 @@ impl Session {
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
         let Self { guard, key, directories } = self;
-        let Local { boundary: local, lineage } = &*job.local;
+        let Local { boundary: local, lineage, protocol } = &*job.local;
+        let key = &key.writing(protocol.version());
         let under = |serial| Archive { store, guard, key, serial, directories, local, lineage };
         let found = match guard.check_against(store, local.at.0, local.at.0).await {
             Err(error) if matches!(job.task, Task::FindEnd) && WrongStore::is_older(&error) => {

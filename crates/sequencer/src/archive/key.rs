@@ -30,6 +30,8 @@ pub struct Key {
     secret: [u8; blake3::KEY_LEN],
     /// Zero for the founding's key. A later one's is drawn by chance, so two that were made apart differ.
     number: u32,
+    /// The version that it writes records in. It reads each by the record's own.
+    pub(super) version: Version,
 }
 
 /// Where a record belongs.
@@ -49,13 +51,17 @@ impl<'a> Place<'a> {
 
 impl Key {
     pub const fn new(secret: [u8; blake3::KEY_LEN]) -> Self {
-        Self { secret, number: 0 }
+        Self { secret, number: 0, version: Version::CURRENT }
     }
 
     pub fn successor(&self) -> Self {
         let mut numbers = std::iter::repeat_with(rand::random);
         let number = numbers.find(|it| ![0, self.number].contains(it)).expect("they never end");
-        Self { secret: rand::random(), number }
+        Self { number, ..Self::new(rand::random()) }
+    }
+
+    pub(super) fn writing(&self, version: Version) -> Self {
+        Self { version, ..*self }
     }
 
     pub fn number(&self) -> u32 {
@@ -78,7 +84,7 @@ impl Key {
         let mut fields = text.trim().split(':');
         let secret = fields.next().and_then(|hex| blake3::Hash::from_hex(hex).ok());
         let number = fields.nth(1).and_then(|it| it.parse().ok()).unwrap_or(0);
-        let key = secret.map(|secret| Self { secret: secret.into(), number });
+        let key = secret.map(|secret| Self { number, ..Self::new(secret.into()) });
         let why = "it is not the key of this ledger's archive, which every sequencer has";
         key.filter(|key| key.to_file(ledger) == text.trim())
             .ok_or_else(|| NodeError::bad_key_file(path, why))
@@ -90,7 +96,10 @@ impl Key {
     }
 
     pub(super) fn put_bytes(&self, buffer: &mut Vec<u8>, place: Place, value: &[u8]) {
-        checked::put(buffer, &[&Version::CURRENT.mark(), value, &self.trailer(place, value)]);
+        checked::put(
+            buffer,
+            &[&self.version.mark(), value, &self.trailer(self.version, place, value)],
+        );
     }
 
     /// `None` unless a sequencer of this ledger wrote the record for this very place.
@@ -99,24 +108,26 @@ impl Key {
         bytes: Bytes,
         place: Place,
     ) -> Result<Option<T>, Error> {
-        Ok(self.take_bytes(bytes, place)?.and_then(|value| postcard::from_bytes(&value).ok()))
+        Ok(self.take_bytes(bytes, place)?.and_then(|(_, value)| postcard::from_bytes(&value).ok()))
     }
 
     pub(super) fn take_bytes(
         &self,
         mut bytes: Bytes,
         place: Place,
-    ) -> Result<Option<Bytes>, Error> {
+    ) -> Result<Option<(Version, Bytes)>, Error> {
         let Some(record) = checked::take(&mut bytes) else { return Ok(None) };
-        let parts = version::unmarked(&record, ARCHIVE)?.split_last_chunk::<TRAILER_BYTES>();
+        let (version, rest) = version::unmarked(&record, ARCHIVE)?;
+        let parts = rest.split_last_chunk::<TRAILER_BYTES>();
         let Some((value, trailer)) = parts else { return Ok(None) };
         let [number, complement] = [0, 1].map(|at| u32::from_le_bytes(trailer.as_chunks().0[at]));
         if number == !complement && number != self.number {
             return Err(Error::OtherKey { object: place.object.clone(), number });
         }
         // A `blake3::Hash` is compared in constant time.
-        let is_authentic = blake3::Hash::from_bytes(self.trailer(place, value)) == *trailer;
-        Ok(is_authentic.then(|| record.slice_ref(value)))
+        let is_authentic =
+            blake3::Hash::from_bytes(self.trailer(version, place, value)) == *trailer;
+        Ok(is_authentic.then(|| (version, record.slice_ref(value))))
     }
 
     /// Hides the key that authenticates positions, or brings it back. That never changes, so the pad
@@ -126,9 +137,9 @@ impl Key {
         position_key.iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
     }
 
-    fn trailer(&self, place: Place, value: &[u8]) -> [u8; TRAILER_BYTES] {
+    fn trailer(&self, version: Version, place: Place, value: &[u8]) -> [u8; TRAILER_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(&self.derive("harbourline archive record"));
-        let context = (Version::CURRENT.0, place.object.as_ref(), place.section);
+        let context = (version.0, place.object.as_ref(), place.section);
         postcard::to_io(&context, &mut hasher).expect("it serialises");
         let mut trailer = *hasher.update(value).finalize().as_bytes();
         trailer[..8]

@@ -97,16 +97,23 @@ impl Object<'_> {
         is_end: bool,
     ) -> Result<Option<Bytes>, Error> {
         let bytes = Bytes::copy_from_slice(self.bytes.get(range.clone()).unwrap_or_default());
-        let value = match self.new.take_bytes(bytes.clone(), place) {
+        let taken = match self.new.take_bytes(bytes.clone(), place) {
             Err(Error::OtherKey { .. }) => self.old.take_bytes(bytes, place)?,
-            done => return done.inspect(|it| self.is_damaged |= it.is_none()),
+            done => {
+                let value = done?.map(|(_, value)| value);
+                self.is_damaged |= value.is_none();
+                return Ok(value);
+            }
         };
+        // A record keeps its version, since its value is not encoded again.
+        let (version, value) = taken.unzip();
+        let version = version.unwrap_or(Version::OLDEST);
         let value = value.and_then(|it| if is_end { self.masked_again(&it) } else { Some(it) });
         let mut record = Vec::new();
         match &value {
-            Some(value) => self.new.put_bytes(&mut record, place, value),
+            Some(value) => self.new.writing(version).put_bytes(&mut record, place, value),
             // Under the old key's number it would stop the replicas, where it should count as damage.
-            None => checked::put(&mut record, &[&Version::CURRENT.mark()]),
+            None => checked::put(&mut record, &[&version.mark()]),
         }
         self.is_damaged |= value.is_none();
         record.resize(range.len(), 0);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
+use shell::version::Protocol;
 use stream::{
     Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
 };
@@ -19,6 +20,7 @@ use crate::lineage::{self, Epoch, Lineage, Placement};
 use crate::quotas::{Charge, Quotas};
 use crate::segment::Segment;
 use crate::spare::Spare;
+use crate::upgrades;
 
 pub struct History {
     pub applied_index: u64,
@@ -85,6 +87,11 @@ impl History {
         self.head.position.offset
     }
 
+    /// The protocol at the head. A replica that has applied nothing yet keeps to the oldest.
+    pub fn protocol(&self) -> Protocol {
+        if self.applied_index == 0 { Protocol::OLDEST } else { self.policy.charter.protocol }
+    }
+
     /// Adds the entry's recipients to `addressed`.
     pub fn apply(&mut self, entry: &Entry, addressed: &mut Vec<MemberId>) -> Result<(), NodeError> {
         assert_eq!(entry.id.index, self.applied_index + 1, "entries are applied in order");
@@ -126,6 +133,7 @@ impl History {
             if class == Class::Registry {
                 let submission = record.submission();
                 self.policy.amend(&submission);
+                upgrades::check(self.policy.charter.protocol)?;
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
@@ -172,7 +180,8 @@ impl History {
 
     pub fn archive_job(&self, task: Task) -> Job {
         let lineage = Lineage::new(&self.epochs, self.head);
-        Job { local: Arc::new(Local { boundary: self.boundary().clone(), lineage }), task }
+        let (boundary, protocol) = (self.boundary().clone(), self.protocol());
+        Job { local: Arc::new(Local { boundary, lineage, protocol }), task }
     }
 
     pub fn base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {

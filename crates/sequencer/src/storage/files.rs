@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shell::NodeError;
-use shell::version::Mismatch;
+use shell::version::{Mismatch, Version};
 
 use super::Disk;
 use super::log::unusable;
@@ -72,9 +72,9 @@ impl Header {
 /// A recycled file goes on with the bytes of an older segment, and members chose most of those. The
 /// header differs from that segment's, and holds a key that no member has. So nothing there can be
 /// taken for an entry of this one.
-pub fn put_header(buffer: &mut Vec<u8>, header: &Header) -> Salt {
+pub fn put_header(buffer: &mut Vec<u8>, version: Version, header: &Header) -> Salt {
     let start = buffer.len();
-    checked::put_value(buffer, header);
+    checked::put_value(buffer, version, header);
     Salt::of_record(&buffer[start..]).expect("it has just been written")
 }
 
@@ -194,10 +194,10 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.
-pub fn put_base(buffer: &mut Vec<u8>, base: &Base) {
+pub fn put_base(buffer: &mut Vec<u8>, version: Version, base: &Base) {
     let rest = Base { registry: Vec::new(), ..base.clone() };
-    checked::put_value(buffer, &(rest, base.registry.len()));
-    base.registry.iter().for_each(|change| checked::put_value(buffer, change));
+    checked::put_value(buffer, version, &(rest, base.registry.len()));
+    base.registry.iter().for_each(|change| checked::put_value(buffer, version, change));
 }
 
 fn take_base(bytes: &mut Bytes, what: &'static str) -> Result<Option<Base>, Mismatch> {

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use shell::NodeError;
+use shell::version::{Protocol, Version};
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
@@ -27,7 +28,7 @@ use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
 use crate::spare::Excerpt;
-use crate::{Seat, checked};
+use crate::{Seat, checked, upgrades};
 
 /// The file of marks is begun afresh once it holds this many.
 const MAX_MARKS: usize = 1024;
@@ -71,6 +72,11 @@ impl Write {
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    /// See [`upgrades::newest`].
+    pub(crate) fn protocol(&self, known_changes: u64) -> Protocol {
+        upgrades::newest(self.snapshot.as_deref(), &self.entries, known_changes)
     }
 
     /// Group commit: afterwards this does the work of both, with one sync.
@@ -137,6 +143,8 @@ struct OpenSegment {
 pub struct Log<D> {
     disk: D,
     seat: Seat,
+    /// The newest that any entry has had. Files are written in its version.
+    protocol: Protocol,
     segments: VecDeque<OpenSegment>,
     /// Where the last segment begins, if the disk had no room for its file at the start.
     unbegun: Option<Checkpoint>,
@@ -211,6 +219,8 @@ impl<D: Disk> Log<D> {
             );
             return Err(NodeError::permanent("DATA_DIR_MISMATCH", message));
         }
+        let protocol = upgrades::newest(Some(&base), segments.iter().flat_map(|it| &it.entries), 0);
+        upgrades::check(protocol)?;
         // A start that had to set the whole log aside began an empty segment, which must not cut it off
         // once it has been put back.
         if segments.len() > 1 && segments[0].entries.is_empty() {
@@ -252,6 +262,7 @@ impl<D: Disk> Log<D> {
         let mut log = Self {
             disk,
             seat,
+            protocol,
             segments: VecDeque::new(),
             unbegun: None,
             free: FreeFiles::default(),
@@ -326,6 +337,11 @@ impl<D: Disk> Log<D> {
     /// When this returns `Ok`, all of `write` is durable. After an error, try the same write again,
     /// merged with later ones or not: it starts over, and trusts nothing that a failed sync covered.
     pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        // Entries that replace others may hold another change under the same count.
+        let next = self.segments.back().map(|it| it.after_index + it.ends.len() as u64);
+        let is_appended = write.entries.first().map(|it| it.id.index) == next;
+        let known_changes = if is_appended { self.registry_count } else { 0 };
+        self.protocol = self.protocol.max(write.protocol(known_changes));
         // The disk may be full, and the next attempt may then succeed in the room that this makes.
         self.try_to_write(write).inspect_err(|_| _ = self.free.remove_all(&mut self.disk))
     }
@@ -355,11 +371,11 @@ impl<D: Disk> Log<D> {
             self.disk.sync_directory()?;
         }
         if let Some(term) = write.term {
-            self.replace(TERM, |buffer| checked::put_value(buffer, &term))?;
+            self.replace(TERM, |buffer, version| checked::put_value(buffer, version, &term))?;
         }
         // Before the entry that resumes the log, so that no disk has that without these.
         if let Some(lost) = &write.lost_changes {
-            self.replace(REPLAY, |buffer| checked::put_value(buffer, lost))?;
+            self.replace(REPLAY, |buffer, version| checked::put_value(buffer, version, lost))?;
         }
         match (self.keep_overwritten(&write.overwritten), &write.snapshot) {
             (Ok(()), None) => {}
@@ -372,10 +388,12 @@ impl<D: Disk> Log<D> {
             (Err(error), _) => return Err(error),
         }
         if let Some(retirement) = &write.retirement {
-            self.replace(RETIRED, |buffer| checked::put_value(buffer, retirement))?;
+            self.replace(RETIRED, |buffer, version| {
+                checked::put_value(buffer, version, retirement)
+            })?;
         }
         if write.loss.is_some() {
-            self.replace(LOSS, |buffer| checked::put_value(buffer, &write.loss))?;
+            self.replace(LOSS, |buffer, version| checked::put_value(buffer, version, &write.loss))?;
         }
         self.allow_for(&write.entries);
         // Until a segment has closed, there is nothing to discard.
@@ -399,7 +417,9 @@ impl<D: Disk> Log<D> {
             self.disk.remove(oldest)?;
         }
         let mut buffer = Vec::new();
-        entries.iter().for_each(|entry| checked::put_value(&mut buffer, entry));
+        entries
+            .iter()
+            .for_each(|entry| checked::put_value(&mut buffer, self.protocol.version(), entry));
         replace_file(&mut self.disk, &name, &buffer)
             .inspect_err(|_| _ = self.disk.remove(DRAFT))?;
         tracing::warn!(
@@ -431,7 +451,7 @@ impl<D: Disk> Log<D> {
         match std::mem::take(&mut self.marks_left).checked_sub(1) {
             Some(left) => {
                 let mut buffer = Vec::new();
-                checked::put_value(&mut buffer, &mark);
+                checked::put_value(&mut buffer, self.protocol.version(), &mark);
                 self.disk.append(INTACT, &buffer)?;
                 if left.is_multiple_of(MARKS_PER_SYNC) {
                     self.disk.sync(INTACT)?;
@@ -439,7 +459,7 @@ impl<D: Disk> Log<D> {
                 self.marks_left = left;
             }
             None => {
-                self.replace(INTACT, |buffer| checked::put_value(buffer, &mark))?;
+                self.replace(INTACT, |buffer, version| checked::put_value(buffer, version, &mark))?;
                 self.marks_left = MAX_MARKS;
             }
         }
@@ -487,7 +507,8 @@ impl<D: Disk> Log<D> {
     fn begin_segment(&mut self, after: Checkpoint) -> io::Result<()> {
         let after_index = after.id.index;
         let (name, mut buffer) = (segment_name(after_index), Vec::new());
-        let salt = files::put_header(&mut buffer, &Header::new(self.seat, after));
+        let salt =
+            files::put_header(&mut buffer, self.protocol.version(), &Header::new(self.seat, after));
         let ends = vec![buffer.len() as u64];
         files::put_end(&mut buffer, salt);
         let recycled = self.free.take(after_index);
@@ -548,8 +569,9 @@ impl<D: Disk> Log<D> {
     /// Appends those that are new. The file is written afresh once half of it is no longer needed.
     fn write_spare(&mut self, spare: &[Excerpt]) -> io::Result<()> {
         let bytes_of = |excerpts: &[Excerpt]| excerpts.iter().map(|it| it.data.len()).sum();
+        let version = self.protocol.version();
         let put = |buffer: &mut Vec<u8>, excerpts: &[Excerpt]| {
-            excerpts.iter().for_each(|excerpt| checked::put_value(buffer, excerpt));
+            excerpts.iter().for_each(|excerpt| checked::put_value(buffer, version, excerpt));
         };
         let (needed, end): (usize, _) = (bytes_of(spare), self.spare_end.take());
         let Some(newest) = spare.last().map(|it| it.position.offset) else {
@@ -578,7 +600,11 @@ impl<D: Disk> Log<D> {
 
     fn write_start(&mut self, base: &Base) -> io::Result<()> {
         let (name, mut buffer) = (STARTS[self.unused_start], Vec::new());
-        checked::put_value(&mut buffer, &(base.checkpoint, &base.last_envelopes, &base.quotas));
+        checked::put_value(
+            &mut buffer,
+            self.protocol.version(),
+            &(base.checkpoint, &base.last_envelopes, &base.quotas),
+        );
         self.reserve.spend_on(&mut self.disk, |disk| {
             disk.remove(name)?;
             disk.append(name, &buffer)?;
@@ -590,14 +616,14 @@ impl<D: Disk> Log<D> {
     }
 
     fn replace_base(&mut self, base: &Base) -> io::Result<()> {
-        self.replace(BASE, |buffer| files::put_base(buffer, base))?;
+        self.replace(BASE, |buffer, version| files::put_base(buffer, version, base))?;
         self.base_stamp = base.checkpoint.stamp;
         Ok(())
     }
 
-    fn replace(&mut self, name: &str, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+    fn replace(&mut self, name: &str, fill: impl FnOnce(&mut Vec<u8>, Version)) -> io::Result<()> {
         let mut buffer = Vec::new();
-        fill(&mut buffer);
+        fill(&mut buffer, self.protocol.version());
         self.reserve.spend_on(&mut self.disk, |disk| replace_file(disk, name, &buffer))
     }
 }

@@ -134,7 +134,8 @@ fn a_segment_of_an_abandoned_history_that_is_put_back_hides_no_envelope() {
     lineage::extend(&mut epochs, &fork.stamp, &hidden.stamp);
     let last_envelopes = [(MemberId(4), hidden.offset())].into();
     let boundary = Boundary { at: head.offset(), last_envelopes, ..Boundary::default() }.into();
-    let local = Local { boundary, lineage: Lineage::new(&epochs, head.stamp) }.into();
+    let local =
+        Local { boundary, lineage: Lineage::new(&epochs, head.stamp), ..Local::default() }.into();
 
     let (store, session) = (InMemory::new(), Session::new(LEDGER, 0, KEY));
     block_on(Label::first(LEDGER).write(&store, "")).unwrap();
@@ -159,7 +160,7 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
     let far = crate::entry::Draft::new(stamp, world.true_time().plus(100 * stream::ONCE_WINDOW));
     let mut note = Vec::new();
     let far = far.finish(false).0.position;
-    checked::put_value(&mut note, &(far, far.offset));
+    checked::put_value(&mut note, shell::version::Version::CURRENT, &(far, far.offset));
     put(&world, &format!("heads/{:020}", 9).into(), note);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();

@@ -222,11 +222,11 @@ fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
 /// As `version` would have written it, under a good checksum.
 fn record_of(version: Version, value: &[u8]) -> Vec<u8> {
     let (mut record, mark) = (Vec::new(), version.mark());
-    checked::put(&mut record, &[if version == Version::UNMARKED { &[] } else { &mark }, value]);
+    checked::put(&mut record, &[&mark, value]);
     record
 }
 
-const OTHER_VERSIONS: [Version; 2] = [Version::UNMARKED, Version(Version::CURRENT.0 + 1)];
+const OTHER_VERSIONS: [Version; 2] = [Version(3), Version(Version::CURRENT.0 + 1)];
 
 #[test]
 fn one_file_of_another_version_is_refused_by_name_and_no_file_is_changed() {

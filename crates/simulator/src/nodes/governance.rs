@@ -190,6 +190,7 @@ fn describe(change: &Change) -> &'static str {
         Change::SetQuota { .. } => "quotas changed",
         Change::ReleaseArchive { .. } => "releases of the archive",
         Change::WaiveLegs { .. } => "waivers of legs",
+        Change::Upgrade(_) => "upgrades",
         Change::Suspend { is_suspended: false, .. } => "suspensions ended",
         Change::Suspend { subject: Subject::Member(_), .. } => "members suspended",
         Change::Suspend { subject: Subject::Party(_), .. } => "parties suspended",

@@ -287,11 +287,10 @@ impl ParticipantNode {
     fn vault(&self, env: &Environment) -> Vault {
         let member = member_of(self.node.participant);
         let with_keys = |keyring: &Keyring| {
-            self.vault.clone().with_keys(
-                &env.seed_files[&member],
-                keyring.secret(),
-                keyring.key_epoch(),
-            )
+            self.vault
+                .clone()
+                .with_keys(&env.seed_files[&member], keyring.secret(), keyring.key_epoch())
+                .under(keyring.protocol())
         };
         match &self.phase {
             Phase::Reading(reading) => with_keys(&reading.core.context().keyring),

@@ -1,7 +1,7 @@
 //! Snapshot tests of every stored and wire format, which fail if one changes within a version.
 //!
 //! The folder `vN` holds the snapshots of format version N. docs/versions.md says what to do when
-//! one differs. `HARBOURLINE_BLESS=1` writes them afresh.
+//! one differs. `HARBOURLINE_BLESS=1` writes those of the current version afresh. The others never change.
 
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
@@ -24,7 +24,11 @@ fn is_blessing() -> bool {
 }
 
 fn snapshot(name: &str) -> PathBuf {
-    let folder = format!("tests/formats/v{}", Version::CURRENT.0);
+    snapshot_of(Version::CURRENT, name)
+}
+
+fn snapshot_of(version: Version, name: &str) -> PathBuf {
+    let folder = format!("tests/formats/v{version}");
     Path::new(env!("CARGO_MANIFEST_DIR")).join(folder).join(name)
 }
 

@@ -97,7 +97,7 @@ impl Digests {
             }
         }
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
-        let vault = Vault::new(objects.clone(), me, 0, &keys(me));
+        let vault = Vault::new(objects.clone(), me, 0, &keys(me)).under(core.context().protocol());
         while block_on(writer.advance(&vault, &store)).unwrap() == Advanced::Partly {}
         // The name of a catalog holds the hash of its bytes, and so of every table's.
         for object in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {
@@ -120,12 +120,9 @@ impl Digests {
     }
 }
 
-#[test]
-fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
-    if is_blessing() {
-        write_snapshot("log.bin", encode(&record()));
-    }
-    let log: Log = decode(&fs::read(snapshot("log.bin")).expect(ADVICE)).expect(ADVICE);
+/// What this build makes of the log that was recorded under `version`.
+fn replay(version: Version) -> BTreeSet<String> {
+    let log: Log = decode(&fs::read(snapshot_of(version, "log.bin")).expect(ADVICE)).expect(ADVICE);
     let mut digests = Digests::default();
     digests.add_mediator(&log);
     NODES.into_iter().for_each(|node| digests.add_participant(&log, member(node)));
@@ -133,5 +130,29 @@ fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
     let line = |(kind, hasher): (_, &blake3::Hasher)| {
         format!("{kind}: {:.16}", hasher.finalize().to_hex())
     };
-    assert_unchanged("digests.txt", &digests.0.iter().map(line).collect());
+    digests.0.iter().map(line).collect()
+}
+
+#[test]
+fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
+    if is_blessing() {
+        write_snapshot("log.bin", encode(&record()));
+    }
+    assert_unchanged("digests.txt", &replay(Version::CURRENT));
+}
+
+/// So an old log has its old outcomes, and the old build can be put back until governance upgrades.
+#[test]
+fn the_log_of_an_earlier_version_gives_the_bytes_that_its_own_build_made() {
+    for version in (Version::OLDEST.0..Version::CURRENT.0).map(Version) {
+        let (made, blessed) =
+            (replay(version), fs::read_to_string(snapshot_of(version, "digests.txt")).unwrap());
+        // Frames belong to a link, which has a version of its own.
+        let stored = blessed.lines().filter(|line| !line.starts_with("frames"));
+        let changed = Vec::from_iter(stored.filter(|line| !made.contains(*line)));
+        assert!(
+            changed.is_empty(),
+            "put the change behind a `Feature` that {version} lacks: {changed:?}"
+        );
+    }
 }

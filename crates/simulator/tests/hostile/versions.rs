@@ -4,7 +4,7 @@ use harbourline_simulator::stage::keys;
 use mediator::Mediator;
 use participant::Fault;
 use seal::{Sealed, Unreadable};
-use shell::version::{Mismatch, Version};
+use shell::version::Version;
 use stream::{Amendment, Approval, Batch, Class, MemberId, Position};
 
 use super::*;
@@ -55,7 +55,7 @@ fn a_members_message_of_another_version_halts_nobody() {
 
 #[test]
 fn every_reader_stops_where_governance_begins_another_version() {
-    let mismatch = Mismatch { what: "the log".into(), found: LATER };
+    let mismatch = LATER.check("the log").unwrap_err();
     let (mut stage, governance) = (Stage::default(), MemberId::GOVERNANCE);
     let roster = later_roster(&stage, governance, &[governance, MemberId::MEDIATOR, member("a")]);
     stage.pause("mediator");
@@ -88,7 +88,8 @@ fn a_trade_that_another_version_sealed_is_refused_by_name() {
     let code = |bytes: &[u8]| Sealed::decode(bytes).err().map(|problem| problem.code.as_str());
     assert_eq!(code(&ours), None);
     assert_eq!(code(&[&LATER.mark(), &ours[5..]].concat()), Some("VERSION_MISMATCH"));
-    assert_eq!(code(b"\0\0\x01\x01\x04tree"), Some("VERSION_MISMATCH"), "from before versions");
+    assert_eq!(code(&Version(3).marked(&ours[5..])), Some("VERSION_MISMATCH"));
+    assert_eq!(code(&Version::CURRENT.marked(&ours[5..])), None);
     assert_eq!(code(b"\0\0\x01\x01\x04tree, and noise"), Some("INVALID_REQUEST"));
     assert_eq!(code(b"nonsense"), Some("INVALID_REQUEST"));
     assert_eq!(code(&ours[..ours.len() - 1]), Some("INVALID_REQUEST"));

@@ -34,6 +34,7 @@ Examples:
   harbourline govern suspend --instrument USD
   harbourline govern set-governors --add alice.governor bob.governor --threshold 2
   harbourline govern resume-log
+  harbourline govern upgrade
 
 Where a change takes more than one governor:
   harbourline govern set-timeout 5s --propose timeout.proposal
@@ -219,6 +220,14 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Put this build's format version in force, and name the nodes that still run an older build
+    ///
+    /// Until then the previous release can be put back. Afterwards a node with an older build stops,
+    /// and catches up once it has been replaced. Read docs/versions.md first.
+    Upgrade {
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// List the governors, and say how many must sign a change
     Governors {
         #[command(flatten)]
@@ -342,6 +351,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
             governed.change(output, |it| it.set_governors(add, remove, threshold))
         }
+        Action::Upgrade { governed } => governed.change(output, |it| Ok(it.upgrade())),
         Action::RetireSequencer { node, governed } => governed
             .order(output, async |cluster, key| {
                 cluster::retirement(cluster, key, &node, true).await

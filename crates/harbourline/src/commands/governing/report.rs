@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use cluster::{Cluster, Governance, Made, Obeyed, Resumed, Review};
+use cluster::{Cluster, Governance, Made, Obeyed, Resumed, Review, Stragglers};
 use serde_json::json;
 
 use crate::failure::Failure;
@@ -12,7 +12,7 @@ use crate::process::this_binary;
 
 /// It also starts the nodes that the change has left to be started, if they are on this machine.
 pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<ExitCode, Failure> {
-    let Made { what, offset, profiles, governors, to_start, updates, warning } = made;
+    let Made { what, offset, profiles, governors, to_start, updates, warning, stragglers } = made;
     let mut text = format!("{what}, as of offset {offset}.");
     for profile in &profiles {
         text += &format!("\nA client's profile is in {}.", profile.display());
@@ -41,7 +41,7 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
     if let Some(warning) = &warning {
         text += &format!("\nWarning: {warning}");
     }
-    let json = json!({
+    let mut json = json!({
         "offset": offset,
         "profiles": profiles,
         "governors": governors,
@@ -49,6 +49,16 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
         "to_copy": to_copy,
         "warning": warning,
     });
+    if let Some(Stragglers { behind, unanswered }) = stragglers {
+        let lists = [
+            ("These nodes run an older build, and serve nobody until it is replaced", &behind),
+            ("These nodes did not answer, and need this build when they start", &unanswered),
+        ];
+        for (words, nodes) in lists.iter().filter(|(_, nodes)| !nodes.is_empty()) {
+            text += &format!("\n{words}: {}.", nodes.join(", "));
+        }
+        (json["behind"], json["unanswered"]) = (json!(behind), json!(unanswered));
+    }
     output.print(text, json)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,51 @@
+//! The protocol version, which governance raises at one offset of the log, and the features that it gates.
+
+use serde::{Deserialize, Serialize};
+
+use super::Version;
+
+/// The format version that is in force at some offset of a ledger's log.
+///
+/// A core asks only what it [allows](Self::allows), so every build makes the same of the same log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protocol(Version);
+
+/// A rule or a stored form that the builds of some earlier format lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// A participant's store has a row for the protocol version.
+    StoredProtocol,
+}
+
+impl Feature {
+    fn since(self) -> Version {
+        match self {
+            Self::StoredProtocol => Version(5),
+        }
+    }
+}
+
+impl Protocol {
+    /// A node writes under this until it has read any of the log, since every build reads that.
+    pub const OLDEST: Self = Self(Version::OLDEST);
+
+    pub const fn of(version: Version) -> Self {
+        Self(version)
+    }
+
+    pub fn allows(self, feature: Feature) -> bool {
+        self.0 >= feature.since()
+    }
+
+    /// Whatever is stored or signed under this protocol is written in this version.
+    pub fn version(self) -> Version {
+        self.0
+    }
+}
+
+/// A new ledger begins with the newest protocol.
+impl Default for Protocol {
+    fn default() -> Self {
+        Self(Version::newest())
+    }
+}
