@@ -159,3 +159,22 @@ async fn a_late_copy_of_a_revocation_of_everything_cannot_undo_a_later_grant() {
     raw.stub().set_mandates(raw.request(request)).await.unwrap();
     assert_eq!(collect(&grantee, "granted", &[1]).await, Outcome::Committed);
 }
+
+#[tokio::test]
+async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
+    let test = market().await;
+    let grantee = test.client("bank-c").await;
+    let grant = |terms: &str| {
+        let words = format!("mandate grant bank-c {terms} --as bank-a");
+        crate::support::success(&mut crate::command_line::command(&test, &words, &[]))
+    };
+    let first = grant("EUR --total-limit 100");
+    assert_eq!(collect(&grantee, "first", &[60]).await, Outcome::Committed);
+
+    assert_eq!(grant("EUR XS0001 --total-limit 80")["expires_at"], first["expires_at"]);
+    assert_eq!(collect(&grantee, "too-much", &[21]).await, DENIED);
+    assert_eq!(collect(&grantee, "the-rest", &[20]).await, Outcome::Committed);
+
+    grant("EUR --total-limit 80 --for 1d");
+    assert_eq!(collect(&grantee, "renewed", &[80]).await, Outcome::Committed);
+}

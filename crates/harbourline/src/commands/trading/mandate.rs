@@ -1,9 +1,10 @@
 //! `harbourline mandate`: who may submit trades in which a party sends or receives.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use client::AsOf;
+use client::{AsOf, Client};
 use ledger::{
     Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Revocation, Right,
 };
@@ -12,6 +13,8 @@ use serde_json::json;
 use crate::calls::{self, Caller, render};
 use crate::failure::Failure;
 use crate::output::{Output, table};
+
+const DEFAULT_SPAN: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -57,9 +60,9 @@ struct Grant {
     /// The most of each instrument that all trades together may take from you, and the most that they may bring to you
     #[arg(long, value_parser = calls::amount, value_name = "AMOUNT")]
     total_limit: Option<Amount>,
-    /// How long it lasts
-    #[arg(long = "for", default_value = "1d", value_parser = humantime::parse_duration, value_name = "SPAN")]
-    lasts: Duration,
+    /// How long it lasts. A new expiry starts the count of a total limit at zero [default: 1d, but a total limit that replaces another keeps its expiry]
+    #[arg(long = "for", value_parser = humantime::parse_duration, value_name = "SPAN")]
+    lasts: Option<Duration>,
     /// The offset at which it expires. With that of the mandate that it replaces, what has been used stays used
     #[arg(long, conflicts_with = "lasts", value_name = "OFFSET")]
     expires_at: Option<u64>,
@@ -102,17 +105,58 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         arguments;
     let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
-        let expires_at = match expires_at {
-            Some(offset) => Offset(offset),
-            None => connection.client.now().await?.plus(lasts),
+        let (client, grantor) = (&connection.client, connection.party()?);
+        let now = client.now().await?;
+        let chosen = expires_at.map(Offset).or(lasts.map(|span| now.plus(span)));
+        let counted = match total_limit {
+            Some(_) => expiries_of_totals(client, grantor, &grantee, now).await?,
+            None => BTreeMap::new(),
         };
-        let terms =
-            MandateTerms { rights: rights.into_iter().collect(), limit, total_limit, expires_at };
-        let mandate = Mandate { grantee, instruments, terms };
-        let offset = connection.client.set_mandates(connection.party()?, &[mandate], &[]).await?;
-        let text = format!("Granted, from offset {offset} until {}.", render::date(expires_at));
-        output.print(text, json!({ "offset": offset, "expires_at": expires_at }))
+        let (mut by_expiry, mut is_refilled) = (BTreeMap::<_, Vec<_>>::new(), false);
+        for instrument in instruments {
+            let on_file = counted.get(&instrument).copied();
+            let expires_at = chosen.or(on_file).unwrap_or(now.plus(DEFAULT_SPAN));
+            is_refilled |= on_file.is_some_and(|it| it != expires_at);
+            by_expiry.entry(expires_at).or_default().push(instrument);
+        }
+        let rights = rights.into_iter().collect();
+        let mandates = Vec::from_iter(by_expiry.into_iter().map(|(expires_at, instruments)| {
+            let terms = MandateTerms { rights, limit, total_limit, expires_at };
+            Mandate { grantee: grantee.clone(), instruments, terms }
+        }));
+        let offset = client.set_mandates(grantor, &mandates, &[]).await?;
+
+        let earliest = mandates[0].terms.expires_at;
+        let text = format!(
+            "Granted, from offset {offset} until {}{}.{}",
+            render::date(earliest),
+            if mandates.len() > 1 { ", and later for some instruments" } else { "" },
+            if is_refilled {
+                "\nThe expiry is new, so the whole total can be used again."
+            } else {
+                ""
+            },
+        );
+        output.print(text, json!({ "offset": offset, "expires_at": earliest }))
     })
+}
+
+/// When each of the grantee's mandates with a total limit expires, however far the replica lags.
+async fn expiries_of_totals(
+    client: &Client,
+    grantor: &Party,
+    grantee: &Party,
+    now: Offset,
+) -> Result<BTreeMap<Instrument, Offset>, Failure> {
+    client.resume_from(now);
+    let mut expiries = BTreeMap::new();
+    for MandateStatus { mandate, .. } in client.mandates(grantor, Some(grantee)).await?.value {
+        let Mandate { instruments, terms, .. } = mandate;
+        if terms.total_limit.is_some() {
+            expiries.extend(instruments.into_iter().map(|it| (it, terms.expires_at)));
+        }
+    }
+    Ok(expiries)
 }
 
 fn revoke(arguments: Revoke, output: Output) -> Result<ExitCode, Failure> {
