@@ -9,6 +9,7 @@ mod follow_up;
 mod history;
 mod holdings;
 mod instructions;
+mod lookup;
 mod mandates;
 mod news;
 mod notices;

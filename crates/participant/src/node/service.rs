@@ -254,6 +254,13 @@ impl Ledger for Service {
         self.answer(request, history::get_receipt).await
     }
 
+    async fn list_trades_by_id(
+        &self,
+        request: Request<v1::ListTradesByIdRequest>,
+    ) -> Reply<v1::ListTradesByIdResponse> {
+        self.answer(request, history::list_trades_by_id).await
+    }
+
     async fn list_trades_in_flight(
         &self,
         request: Request<v1::ListTradesInFlightRequest>,

@@ -41,6 +41,23 @@ pub async fn get_receipt(
     shared.ask(|desk| desk.receipt(&party, &key))
 }
 
+pub async fn list_trades_by_id(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListTradesByIdRequest,
+) -> Result<v1::ListTradesByIdResponse, Problem> {
+    let (party, id) = (caller.reading(&body.party)?, body.trade_id.parse()?);
+    let read = move |desk: &Desk, _| desk.trades_by_id(&party, &id);
+    let (offset, found) = shared.read(&caller.account, ReadAt::Latest, read).await?;
+    shared.keep_retractions().await?;
+    let trades = found.into_iter().map(|(submitter, trade, instruction)| v1::FoundTrade {
+        submitter: submitter.to_string(),
+        status: v1::TradeStatus::from(trade).status,
+        state: instruction.map(v1::InstructionStatus::from).unwrap_or_default().state,
+    });
+    Ok(v1::ListTradesByIdResponse { offset: offset.0, trades: trades.collect() })
+}
+
 pub async fn list_trades_in_flight(
     shared: &Arc<Shared>,
     caller: Caller,
