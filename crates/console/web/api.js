@@ -1,6 +1,7 @@
 // The JSON API, as one token may use it. Amounts and offsets stay strings, so nothing rounds them.
 
 const PATIENCE_MS = 8000;
+const BETWEEN_BATCHES_MS = 250;
 
 /** Why a call failed: a stable code, a sentence on what to do, and whether a retry can help. */
 export class Problem extends Error {
@@ -9,6 +10,9 @@ export class Problem extends Error {
     Object.assign(this, { code, retryable });
   }
 }
+
+/** After such a problem, the call may have taken effect. */
+export const leavesItOpen = ({ code }) => ["UNAVAILABLE", "INTERNAL"].includes(code);
 
 const unreachable = () =>
   new Problem({ code: "UNAVAILABLE", message: "The node does not answer.", retryable: true });
@@ -35,7 +39,9 @@ async function* lines(url, token, body, signal) {
       rest = whole.pop();
       for (const line of whole.filter(Boolean)) {
         const value = JSON.parse(line);
-        if (value.error) throw new Problem(value.error);
+        if (typeof value.error?.retryable === "boolean") throw new Problem(value.error);
+        // Any other failure is a proxy's, and says nothing of what the node did.
+        if (!response.ok) throw unreachable();
         yield value;
       }
     }
@@ -43,6 +49,23 @@ async function* lines(url, token, body, signal) {
     throw error instanceof Problem ? error : unreachable();
   } finally {
     clearTimeout(timer);
+    watchdog.abort();
+  }
+}
+
+/**
+ * Over HTTP/1 a browser has six connections to a host for all of its tabs, and a stream would keep one
+ * to itself. So there each stream is closed after its first batch, and opened again after a pause.
+ */
+async function* batches(url, token, body, signal) {
+  const [{ nextHopProtocol }] = performance.getEntriesByType("navigation");
+  if (!nextHopProtocol.startsWith("http/1")) return yield* lines(url, token, body, signal);
+  for (let { after } = body; ; await sleep(BETWEEN_BATCHES_MS)) {
+    let batch;
+    for await (batch of lines(url, token, { ...body, after }, signal)) break;
+    if (!batch) throw unreachable();
+    after = batch.offset;
+    yield batch;
   }
 }
 
@@ -58,7 +81,7 @@ export async function request(url, token, body, signal) {
 export function connect(root, token) {
   return {
     call: (path, body = {}, signal) => request(`${root}v1/${path}`, token, body, signal),
-    follow: (path, body, signal) => lines(`${root}v1/${path}/stream`, token, body, signal),
+    follow: (path, body, signal) => batches(`${root}v1/${path}/stream`, token, body, signal),
   };
 }
 

@@ -5,6 +5,7 @@ import * as format from "./format.js";
 import { Holdings } from "./pages/holdings.js";
 import { Instruct } from "./pages/instruct.js";
 import { Instructions } from "./pages/instructions.js";
+import { Lookup } from "./pages/lookup.js";
 import { Mandates } from "./pages/mandates.js";
 import { Overview } from "./pages/overview.js";
 import { Trade } from "./pages/trade.js";
@@ -15,7 +16,12 @@ import { useEffect, useRef, useState } from "./vendor/hooks.js";
 const PAGES = [
   { path: "", title: "Overview", Page: Overview },
   { path: "holdings", title: "Holdings", Page: Holdings },
-  { path: "trades", title: "Trades", Page: Trades, Detail: Trade },
+  {
+    path: "trades",
+    title: "Trades",
+    Page: Trades,
+    Detail: (props) => html`<${props.route.length > 1 ? Trade : Lookup} ...${props} />`,
+  },
   {
     path: "instructions",
     title: "Instructions",
@@ -124,6 +130,14 @@ export function Console({ accounts, onSignOut, extras = { pages: [] } }) {
         </footer>
       </aside>
       <main ref=${main} tabindex="-1">
+        ${
+          lag.isBehind &&
+          html`
+            <p class="stale behind" role="status">
+              Not up to date. This is the ledger as of ${format.time(lag.data.offset)} UTC.
+            </p>
+          `
+        }
         <${Page}
           key="${party} ${route}"
           ...${{ ...account, history, lag, registry, extras, route: rest }}

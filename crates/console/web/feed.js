@@ -9,6 +9,8 @@ export const WINDOW_SECONDS = 120;
 export const KEPT_UPDATES = 50;
 const FIRST_PAGE_SIZE = 1000;
 const REDRAW_MS = 500;
+/** What is older than this is not shown as current. */
+export const STALE_MS = 2000;
 
 const secondOf = (offset) => Math.floor(Number(offset) / 1e6);
 
@@ -46,7 +48,7 @@ function forgetBefore(seconds, first) {
 }
 
 /** Whoever waits for `nextChange` is woken by `announce`. */
-function changes() {
+export function changes() {
   let wake, next;
   return {
     nextChange: () => (next ??= new Promise((resolve) => (wake = resolve))),
@@ -98,16 +100,23 @@ export function useHistory({ api, party }) {
 /**
  * A result whose data is how far the node is behind the log: now, and in each recent second. A node
  * that is cut off does not know how far the log has got, so the time that it stands still counts too.
+ * So does the time for which it has not answered. `isBehind` says that what it last showed is stale.
  */
 export function useLag({ api, party }) {
   const sample = async (signal, before = { seconds: new Map() }) => {
-    const { offset, lag_ms } = await api.call("offset", {}, signal);
+    const { offset, lag_ms, now: clock } = await api.call("offset", {}, signal);
     const movedAt = offset === before.offset ? before.movedAt : performance.now();
-    const lagMs = Math.max(lag_ms, Math.floor(performance.now() - movedAt));
+    const stillMs = Math.max(performance.now() - movedAt, millisecondsBetween(offset, clock));
+    const lagMs = Math.max(lag_ms, Math.floor(stillMs));
     const [now, seconds] = [secondOf(Number(offset) + lagMs * 1000), before.seconds];
     seconds.set(now, Math.max(lagMs, seconds.get(now) ?? 0));
     forgetBefore(seconds, now - WINDOW_SECONDS);
-    return { offset, movedAt, lagMs, now, seconds };
+    return { offset, movedAt, lagMs, now, seconds, sampledAt: performance.now() };
   };
-  return usePolled(sample, [party], 700);
+  let { data, problem } = usePolled(sample, [party], 700);
+  const ageMs = performance.now() - data?.sampledAt;
+  if (ageMs > STALE_MS) {
+    data = { ...data, lagMs: data.lagMs + ageMs, now: data.now + Math.floor(ageMs / 1000) };
+  }
+  return { data, problem, isBehind: data?.lagMs > STALE_MS };
 }

@@ -6,10 +6,14 @@ export const amount = (digits) => BigInt(digits).toLocaleString("en-GB");
 export const count = (number, noun) =>
   `${amount(number)} ${noun}${BigInt(number) === 1n ? "" : "s"}`;
 
+/** Beyond the latest moment that a date can show, a deadline means for ever. */
+export const isNever = (offset) => Number(offset) > 253_402_300_799e6;
+
 const iso = (offset) => new Date(Number(offset) / 1000).toISOString();
 
 /** In UTC, like every time in the console. The date is left out if it is today's. */
 export function time(offset) {
+  if (isNever(offset)) return "Never";
   const [date, clock] = iso(offset).slice(0, 19).split("T");
   return date === new Date().toISOString().slice(0, 10) ? clock : `${date} ${clock}`;
 }

@@ -1,7 +1,9 @@
 // Every node, the buttons that stop it, and what becomes of the traffic meanwhile.
 
+import { leavesItOpen } from "./api.js";
 import { Chart } from "./charts.js";
 import * as format from "./format.js";
+import { GuardedButton } from "./guard.js";
 import { Badge, Card, Failed, Heading, Loaded, Table, html, usePolled } from "./parts.js";
 import { useState } from "./vendor/hooks.js";
 
@@ -15,11 +17,7 @@ const ROLES = [
     "Participants",
     "A trade needs the nodes of its own parties and issuers, and no other.",
   ],
-  [
-    "sequencer",
-    "Sequencers",
-    "Two are enough, but one that restarts needs both others.",
-  ],
+  ["sequencer", "Sequencers", "Trades need more than half. One that restarts must catch up first."],
   ["mediator", "Mediators", "Either one is enough."],
 ];
 
@@ -28,15 +26,15 @@ function Node({ node: { name, party, state, leader, waiting_for }, act }) {
     state === "paused" ? "Resume" : "Pause",
     state === "killed" ? "Start" : "Kill",
   ];
-  const button = (action, isDisabled) => html`
-    <button
-      aria-label="${action} ${name}"
-      disabled=${isDisabled}
-      onClick=${() => act(name, action.toLowerCase())}
-    >
-      ${action}
-    </button>
-  `;
+  const button = (action, disabled) => {
+    const props = { "aria-label": `${action} ${name}`, disabled };
+    const onPress = () => act(name, action.toLowerCase());
+    return ["Pause", "Kill"].includes(action)
+      ? html`<${GuardedButton} ...${props} question="${action} ${name}?" onPress=${onPress}>
+          ${action}
+        <//>`
+      : html`<button ...${props} onClick=${onPress}>${action}</button>`;
+  };
   return html`
     <li class="node ${state}" data-node=${name}>
       <div class="name">
@@ -51,7 +49,7 @@ function Node({ node: { name, party, state, leader, waiting_for }, act }) {
   `;
 }
 
-function Rate({ outcomes }) {
+function Rate({ outcomes, isStale }) {
   const perSecond = (isCounted) => {
     const values = Array(SLOTS).fill(0);
     for (const outcome of outcomes.filter((it) => isCounted(it) && it.age_ms < SLOTS * SLOT_MS)) {
@@ -66,7 +64,7 @@ function Rate({ outcomes }) {
       kind="bars"
       least=${6}
       label=${String}
-      figure=${committed.at(-1).toFixed(1)}
+      figure=${isStale ? "–" : committed.at(-1).toFixed(1)}
       caption="commits a second"
       series=${[
         { name: "Committed", tone: "accent", values: committed },
@@ -122,7 +120,7 @@ export function Consortium({ demo }) {
   const show = (data) => html`
     <div class="roles">${ROLES.map((role) => group(data.nodes, role))}</div>
     <div class="traffic">
-      <${Rate} outcomes=${data.traffic.outcomes} />
+      <${Rate} outcomes=${data.traffic.outcomes} isStale=${!!result.problem} />
       <${Kinds} ...${data} />
     </div>
   `;
@@ -133,7 +131,12 @@ export function Consortium({ demo }) {
     />
     ${
       problem &&
-      html`<${Failed} title="That did not work" problem=${problem} />`
+      html`
+        <${Failed}
+          title=${leavesItOpen(problem) ? "Not confirmed. See the node below." : "That did not work"}
+          problem=${problem}
+        />
+      `
     }
     <${Loaded} result=${result} what="the nodes">${show}<//>
   `;

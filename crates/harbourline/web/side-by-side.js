@@ -5,31 +5,41 @@ import { Card, Hash, Heading, Leg, Loaded, html, link, usePolled } from "./parts
 
 const OFFERED_TRADES = 12;
 
-const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
-
-function Memos({ part: { memos_on_disk } }) {
+function Memos({ part: { memos_on_disk, inconclusive_memos } }) {
   const sought = memos_on_disk.filter((it) => it !== null);
-  if (!sought.length)
+  if (!sought.length && !inconclusive_memos)
     return html`<footer class="quiet">No memo is long enough to search for</footer>`;
   const found = sought.filter(Boolean).length;
   return html`
     <footer class="quiet">
-      Memos on disk: <strong class="whole">${found} of ${sought.length}</strong>
+      ${
+        sought.length > 0 &&
+        html`<p>Memos on disk: <strong class="whole">${found} of ${sought.length}</strong></p>`
+      }
+      ${
+        inconclusive_memos > 0 &&
+        html`
+          <p>
+            Cannot tell for ${format.count(inconclusive_memos, "memo")}: the same text is here${" "}
+            without its leg, as when another leg or trade has it too.
+          </p>
+        `
+      }
     </footer>
   `;
 }
 
-function Party({ part, legs }) {
+function Party({ part, places }) {
   const { party, nodes, holds } = part;
   const absent = holds.is_behind ? "Its disk has not got this far" : "Not on this disk";
-  const slot = (leg) =>
-    holds.legs.some((it) => isSame(it, leg))
-      ? html`<li class="leaf open"><${Leg} leg=${leg} /></li>`
+  const slot = (place) =>
+    holds.places.includes(place)
+      ? html`<li class="leaf open"><${Leg} leg=${holds.legs[holds.places.indexOf(place)]} /></li>`
       : html`<li class="leaf hidden quiet">${absent}</li>`;
   return html`
     <${Card} title=${party} aside=${nodes[0]}>
       <ul class="slots">
-        ${legs.map(slot)}
+        ${places.map(slot)}
       </ul>
       <${Memos} part=${part} />
     <//>
@@ -89,9 +99,9 @@ export function SideBySide({ demo, firstTrade, history, route }) {
       settled[Math.floor(Math.random() * Math.min(OFFERED_TRADES, settled.length))];
     location.hash = link("side-by-side", submitter, trade_id);
   };
-  const show = ({ legs, parts }) => html`
+  const show = ({ places, parts }) => html`
     <div class="parties">
-      ${parts.filter((it) => it.party).map((it) => html`<${Party} part=${it} legs=${legs} />`)}
+      ${parts.filter((it) => it.party).map((it) => html`<${Party} part=${it} places=${places} />`)}
     </div>
     <div class="columns blind">
       <${Mediator} part=${parts.find((it) => it.holds.leaves)} />

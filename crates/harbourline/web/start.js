@@ -11,9 +11,9 @@ import { render } from "./vendor/preact.js";
 const token = savedToken.get();
 const demo = (path, signal, body) => request(`demo/${path}`, token, body, signal);
 
-const Banner = () => html`
+const Banner = ({ nodes }) => html`
   <p class="banner">
-    <span>Ten real nodes are running on this machine, with some traffic.</span>
+    <span>This demo has ${nodes} real nodes on this machine, and some traffic.</span>
     <a href=${link("side-by-side")}>See what each holds of a trade</a>
     <a href=${link("consortium")}>Pause or kill one</a>
   </p>
@@ -23,7 +23,7 @@ const TradeActions = ({ submitter, trade_id }) => html`
   <a class="button" href=${link("side-by-side", submitter, trade_id)}>See it side by side</a>
 `;
 
-const extras = (firstTrade) => ({
+const extras = (firstTrade, nodes) => ({
   title: "Only in the demo",
   pages: [
     {
@@ -37,18 +37,19 @@ const extras = (firstTrade) => ({
       Page: () => html`<${Consortium} demo=${demo} />`,
     },
   ],
-  Banner,
+  Banner: () => html`<${Banner} nodes=${nodes} />`,
   TradeActions,
 });
 
 async function load(signal) {
-  const { accounts, first_trade } = await demo("accounts", signal);
+  const { accounts, first_trade, nodes } = await demo("accounts", signal);
   const open = ({ party, node, token }) => ({
     party,
     api: connect(`nodes/${node}/`, token),
     mayAct: true,
   });
-  return { accounts: accounts.map(open), extras: extras([first_trade.submitter, first_trade.id]) };
+  const firstTrade = [first_trade.submitter, first_trade.id];
+  return { accounts: accounts.map(open), extras: extras(firstTrade, nodes) };
 }
 
 function Start() {

@@ -1,15 +1,16 @@
 //! A read-only look at what a node's disk really holds, whoever may or may not ask for it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
-use ledger::{Contract, Offset, Party, Update};
+use ledger::{Contract, Leg, Offset, Party, Update};
 use store::lsm::View;
 use store::{Read, Row, StoreError};
 
 use crate::node::{STORE_DIRECTORY, store_version};
 use crate::pool;
-use crate::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES};
+use crate::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
 
 /// The store as of its last sync before [`inspect`] opened it. Its node may be running.
 pub struct Inspection(View);
@@ -36,6 +37,17 @@ impl Inspection {
             }
         }
         Ok(updates)
+    }
+
+    /// The legs of one of [`Self::updates`], by their places in the trade, which tell equal legs apart.
+    pub fn legs_by_place(
+        &self,
+        party: &Party,
+        update: &Update,
+    ) -> Result<BTreeMap<u8, Leg>, StoreError> {
+        let place = UpdatePlace { offset: update.offset, requested_at: update.requested_at };
+        let entry = UPDATES.get(&self.0, &(party.clone(), place))?;
+        Ok(entry.iter().flat_map(|it| it.places()).zip(update.legs.iter().cloned()).collect())
     }
 
     /// Whether some updates, and with them their memos, are gone.

@@ -92,5 +92,6 @@ export function Holdings({ api, party, registry }) {
       instruments.some((it) => it.issuer === party) &&
       html`<${Balances} ...${shared} asIssuer />`
     }
+    ${!registry.data && html`<${Loaded} result=${registry} what="what ${party} issues" />`}
   `;
 }

@@ -1,14 +1,15 @@
-// A new trade, or this party's side of one that awaits it: a form, a review, and then the send.
+// The form for a new trade, or for this party's side of one that awaits it.
 
-import { Problem, unconfirmedSends } from "../api.js";
-import * as format from "../format.js";
-import { Card, Empty, Failed, Heading, Leg, Loaded, html, link, usePolled } from "../parts.js";
-import { useEffect, useMemo, useRef, useState } from "../vendor/hooks.js";
-import { legsOf, standing } from "./instructions.js";
+import { unconfirmedSends } from "../api.js";
+import { AmountInput, CheckedInput, Options, digitsOf } from "../fields.js";
+import { GuardedButton } from "../guard.js";
+import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
+import { useMemo, useState } from "../vendor/hooks.js";
+import { awaitsParty, dueBy, legsOf, standing } from "./instructions.js";
+import { instructionOrNothing } from "./lookup.js";
+import { Legs, Review, SPANS } from "./review.js";
 
 const MAX_LEGS = 64;
-const SUBMIT_WITHIN_SECONDS = 30;
-const SPANS = { 60: "1 minute", 3600: "1 hour", 86400: "24 hours" };
 const WAYS = [
   [
     "instructions",
@@ -21,8 +22,6 @@ const WAYS = [
     "It settles now or aborts. The other sides must have given you a mandate.",
   ],
 ];
-/** Commas only between thousands, so that a decimal comma is refused rather than misread. */
-export const AMOUNT_PATTERN = "[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+";
 
 const counterparty = (leg, party) => (leg.sender === party ? leg.receiver : leg.sender);
 
@@ -48,70 +47,48 @@ function blankDraft(party) {
     secret: "",
     seconds: 3600,
     legs,
+    givenLegs: [],
+    givenSides: [],
   };
 }
 
-/** What the others have instructed, with the term that they gave. */
-function matchingDraft(instruction) {
-  if (instruction.state !== "STATE_ALLEGED") {
-    const message = "It no longer awaits an instruction. Look it up under Instructions.";
-    throw new Problem({ code: "INVALID_REQUEST", message });
-  }
-  const [{ settle_by, expires_at }] = standing(instruction);
-  const legs = legsOf(instruction);
-  const strangers = standing(instruction).filter((it) => !it.legs.length);
-  const otherSides = strangers.map((it) => it.from).join(" ");
-  const { trade_id: id, coordinator } = instruction;
+/** What is on file under an id, which the user can add to and cannot change. */
+function givenBy(instruction) {
+  const { trade_id: id, coordinator, legs, sides, state } = instruction;
+  const heard = standing(instruction);
+  const waits = (state === "STATE_ALLEGED" ? heard[0] : instruction).settle_by !== "0";
+  const due = dueBy(instruction);
   return {
     id,
-    way: "instructions",
     coordinator,
-    otherSides,
-    namesSides: standing(instruction).some((it) => it.names_sides),
-    secret: "",
-    legs,
-    term: { settle_by, expires_at },
+    givenLegs: legsOf(instruction),
+    givenSides: sides.length ? sides : heard.map((it) => it.from),
+    namesSides: !legs.length && heard.some((it) => it.names_sides),
+    term: { settle_by: waits ? due : "0", expires_at: waits ? "0" : due },
     isMatch: true,
+    isInstructed: legs.length > 0,
+    isCoordinated: !legs.length && sides.length > 0,
   };
 }
 
-function sides({ legs, otherSides }) {
-  const others = otherSides.split(/[\s,]+/).filter(Boolean);
-  return [...new Set([...legs.flatMap((leg) => [leg.sender, leg.receiver]), ...others])];
+const takesSides = (party, { way, coordinator, namesSides, isCoordinated }) =>
+  way === "instructions" && !isCoordinated && (coordinator === party || namesSides);
+
+const namesIn = (text) => text.split(/[\s,]+/).filter(Boolean);
+
+/** What is reviewed and sent. A field that the form does not show has no part in it. */
+function completed(party, draft) {
+  const typed = draft.legs.map((leg) => ({ ...leg, amount: digitsOf(leg.amount) }));
+  const legs = [...draft.givenLegs, ...typed];
+  const sides = new Set([
+    ...legs.flatMap((leg) => [leg.sender, leg.receiver]),
+    ...draft.givenSides,
+    ...(takesSides(party, draft) ? namesIn(draft.otherSides) : []),
+  ]);
+  return { ...draft, legs, sides: [...sides] };
 }
 
-/** In the log's time, and never this computer's. */
-async function termOf(api, { way, seconds }) {
-  const { now } = await api.call("offset");
-  const after = (seconds) => String(Number(now) + seconds * 1e6);
-  return way === "mandates"
-    ? { expires_at: after(SUBMIT_WITHIN_SECONDS) }
-    : { settle_by: after(seconds) };
-}
-
-const addressOf = (party, { way, coordinator, id }) =>
-  way === "mandates" ? link("trades", party, id) : link("instructions", coordinator, id);
-
-/** Every call here is safe to repeat with the same draft and term. */
-async function send(api, party, draft, term) {
-  const { id: trade_id, coordinator, legs } = draft;
-  const call = async (path, request) => {
-    const { status, problem } = await api.call(path, { trade_id, ...term, ...request });
-    if (status === "STATUS_REFUSED") throw new Problem(problem);
-  };
-  if (draft.way === "mandates") return call("submit", { submitter: party, legs, wait: true });
-  // The instruction goes last, because it alone binds the party: a refusal then leaves it unbound.
-  if (coordinator === party) await call("coordinate", { coordinator, sides: sides(draft) });
-  const named = draft.namesSides ? { sides: sides(draft), sides_secret: draft.secret } : {};
-  if (legs.length) await call("instruct", { party, coordinator, legs, ...named });
-}
-
-export const Options = ({ names }) => html`
-  <option value="">Choose…</option>
-  ${names.map((name) => html`<option key=${name}>${name}</option>`)}
-`;
-
-function LegFields({ number, leg, party, registry, onChange, onRemove }) {
+function LegFields({ number, legCount, leg, party, registry, onChange, onRemove }) {
   const [other, isDelivery] = [counterparty(leg, party), leg.sender === party];
   const on = (change) => (event) => onChange({ ...leg, ...change(event.target.value) });
   const names = (things) => things.map((it) => it.name);
@@ -131,14 +108,9 @@ function LegFields({ number, leg, party, registry, onChange, onRemove }) {
       </label>
       <label>
         Amount
-        <input
+        <${AmountInput}
           name="amount"
-          inputmode="numeric"
           required
-          pattern=${AMOUNT_PATTERN}
-          maxlength="25"
-          autocomplete="off"
-          title="A whole number of the instrument's smallest unit"
           value=${leg.amount}
           onInput=${on((amount) => ({ amount }))}
         />
@@ -174,28 +146,32 @@ function LegFields({ number, leg, party, registry, onChange, onRemove }) {
           onInput=${on((memo) => ({ memo }))}
         />
       </label>
-      <button
-        type="button"
+      <${GuardedButton}
+        key=${legCount}
         aria-label="Remove leg ${number}"
-        disabled=${!onRemove}
-        onClick=${onRemove}
+        question="Remove leg ${number}?"
+        disabled=${legCount === 1}
+        onPress=${onRemove}
       >
         Remove
-      </button>
+      <//>
     </fieldset>
   `;
 }
 
 function Form({ party, registry, draft, onChange, onDone }) {
-  const { legs, way, isMatch } = draft;
-  const field = (name) => ({
+  const { legs, givenLegs, way, isMatch } = draft;
+  const field = (name, on = "onInput") => ({
     name,
     value: draft[name],
-    onInput: (event) => onChange({ ...draft, [name]: event.target.value }),
+    [on]: (event) => onChange({ [name]: event.target.value }),
   });
-  const setLegs = (legs) => onChange({ ...draft, legs });
+  const setLegs = (legs) => onChange({ legs });
   const add = () =>
     setLegs([...legs, blankLeg(party, legs.length ? counterparty(legs[0], party) : "", true)]);
+  const legCount = givenLegs.length + legs.length;
+  const parties = registry.parties.map((it) => it.name);
+  const stranger = namesIn(draft.otherSides).find((name) => !parties.includes(name));
   const choice = ([value, title, text]) => html`
     <label class="choice boxed">
       <input type="radio" ...${field("way")} value=${value} checked=${way === value} />
@@ -208,17 +184,25 @@ function Form({ party, registry, draft, onChange, onDone }) {
   return html`
     <form onSubmit=${(event) => (event.preventDefault(), onDone())}>
       <${Card} title="Legs of ${party}" aside="In each instrument's smallest unit">
+        ${
+          givenLegs.length > 0 &&
+          html`<div class="tree"><${Legs} party=${party} legs=${givenLegs} /></div>`
+        }
         ${legs.map(
           (leg, index) => html`
             <${LegFields}
-              ...${{ leg, party, registry, number: index + 1 }}
+              ...${{ leg, party, registry, legCount, number: givenLegs.length + index + 1 }}
               onChange=${(changed) => setLegs(legs.with(index, changed))}
-              onRemove=${legs.length > 1 ? () => setLegs(legs.toSpliced(index, 1)) : undefined}
+              onRemove=${() => setLegs(legs.toSpliced(index, 1))}
             />
           `,
         )}
         <footer>
-          <button type="button" disabled=${legs.length >= MAX_LEGS} onClick=${add}>
+          <button
+            type="button"
+            disabled=${legCount >= MAX_LEGS || draft.isInstructed}
+            onClick=${add}
+          >
             Add a leg
           </button>
         </footer>
@@ -243,8 +227,8 @@ function Form({ party, registry, draft, onChange, onDone }) {
             html`
               <label>
                 Coordinator
-                <select ...${field("coordinator")} required disabled=${isMatch}>
-                  <${Options} names=${registry.parties.map((it) => it.name)} />
+                <select ...${field("coordinator", "onChange")} required disabled=${isMatch}>
+                  <${Options} names=${parties} />
                 </select>
               </label>
               ${
@@ -252,7 +236,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
                 html`
                   <label>
                     Settle within
-                    <select ...${field("seconds")}>
+                    <select ...${field("seconds", "onChange")}>
                       ${Object.entries(SPANS).map(
                         ([value, name]) => html`<option value=${value}>${name}</option>`,
                       )}
@@ -261,11 +245,14 @@ function Form({ party, registry, draft, onChange, onDone }) {
                 `
               }
               ${
-                (draft.coordinator === party || draft.namesSides) &&
+                takesSides(party, draft) &&
                 html`
                   <label>
                     Sides of other legs, if any
-                    <input ...${field("otherSides")} autocomplete="off" />
+                    <${CheckedInput}
+                      ...${field("otherSides")}
+                      fault=${stranger && `The registry has no party named ${stranger}.`}
+                    />
                   </label>
                 `
               }
@@ -310,18 +297,6 @@ function Form({ party, registry, draft, onChange, onDone }) {
   `;
 }
 
-/** After these, a send may have gone out. */
-const LEAVE_IT_OPEN = ["UNAVAILABLE", "INTERNAL"];
-/** These say that nothing under an id can settle. Any other problem speaks only for the send that it answers. */
-const ABOUT_EVERY_SEND = ["CANCELLED", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"];
-
-function titleOf(problem, id, sends) {
-  if (problem.retryable) return "Not confirmed. Sending it again cannot settle it twice.";
-  return [...sends.all().values()].includes(id)
-    ? `Not confirmed. An earlier send may have gone out, so look up ${id} before you take a new id.`
-    : "Not accepted";
-}
-
 /** Above the form, since a user who has lost sight of a send may otherwise make it again under a new id. */
 function Unconfirmed({ sends }) {
   const [shown, setShown] = useState(sends.all);
@@ -329,7 +304,14 @@ function Unconfirmed({ sends }) {
   const row = ([address, id]) => html`
     <li class="actions">
       <a href=${address}>${id}</a>
-      <button aria-label="Forget ${id}" onClick=${() => forget(address)}>Forget</button>
+      <${GuardedButton}
+        aria-label="Forget ${id}"
+        question="Forget that ${id} may have gone out?"
+        subject=${address}
+        onPress=${() => forget(address)}
+      >
+        Forget
+      <//>
     </li>
   `;
   if (!shown.size) return null;
@@ -343,118 +325,62 @@ function Unconfirmed({ sends }) {
   `;
 }
 
-function Review({ api, party, draft, sends, onBack }) {
-  const [{ isSending, problem }, setState] = useState({});
-  // Fixed at the first send, so that a retry is the same trade.
-  const term = useRef(draft.term);
-  const top = useRef();
-  useEffect(() => top.current.focus(), []);
-  const confirm = async () => {
-    setState({ isSending: true });
-    const address = addressOf(party, draft);
-    const wasInDoubt = sends.all().has(address);
-    try {
-      term.current ??= await termOf(api, draft);
-      // Before it goes out, as this page may be gone by the time of the answer.
-      sends.add(address, draft.id);
-      await send(api, party, draft, term.current);
-      // A user who has been signed out meanwhile does not see this answer.
-      if (top.current?.isConnected) sends.forget(address);
-      location.hash = address;
-    } catch (problem) {
-      const isInDoubt = wasInDoubt || LEAVE_IT_OPEN.includes(problem.code);
-      if (!isInDoubt || ABOUT_EVERY_SEND.includes(problem.code)) sends.forget(address);
-      setState({ problem });
-    }
-  };
-  const due = draft.term && Object.values(draft.term).find((it) => it !== "0");
-  const terms =
-    draft.way === "mandates"
-      ? `${party} submits it now, under mandates. It cannot be cancelled.`
-      : `${draft.coordinator} coordinates${draft.coordinator === party ? ` ${format.list(sides(draft))}` : ""}. ` +
-        `It is to settle ${due ? `by ${format.exactTime(due)}` : `within ${SPANS[draft.seconds]}`}, ` +
-        "and can be cancelled until it is in flight.";
-  return html`
-    <div class="review" ref=${top} tabindex="-1">
-      <${Card} title="Review trade ${draft.id}">
-        <div class="tree">
-          <ul class="plain">
-            ${draft.legs.map(
-              (leg) => html`
-                <li>
-                  <div class="leaf open">
-                    <h3>${leg.sender === party ? "Deliver" : "Receive"}</h3>
-                    <${Leg} leg=${leg} />
-                  </div>
-                </li>
-              `,
-            )}
-          </ul>
-          <p>${terms}</p>
-          ${
-            draft.way === "instructions" &&
-            draft.namesSides &&
-            html`<p>It settles only if its sides are exactly ${format.list(sides(draft))}.</p>`
-          }
-        </div>
-      <//>
-      ${
-        problem &&
-        html`
-          <${Failed}
-            problem=${problem}
-            title=${titleOf(problem, draft.id, sends)}
-          />
-        `
-      }
-      <div class="actions">
-        <button class="primary" disabled=${isSending} onClick=${confirm}>
-          ${isSending ? "Sending…" : problem ? "Send again" : "Confirm and send"}
-        </button>
-        <button disabled=${isSending} onClick=${onBack}>Edit</button>
-      </div>
-    </div>
-  `;
-}
-
-function Editor({ api, party, registry, first }) {
-  const [draft, setDraft] = useState(first);
+/** `given` follows what the others instruct, for as long as the page is open. */
+function Editor({ api, party, registry, given }) {
+  const [edited, setEdited] = useState(() => ({ ...blankDraft(party), ...(given && { legs: [] }) }));
+  const draft = { ...edited, ...given };
+  // The legs that the user has typed for a counterparty stand in for any that it alleges later.
+  const [toldBy] = useState(draft.givenLegs.map((leg) => counterparty(leg, party)));
+  const typedFor = edited.legs.map((leg) => counterparty(leg, party));
+  draft.givenLegs = draft.givenLegs.filter((leg) => {
+    const other = counterparty(leg, party);
+    return toldBy.includes(other) || !typedFor.includes(other);
+  });
   const sends = unconfirmedSends(party);
   // An allegement does not say which sides were named, so the user has to fill those in first.
-  const [isInReview, setInReview] = useState(first.isMatch && !first.namesSides);
+  const [isInReview, setInReview] = useState(draft.isMatch && !draft.namesSides);
   if (!isInReview) {
     return html`
       <${Unconfirmed} sends=${sends} />
       <${Form}
         ...${{ party, registry, draft }}
-        onChange=${setDraft}
+        onChange=${(fields) => setEdited((latest) => ({ ...latest, ...fields }))}
         onDone=${() => setInReview(true)}
       />
     `;
   }
-  const legs = draft.legs.map((leg) => ({ ...leg, amount: leg.amount.replaceAll(",", "") }));
   return html`
     <${Review}
       ...${{ api, party, sends }}
-      draft=${{ ...draft, legs }}
+      draft=${completed(party, draft)}
       onBack=${() => setInReview(false)}
     />
   `;
 }
 
 export function Instruct({ api, party, mayAct, route: [coordinator, trade_id] }) {
-  const load = async (signal, known) =>
-    known ?? {
-      registry: await api.call("registry", {}, signal),
-      first: trade_id
-        ? matchingDraft(await api.call("instruction", { party, coordinator, trade_id }, signal))
-        : blankDraft(party),
-    };
+  const load = async (signal, known) => {
+    const registry = known?.registry ?? (await api.call("registry", {}, signal));
+    if (!trade_id) return { registry };
+    const instruction = await instructionOrNothing(api, party, coordinator, trade_id, signal);
+    if (instruction && awaitsParty(instruction)) return { registry, given: givenBy(instruction) };
+    return { registry, given: known?.given && { ...known.given, isClosed: true } };
+  };
   const result = usePolled(load, [party]);
+  const { registry, given } = result.data ?? {};
   // The frame is redrawn twice a second, which lists of thousands of instruments can do without.
   const editor = useMemo(
-    () => html`<${Editor} ...${{ api, party, ...result.data }} />`,
-    [result.data],
+    () =>
+      trade_id && !given
+        ? html`
+            <div class="card">
+              <${Empty} title="Nothing awaits ${party} under this id">
+                <a href=${link("instructions", coordinator, trade_id)}>Look it up</a>
+              <//>
+            </div>
+          `
+        : html`<${Editor} ...${{ api, party, registry, given }} />`,
+    [registry, JSON.stringify(given)],
   );
   return html`
     <${Heading}

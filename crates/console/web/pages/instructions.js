@@ -1,3 +1,4 @@
+import { unconfirmedSends } from "../api.js";
 import * as format from "../format.js";
 import {
   Card,
@@ -21,13 +22,28 @@ export const standing = ({ allegements }) => allegements.filter((it) => !it.with
 /** The party's own legs or, until it has instructed, those that the others say it has. */
 export const legsOf = (it) => (it.legs.length ? it.legs : standing(it).flatMap(({ legs }) => legs));
 
-/** Its settle-by time or its expiry, if it has either. */
+/** The earliest settle-by time or expiry of the party and of those that it depends on, if there is one. */
 export function dueBy(instruction) {
-  const terms = [instruction, ...standing(instruction)].flatMap((it) => [
-    it.settle_by,
-    it.expires_at,
-  ]);
-  return terms.find((offset) => offset !== "0");
+  const { legs, sides, state } = instruction;
+  const named = [...sides, ...legs.flatMap((leg) => [leg.sender, leg.receiver])];
+  const others = standing(instruction).filter(
+    (it) => state === "STATE_ALLEGED" || named.includes(it.from),
+  );
+  const terms = [instruction, ...others].flatMap((it) => [it.settle_by, it.expires_at]);
+  return terms.filter((offset) => offset !== "0").sort((a, b) => a - b)[0];
+}
+
+/**
+ * Whether the party has yet to give its legs or, as the coordinator, its sides. An instruction that
+ * names the sides looks the same without its coordination, so an unconfirmed send counts as well.
+ */
+export function awaitsParty(instruction) {
+  const { party, coordinator, trade_id, state, legs, sides } = instruction;
+  if (state === "STATE_ALLEGED") return true;
+  if (party !== coordinator || !isOpen(instruction)) return false;
+  if (!legs.length) return sides.includes(party);
+  const address = link("instructions", coordinator, trade_id);
+  return !sides.length || unconfirmedSends(party).all().has(address);
 }
 
 export function obstacles(instruction) {
@@ -35,13 +51,18 @@ export function obstacles(instruction) {
   return instruction.waiting_for.map((it) => it.text).join(", and for ");
 }
 
-export const Match = ({ instruction: { state, coordinator, trade_id } }) =>
-  state === "STATE_ALLEGED" &&
-  html`<a class="button" href=${link("instruct", coordinator, trade_id)}>Review and match</a>`;
+export function Match({ instruction }) {
+  const { state, coordinator, trade_id } = instruction;
+  const words = state === "STATE_ALLEGED" ? "Review and match" : "Review and complete";
+  return (
+    awaitsParty(instruction) &&
+    html`<a class="button" href=${link("instruct", coordinator, trade_id)}>${words}</a>`
+  );
+}
 
 function Listing({ party, mayAct, instructions }) {
   const waitingFor = (row) =>
-    mayAct && row.state === "STATE_ALLEGED"
+    mayAct && awaitsParty(row)
       ? html`<${Match} instruction=${row} />`
       : row.problem
         ? format.words(row.problem.code)

@@ -1,10 +1,13 @@
 // What the party has let others do in its name, how much of that is used, and a form to change it.
 
 import { Problem } from "../api.js";
+import { changes } from "../feed.js";
+import { AmountInput, Options, digitsOf } from "../fields.js";
 import * as format from "../format.js";
-import { Card, Empty, Failed, Heading, Loaded, Table, html, usePolled } from "../parts.js";
-import { useRef, useState } from "../vendor/hooks.js";
-import { AMOUNT_PATTERN, Options } from "./instruct.js";
+import { GuardedButton } from "../guard.js";
+import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
+import { SendProblem, useSend } from "../sending.js";
+import { useMemo, useRef, useState } from "../vendor/hooks.js";
 
 const SHOWN_ROWS = 200;
 const SHOWN_INSTRUMENTS = 8;
@@ -17,54 +20,44 @@ const RIGHTS = {
   RIGHT_ISSUE: "It can create what you issue.",
   RIGHT_REDEEM: "It can destroy your holding.",
 };
-/** The latest moment that a date can show. */
-const LAST_OFFSET = 253_402_300_799e6;
+/** In place of a span: until the mandate that is being amended expires. */
+const SAME_EXPIRY = "same";
 
-/** `change(make)` sends what `make` returns, given a way to turn seconds from now into an offset. */
-function useChange(api, party) {
-  const [state, setState] = useState({});
+const after = (now, seconds) => String(Number(now) + seconds * 1e6);
+
+/** `change(make)` sends what `make` returns, given the log's time. It takes effect at most once. */
+function useChange(api, party, onChanged) {
+  const sending = useSend(api, "set-mandates", ["EXPIRED"]);
   const change = async (make) => {
-    setState({ isSending: true });
-    try {
+    const answer = await sending.send(async () => {
       const { now } = await api.call("offset");
-      const after = (seconds) => String(Number(now) + seconds * 1e6);
-      const expires_at = after(CHANGE_WITHIN_SECONDS);
-      await api.call("set-mandates", { grantor: party, expires_at, ...make(after) });
-      setState({});
-      return true;
-    } catch (problem) {
-      setState({ problem });
-    }
+      const expires_at = after(now, CHANGE_WITHIN_SECONDS);
+      return { grantor: party, change_id: crypto.randomUUID(), expires_at, ...(await make(now)) };
+    });
+    onChanged();
+    return answer;
   };
-  return { ...state, change };
+  return { sending, change };
 }
 
-const Refusal = ({ problem }) =>
-  problem &&
-  html`
-    <${Failed}
-      problem=${problem}
-      title=${problem.retryable ? `Not confirmed. Check the list in ${CHANGE_WITHIN_SECONDS} s.` : "Not accepted"}
-    />
-  `;
-
-function Granted({ api, party, mayAct }) {
-  const load = (signal) => api.call("mandates", { grantor: party }, signal);
-  const result = usePolled(load, [party], EVERY_MS);
-  const { isSending, problem, change } = useChange(api, party);
+function Granted({ api, party, mayAct, result, onChanged }) {
+  const { sending, change } = useChange(api, party, onChanged);
   const instruments = ({ instruments: all }) =>
     all.slice(0, SHOWN_INSTRUMENTS).join(" ") +
     (all.length > SHOWN_INSTRUMENTS ? ` and ${all.length - SHOWN_INSTRUMENTS} more` : "");
   const used = (direction) => (row) =>
     row.used ? `${format.amount(row.used[direction])} of ${format.amount(row.total_limit)}` : "No limit";
-  const revoke = ({ grantee, instruments }) => html`
-    <button
-      aria-label="Revoke ${instruments[0]} from ${grantee}"
-      disabled=${!mayAct || isSending}
-      onClick=${() => change(() => ({ revoke: [{ grantee, instruments }] }))}
+  const revoke = (row) => html`
+    <${GuardedButton}
+      aria-label="Revoke ${row.instruments[0]} from ${row.grantee}"
+      question="Revoke ${instruments(row)} from ${row.grantee}?"
+      subject=${row.instruments}
+      disabled=${!mayAct || sending.isSending}
+      onPress=${() =>
+        change(() => ({ revoke: [{ grantee: row.grantee, instruments: row.instruments }] }))}
     >
       Revoke
-    </button>
+    <//>
   `;
   const columns = [
     { title: "Grantee", cell: (row) => html`<strong>${row.grantee}</strong>` },
@@ -73,10 +66,7 @@ function Granted({ api, party, mayAct }) {
     { title: "Each trade", kind: "number", cell: (row) => format.amount(row.limit) },
     { title: "Sent", kind: "number", cell: used("sent") },
     { title: "Received", kind: "number", cell: used("received") },
-    {
-      title: "Expires",
-      cell: (row) => (Number(row.expires_at) > LAST_OFFSET ? "Never" : format.time(row.expires_at)),
-    },
+    { title: "Expires", cell: (row) => format.time(row.expires_at) },
     { title: "Change", cell: revoke },
   ];
   const show = ({ mandates }) =>
@@ -104,85 +94,157 @@ function Granted({ api, party, mayAct }) {
       aside=${result.data && `As of ${format.time(result.data.offset)}`}
     >
       <${Loaded} result=${result} what="mandates">${show}<//>
-      <${Refusal} problem=${problem} />
+      <${SendProblem} sending=${sending} refused="Not revoked" />
     <//>
   `;
 }
 
-function Grant({ api, party, registry }) {
-  const { isSending, problem, change } = useChange(api, party);
+const mandateFor = (mandates, { grantee, instrument }) =>
+  mandates.find((it) => it.grantee === grantee && it.instruments.includes(instrument));
+
+/** What the form holds until the user changes it: the terms of the mandate on file, if there is one. */
+const fieldsOf = (mandate) => ({
+  rights: mandate?.rights ?? [],
+  limit: mandate ? format.amount(mandate.limit) : "",
+  total_limit: mandate?.used ? format.amount(mandate.total_limit) : "",
+  seconds: mandate ? SAME_EXPIRY : Object.keys(SPANS)[0],
+  expires_at: mandate?.expires_at,
+});
+
+/** In words, if these fields would let the grantee move again what a total limit has counted. */
+function refill(mandate, { total_limit, seconds }) {
+  if (!mandate?.used) return undefined;
+  if (!total_limit) return `This removes the total limit of ${format.amount(mandate.total_limit)}.`;
+  if (seconds === SAME_EXPIRY) return undefined;
+  return `A new expiry starts the count at zero, so ${mandate.grantee} can move the whole total again.`;
+}
+
+function Grant({ api, party, registry, mandates, onChanged }) {
+  const { sending, change } = useChange(api, party, onChanged);
   const form = useRef();
+  const [edits, setEdits] = useState({});
+  const onFile = mandateFor(mandates, edits);
+  const fields = { grantee: "", instrument: "", ...fieldsOf(onFile), ...edits };
+  if (!onFile && fields.seconds === SAME_EXPIRY) fields.seconds = fieldsOf().seconds;
+  const { grantee, instrument, rights, seconds } = fields;
+
+  const request = async (now) => {
+    // To the API, naming no rights stands for two of them.
+    if (!rights.length)
+      throw new Problem({ code: "INVALID_REQUEST", message: "Choose at least one right." });
+    const latest = await api.call("mandates", { grantor: party, grantee, min_offset: now });
+    const terms = (mandate) => JSON.stringify(fieldsOf(mandate));
+    if (terms(mandateFor(latest.mandates, fields)) !== terms(onFile)) {
+      const message = "This mandate has changed meanwhile. Check the form, and grant it again.";
+      throw new Problem({ code: "INVALID_REQUEST", message });
+    }
+    const mandate = {
+      grantee,
+      instruments: [instrument],
+      rights,
+      limit: digitsOf(fields.limit),
+      total_limit: digitsOf(fields.total_limit) || "0",
+      expires_at: seconds === SAME_EXPIRY ? fields.expires_at : after(now, seconds),
+    };
+    return { grant: [mandate] };
+  };
   const grant = async (event) => {
     event.preventDefault();
-    const fields = new FormData(form.current);
-    const amount = (name) => fields.get(name).replaceAll(",", "") || "0";
-    const mandate = (after) => ({
-      grantee: fields.get("grantee"),
-      instruments: [fields.get("instrument")],
-      rights: fields.getAll("rights"),
-      limit: amount("limit"),
-      total_limit: amount("total_limit"),
-      expires_at: after(fields.get("seconds")),
-    });
-    const request = (after) => {
-      // To the API, naming no rights stands for two of them.
-      if (!fields.has("rights"))
-        throw new Problem({ code: "INVALID_REQUEST", message: "Choose at least one right." });
-      return { grant: [mandate(after)] };
-    };
-    if (await change(request)) form.current?.reset();
+    if (await change(request)) setEdits((latest) => (latest === edits ? {} : latest));
   };
-  const names = (things) => things.map((it) => it.name).filter((name) => name !== party);
+
+  const edit = (name, value) => setEdits((latest) => ({ ...latest, [name]: value }));
+  const field = (name, on = "onInput") => ({
+    name,
+    value: fields[name],
+    [on]: (event) => edit(name, event.target.value),
+  });
   const choice = ([right, text]) => html`
     <label class="choice boxed">
-      <input type="checkbox" name="rights" value=${right} />
+      <input
+        type="checkbox"
+        name="rights"
+        value=${right}
+        checked=${rights.includes(right)}
+        onChange=${() => edit("rights", new FormData(form.current).getAll("rights"))}
+      />
       <span>
         <strong>${format.words(right)}</strong>
         <span class="quiet">${text}</span>
       </span>
     </label>
   `;
+  const grantees = registry.parties.map((it) => it.name).filter((name) => name !== party);
+  const spans = [...(onFile ? [[SAME_EXPIRY, "Keep its expiry"]] : []), ...Object.entries(SPANS)];
+  const warning = refill(onFile, fields);
   return html`
     <form ref=${form} onSubmit=${grant}>
-      <${Card} title="New mandate" aside="It replaces any for this grantee and instrument">
+      <${Card}
+        title=${onFile ? "Amend a mandate" : "New mandate"}
+        aside=${
+          onFile
+            ? "What you do not change stays as it is"
+            : "To amend one, choose its grantee and instrument"
+        }
+      >
         <fieldset class="fields" aria-label="Rights">${Object.entries(RIGHTS).map(choice)}</fieldset>
         <div class="fields">
           <label>
             Grantee
-            <select name="grantee" required><${Options} names=${names(registry.parties)} /></select>
+            <select ...${field("grantee", "onChange")} required>
+              <${Options} names=${grantees} />
+            </select>
           </label>
           <label>
             Instrument
-            <select name="instrument" required>
+            <select ...${field("instrument", "onChange")} required>
               <${Options} names=${registry.instruments.map((it) => it.name)} />
             </select>
           </label>
           <label>
             Limit for each trade
-            <input name="limit" inputmode="numeric" required pattern=${AMOUNT_PATTERN} />
+            <${AmountInput} ...${field("limit")} required />
           </label>
           <label>
             Total limit, if any
-            <input name="total_limit" inputmode="numeric" pattern=${AMOUNT_PATTERN} />
+            <${AmountInput} ...${field("total_limit")} />
           </label>
           <label>
             Lasts
-            <select name="seconds">
-              ${Object.entries(SPANS).map(
-                ([value, name]) => html`<option value=${value}>${name}</option>`,
+            <select ...${field("seconds", "onChange")}>
+              ${spans.map(
+                ([value, name]) => html`<option key=${value} value=${value}>${name}</option>`,
               )}
             </select>
           </label>
         </div>
-        <${Refusal} problem=${problem} />
+        ${warning && html`<p class="caution" role="status">${warning}</p>`}
+        <${SendProblem} sending=${sending} refused="Not accepted" />
       <//>
-      <button class="primary" disabled=${isSending}>${isSending ? "Sending…" : "Grant"}</button>
+      <${GuardedButton}
+        type="submit"
+        class="primary"
+        alwaysAsks=${!!warning}
+        question="Grant ${instrument} to ${grantee}? ${warning ?? ""}"
+        disabled=${sending.isSending}
+        onPress=${() => form.current.requestSubmit()}
+      >
+        ${sending.isSending ? "Sending…" : "Grant"}
+      <//>
     </form>
   `;
 }
 
-export const Mandates = ({ api, party, mayAct, registry }) => html`
-  <${Heading} title="Mandates" note="Limits are for each instrument, in its smallest unit." />
-  <${Granted} ...${{ api, party, mayAct }} />
-  ${mayAct && registry.data && html`<${Grant} ...${{ api, party }} registry=${registry.data} />`}
-`;
+export function Mandates({ api, party, mayAct, registry }) {
+  const { nextChange, announce: onChanged } = useMemo(changes, []);
+  const load = (signal) => api.call("mandates", { grantor: party }, signal);
+  const result = usePolled(load, [party], EVERY_MS, nextChange);
+  const form = (registry) => html`
+    <${Grant} ...${{ api, party, registry, onChanged }} mandates=${result.data.mandates} />
+  `;
+  return html`
+    <${Heading} title="Mandates" note="Limits are for each instrument, in its smallest unit." />
+    <${Granted} ...${{ api, party, mayAct, result, onChanged }} />
+    ${mayAct && result.data && html`<${Loaded} result=${registry} what="the form">${form}<//>`}
+  `;
+}

@@ -1,5 +1,5 @@
 import { Chart } from "../charts.js";
-import { WINDOW_SECONDS } from "../feed.js";
+import { STALE_MS, WINDOW_SECONDS } from "../feed.js";
 import * as format from "../format.js";
 import { Card, Heading, Loaded, html, link } from "../parts.js";
 import { Open } from "./instructions.js";
@@ -31,8 +31,10 @@ function wait(seconds, quantile) {
 }
 
 function Charts({ history, lag: { data: lag, problem } }) {
-  const window = slots(history);
-  const recent = window.slice(-10 / SLOT_SECONDS).flat();
+  // The charts end at the present even if the history does not, and have no figure for it then.
+  const isStale = lag?.now - history.now > STALE_MS / 1000;
+  const window = slots({ seconds: history.seconds, now: isStale ? lag.now : history.now });
+  const recent = isStale ? [] : window.slice(-10 / SLOT_SECONDS).flat();
   const median = wait(recent, 0.5);
   const lags = slots(lag ?? { seconds: new Map(), now: 0 }).map((it) =>
     it.length ? Math.max(...it) : undefined,
@@ -44,7 +46,7 @@ function Charts({ history, lag: { data: lag, problem } }) {
         kind="bars"
         least=${2}
         label=${format.amount}
-        figure=${(rate(recent, "committed") ?? 0).toFixed(1)}
+        figure=${rate(recent, "committed")?.toFixed(1) ?? "–"}
         caption="commits a second"
         series=${[
           { name: "Committed", tone: "accent", values: window.map((it) => rate(it, "committed")) },

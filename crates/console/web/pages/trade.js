@@ -1,10 +1,9 @@
 // One trade: where it is, whom it is waiting for, and what this party can see of it.
 
 import * as format from "../format.js";
+import { GuardedButton } from "../guard.js";
 import {
   Card,
-  Empty,
-  Failed,
   Heading,
   Leg,
   Loaded,
@@ -14,8 +13,9 @@ import {
   useFollowed,
   usePolled,
 } from "../parts.js";
-import { useState } from "../vendor/hooks.js";
+import { SendProblem, useSend } from "../sending.js";
 import { Match, dueBy, isOpen, legsOf, obstacles, standing } from "./instructions.js";
+import { Namesakes, instructionOrNothing } from "./lookup.js";
 import { OwnLegs, Tree } from "./tree.js";
 
 export function waitingFor({ queued_behind, confirmers }) {
@@ -38,18 +38,11 @@ async function load({ api, party, submitter, id, isInstruction }, signal, known)
     api.call("trade", { party, submitter, trade_id: id, min_offset }, signal);
   const trade = isInstruction ? NO_TRADE : await getTrade("0");
   if (trade.update && !known?.instruction) return { trade };
-  try {
-    const instruction = await api.call(
-      "instruction",
-      { party, coordinator: submitter, trade_id: id },
-      signal,
-    );
-    const hasTrade = instruction.attempts.length > 0;
-    return { instruction, trade: hasTrade ? await getTrade(instruction.offset) : NO_TRADE };
-  } catch (problem) {
-    if (problem.code === "UNKNOWN_INSTRUCTION") return { trade };
-    throw problem;
-  }
+  const instruction = await instructionOrNothing(api, party, submitter, id, signal);
+  // An issuer has the trade that an instruction led to, and no instruction.
+  if (!instruction) return { trade: isInstruction ? await getTrade("0") : trade };
+  const hasTrade = instruction.attempts.length > 0;
+  return { instruction, trade: hasTrade ? await getTrade(instruction.offset) : NO_TRADE };
 }
 
 /** What has happened, oldest first, and then what has yet to. */
@@ -96,7 +89,8 @@ function events({ instruction, trade: { update, in_flight, problem } }) {
   }
   past.sort((a, b) => a.at - b.at);
 
-  const until = (deadline, what) => deadline && `${what} at ${format.exactTime(deadline)}.`;
+  const until = (deadline, what) =>
+    deadline && !format.isNever(deadline) && `${what} at ${format.exactTime(deadline)}.`;
   if (in_flight) {
     return [
       ...past,
@@ -231,51 +225,30 @@ function Details({ api, party, instruction, trade }) {
   `;
 }
 
-/** It takes two presses, as it cannot be undone. */
-function Cancel({ api, instruction: { party, coordinator, trade_id, offset }, onProblem }) {
-  const [stage, setStage] = useState("offered");
-  const cancel = () => {
-    setStage("sent");
-    const request = { party, coordinator, trade_id, min_offset: offset };
-    api.call("cancel-instruction", request).then(
-      () => onProblem(),
-      (problem) => (onProblem(problem), setStage("offered")),
-    );
-  };
-  const isOffered = stage === "offered";
-  return html`
-    <button
-      class=${!isOffered && "danger"}
-      disabled=${stage === "sent"}
-      onClick=${isOffered ? () => setStage("asked") : cancel}
-    >
-      ${isOffered ? "Cancel instruction" : "Yes, cancel it for good"}
-    </button>
-    ${
-      stage === "asked" &&
-      html`<button onClick=${() => setStage("offered")}>Keep it</button>`
-    }
-  `;
-}
+const Cancel = ({ instruction: { party, coordinator, trade_id, offset }, sending }) => html`
+  <${GuardedButton}
+    alwaysAsks
+    question="Cancel instruction ${trade_id} of ${coordinator}? Its id cannot be used again."
+    answers=${["Yes, cancel it for good", "Keep it"]}
+    disabled=${sending.isSending}
+    onPress=${() => sending.send(() => ({ party, coordinator, trade_id, min_offset: offset }))}
+  >
+    Cancel instruction
+  <//>
+`;
 
-export function Trade({ api, party, mayAct, history, extras, isInstruction, route }) {
+export function Trade({ api, party, mayAct, history, lag, extras, isInstruction, route }) {
   const [submitter, id] = route;
   const reload = (signal, known) => load({ api, party, submitter, id, isInstruction }, signal, known);
   // A trade under mandates has nothing pushed until it is decided, so its page keeps asking.
   const result = isInstruction ? useFollowed(reload, [party], history) : usePolled(reload, [party]);
-  const [problem, setProblem] = useState();
+  const cancelling = useSend(api, "cancel-instruction", ["TOO_LATE"]);
   const { instruction, trade } = result.data ?? {};
   const status = instruction?.state ?? trade?.status;
   const mayCancel = mayAct && instruction && isOpen(instruction) && status !== "STATE_ALLEGED";
   const show = (data) =>
     status === NO_TRADE.status
-      ? html`
-          <div class="card">
-            <${Empty} title="${party} has no such trade">
-              It does not concern ${party}, or it has not been sequenced. This page keeps looking.
-            <//>
-          </div>
-        `
+      ? html`<${Namesakes} ...${{ api, party, lag, id }} />`
       : html`<${Details} ...${{ api, party, ...data }} />`;
   return html`
     <${Heading}
@@ -293,7 +266,7 @@ export function Trade({ api, party, mayAct, history, extras, isInstruction, rout
       }
       ${
         mayCancel &&
-        html`<${Cancel} api=${api} instruction=${instruction} onProblem=${setProblem} />`
+        html`<${Cancel} instruction=${instruction} sending=${cancelling} />`
       }
       ${
         trade?.update &&
@@ -302,8 +275,8 @@ export function Trade({ api, party, mayAct, history, extras, isInstruction, rout
       }
     <//>
     ${
-      problem &&
-      html`<${Failed} title="Not cancelled" problem=${problem} />`
+      status !== "STATE_CANCELLED" &&
+      html`<${SendProblem} sending=${cancelling} refused="Not cancelled" />`
     }
     <${Loaded} result=${result} what="the trade">${show}<//>
   `;

@@ -19,6 +19,8 @@ import { useState } from "../vendor/hooks.js";
 import { waitingFor } from "./trade.js";
 
 const SLOW_US = 100_000;
+/** A node lists no more trades in flight than this. */
+const MOST_IN_FLIGHT = 50;
 
 const tradeKey = (it) => `${it.submitter} ${it.trade_id}`;
 
@@ -50,7 +52,13 @@ export function InFlight({ api, party }) {
       { title: "Waiting for", cell: (row) => waitingFor(row.in_flight) },
       { title: "So far", kind: "number", cell: waited },
     ];
-    return html`<${Table} columns=${columns} rows=${trades} rowKey=${tradeKey} />`;
+    return html`
+      <${Table} columns=${columns} rows=${trades} rowKey=${tradeKey} />
+      ${
+        trades.length === MOST_IN_FLIGHT &&
+        html`<footer class="quiet">The oldest ${MOST_IN_FLIGHT}. There may be more.</footer>`
+      }
+    `;
   };
   // Most trades are decided between two looks. Showing those would only make the page jump.
   const slow = result.data && {
@@ -71,7 +79,9 @@ export function Outcomes({ party, updates }) {
   const [held, hold] = useState();
   if (!updates.length) {
     return html`
-      <${Empty} title="No trades yet">Each trade of ${party} appears here as it is decided.<//>
+      <${Empty} title="No recent trades">
+        Each trade of ${party} appears here as it is decided, for as long as its node keeps history.
+      <//>
     `;
   }
   const outcome = ({ status, problem }) => html`
@@ -110,20 +120,14 @@ export function Outcomes({ party, updates }) {
   `;
 }
 
-function Find({ party, registry }) {
+function Find() {
   const open = (event) => {
     event.preventDefault();
-    const { submitter, trade } = event.target.elements;
-    location.hash = link("trades", submitter.value, trade.value.trim());
+    location.hash = link("trades", event.target.elements.trade.value.trim());
   };
-  const option = ({ name }) => html`<option key=${name} value=${name}>by ${name}</option>`;
-  const others = (registry.data?.parties ?? []).filter((it) => it.name !== party);
   return html`
     <form class="actions" role="search" onSubmit=${open}>
       <input name="trade" aria-label="Trade id" placeholder="Trade id" required />
-      <select name="submitter" aria-label="Submitted by">
-        ${[{ name: party }, ...others].map(option)}
-      </select>
       <button>Find</button>
     </form>
   `;
@@ -150,7 +154,7 @@ function Decided({ api, party, history }) {
       aside=${
         page
           ? html`<button onClick=${() => setPast({})}>Back to live</button>`
-          : "Live, newest first"
+          : "Newest first"
       }
     >
       <${Loaded} result=${page ? { data: page } : history} what="trades">
@@ -173,7 +177,7 @@ function Decided({ api, party, history }) {
 export function Trades(props) {
   return html`
     <${Heading} title="Trades" note="Only the legs that concern ${props.party}.">
-      <${Find} ...${props} />
+      <${Find} />
     <//>
     <${InFlight} ...${props} />
     <${Decided} ...${props} />

@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use fantoccini::actions::{InputSource, MOUSE_BUTTON_LEFT, MouseActions, PointerAction};
+use fantoccini::elements::Element;
+use fantoccini::key::Key;
 use fantoccini::{Client, ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use nix::sys::signal::{Signal, killpg};
@@ -115,14 +118,68 @@ impl Browser {
         }
     }
 
-    /// Clicks the link, button or choice with these words, once there is one.
-    pub async fn press(&self, words: &str) {
+    /// Waits until this expression is true.
+    pub async fn until(&self, condition: &str) {
+        let script = format!("return !!({condition})");
+        eventually(condition, async || (self.run(&script).await == true).then_some(())).await;
+    }
+
+    /// The link, button or choice with these words, if there is one that is enabled.
+    async fn control(&self, words: &str) -> Option<Element> {
         let path = format!(
             "//*[self::a or self::button or self::strong[ancestor::label]][not(@disabled)]\
              [normalize-space()='{words}' or @aria-label='{words}']"
         );
-        let click = async || self.client.find(Locator::XPath(&path)).await.ok()?.click().await.ok();
+        self.client.find(Locator::XPath(&path)).await.ok()
+    }
+
+    /// Brings the pointer to the control with these words, once there is one, and clicks it. If the
+    /// control moves away or is disabled just then, it tries again, as a person would.
+    pub async fn press(&self, words: &str) {
+        let watch = "window.isPressAwaited = true;
+            arguments[0].addEventListener('click', ({ x, y }) => {
+                Object.assign(window, { isPressAwaited: false, pressedAt: [x, y] });
+            }, { once: true })";
+        let click = async || {
+            let control = self.control(words).await?;
+            self.use_mouse([PointerAction::MoveTo {
+                duration: Some(Duration::ZERO),
+                x: 0.0,
+                y: 0.0,
+            }])
+            .await;
+            self.client.execute(watch, vec![json!(control)]).await.ok()?;
+            control.click().await.ok()?;
+            (self.run("return !window.isPressAwaited").await == true).then_some(())
+        };
         eventually(&format!("\"{words}\" can be pressed"), click).await;
+    }
+
+    /// Waits until the button with these words is enabled just where the last press was, and clicks there.
+    pub async fn click_again_on(&self, words: &str) {
+        self.until(&format!(
+            "[document.elementFromPoint(...pressedAt)]
+                .some((it) => !it.disabled && (it.ariaLabel ?? it.innerText) === '{words}')"
+        ))
+        .await;
+        self.click_again().await;
+    }
+
+    /// Clicks where the last press was, whatever is there by now.
+    pub async fn click_again(&self) {
+        let (x, y) = serde_json::from_value(self.run("return pressedAt").await).unwrap();
+        let (duration, button) = (Some(Duration::ZERO), MOUSE_BUTTON_LEFT);
+        self.use_mouse([
+            PointerAction::MoveTo { duration, x, y },
+            PointerAction::Down { button },
+            PointerAction::Up { button },
+        ])
+        .await;
+    }
+
+    async fn use_mouse(&self, actions: impl IntoIterator<Item = PointerAction>) {
+        let mouse = actions.into_iter().fold(MouseActions::new("mouse".into()), MouseActions::then);
+        self.client.perform_actions(mouse).await.unwrap();
     }
 
     /// Types into the field with this selector. In a list, that chooses.
@@ -132,8 +189,10 @@ impl Browser {
         if field.tag_name().await.unwrap() == "select" {
             return field.select_by_label(text).await.unwrap();
         }
-        field.clear().await.unwrap();
-        field.send_keys(text).await.unwrap();
+        // The driver's own way to clear a field fires no `input` event, unlike any of a user's.
+        let select = "arguments[0].focus(); arguments[0].select()";
+        self.client.execute(select, vec![json!(field)]).await.unwrap();
+        field.send_keys(&format!("{}{text}", Key::Backspace)).await.unwrap();
     }
 
     pub async fn downloaded(&self, name: &str) -> PathBuf {

@@ -26,7 +26,7 @@ impl Caller {
         self.post(&format!("/v1/{what}"), json!({ "party": party })).await.1
     }
 
-    async fn post(&self, path: &str, body: Value) -> (StatusCode, Value) {
+    pub async fn post(&self, path: &str, body: Value) -> (StatusCode, Value) {
         let request = self.https.post(format!("{}{path}", self.root)).body(body.to_string());
         send(request.bearer_auth(&self.token)).await
     }

@@ -7,6 +7,11 @@
 mod support;
 
 mod browser;
+mod clicks;
 mod demo;
 mod doors;
+mod entering;
+mod exploring;
+mod mandates;
 mod participant;
+mod truthfulness;

@@ -24,14 +24,18 @@ async fn sign_in(browser: &Browser, token: &str) {
     browser.fill("[name=token]", &format!("{token}{}", Key::Enter)).await;
 }
 
-async fn signed_in(test: &TestCluster, party: &str) -> Browser {
+pub async fn signed_in(test: &TestCluster, party: &str) -> Browser {
     let browser = at_node_of(test, party).await;
     sign_in(&browser, &test.profile(party).token).await;
     browser.sees("h1", &["Overview"]).await;
     browser
 }
 
-async fn fill_leg(browser: &Browser, number: usize, [amount, instrument, other, memo]: [&str; 4]) {
+pub async fn fill_leg(
+    browser: &Browser,
+    number: usize,
+    [amount, instrument, other, memo]: [&str; 4],
+) {
     let fields = [("amount", amount), ("instrument", instrument), ("counterparty", other)];
     for (name, value) in fields.into_iter().chain([("memo", memo)]) {
         browser.fill(&format!(".leg-fields:nth-of-type({number}) [name={name}]"), value).await;
@@ -78,7 +82,7 @@ async fn a_wrong_token_is_refused_and_a_right_one_shows_its_own_party_alone() {
 async fn it_says_when_there_is_nothing_when_it_is_loading_and_when_the_node_fails() {
     let test = TestCluster::start().await;
     let browser = signed_in(&test, "bank-a").await;
-    browser.sees("Latest outcomes", &["No trades yet"]).await;
+    browser.sees("Latest outcomes", &["No recent trades"]).await;
     browser.press("Holdings").await;
     browser.sees("Held by bank-a", &["No holdings"]).await;
     browser.press("Instructions").await;
@@ -302,9 +306,8 @@ async fn another_trade_under_its_id_does_not_settle_a_send_that_was_not_confirme
     }
     browser.press("Matching instructions").await;
     browser.fill("[name=coordinator]", "bank-c").await;
-    // Unlike a user, the driver chooses without this event.
-    browser.run("document.forms[0].coordinator.dispatchEvent(new Event('input'))").await;
     browser.press("Review").await;
+    browser.press("It will not settle twice").await;
     browser.press("Confirm and send").await;
     browser.sees("Timeline", &["Waiting"]).await;
 
@@ -321,16 +324,16 @@ async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page
     fund(test.cluster(), "bank-a", "EUR", 100).await;
     trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
     let browser = signed_in(&test, "bank-a").await;
-    let pay = async |id| {
+    let pay = async |id, amount| {
         browser.press("Remove leg 2").await;
-        fill_leg(&browser, 1, ["10", "EUR", "bank-c", ""]).await;
+        fill_leg(&browser, 1, [amount, "EUR", "bank-c", ""]).await;
         browser.press("Under mandates").await;
         browser.fill("[name=id]", id).await;
         browser.press("Review").await;
         browser.press("Confirm and send").await;
     };
     browser.press("New trade").await;
-    pay("answered").await;
+    pay("answered", "10").await;
     browser.sees("Timeline", &["Committed"]).await;
     // The next answer is lost, and from then on the token is no good.
     let faults = "const real = fetch;
@@ -344,7 +347,7 @@ async fn the_id_of_a_send_that_was_not_confirmed_outlasts_its_token_and_the_page
         }";
     browser.run(faults).await;
     browser.press("New trade").await;
-    pay("unanswered").await;
+    pay("unanswered", "11").await;
     browser.sees(".welcome [role=alert]", &["UNAUTHENTICATED"]).await;
 
     browser.client.refresh().await.unwrap();

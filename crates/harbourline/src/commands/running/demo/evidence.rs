@@ -3,7 +3,7 @@
 //! An API could hide what its node knows, so nothing here asks one. It reads the nodes' disks, and
 //! uses the mediator's key as a curious mediator would.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
 use commit::BlindTree;
-use ledger::{Leg, Offset, TradeKey, Update};
+use ledger::{Leg, Offset, TradeKey};
 use memchr::memmem;
 use sequencer::Sequenced;
 use serde_json::{Value, json};
@@ -27,8 +27,8 @@ const SHORTEST_SOUGHT_MEMO_BYTES: usize = 8;
 const CIPHERTEXT_SAMPLE_BYTES: usize = 8;
 
 pub struct Evidence {
-    /// The whole trade, put together from all the disks.
-    pub legs: Vec<Leg>,
+    /// The whole trade, put together from all the disks. Two legs may be equal, so each goes by its place.
+    pub legs: BTreeMap<u8, Leg>,
     pub parts: Vec<Part>,
 }
 
@@ -38,13 +38,35 @@ pub struct Part {
     pub party: Option<&'static str>,
     pub nodes: Vec<String>,
     pub holds: Holds,
-    /// For each leg, whether its memo is anywhere on those nodes' disks, if it is long enough to tell.
-    pub memos: Vec<Option<bool>>,
+    /// What a search of those nodes' disks says of each leg's memo.
+    pub memos: Vec<MemoSearch>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MemoSearch {
+    /// The memo is too short to tell.
+    NotSought,
+    /// Its text is nowhere on the disks.
+    Absent,
+    /// The disks hold it with its leg.
+    Found,
+    /// Its text is on the disks, but not in their record of this leg. A search cannot tell whether
+    /// that is a leak, or another leg's memo or a name that reads the same.
+    Inconclusive,
+}
+
+/// What one participant's store has of the trade.
+struct Stored {
+    /// When the trade was requested and when it was decided, if the store has its outcome.
+    offsets: Option<(Offset, Offset)>,
+    legs: BTreeMap<u8, Leg>,
+    /// How far into the log the store reaches.
+    reach: Offset,
 }
 
 pub enum Holds {
     Legs {
-        legs: Vec<Leg>,
+        legs: BTreeMap<u8, Leg>,
         /// A disk that has not reached the trade's outcome proves nothing by lacking its legs.
         is_behind: bool,
     },
@@ -63,7 +85,9 @@ impl Part {
         let Self { party, nodes, holds, memos, .. } = self;
         let holds = match holds {
             Holds::Legs { legs, is_behind } => {
-                json!({ "legs": Value::from_iter(legs.iter().map(leg_json)), "is_behind": is_behind })
+                let places = Vec::from_iter(legs.keys());
+                let legs = Value::from_iter(legs.values().map(leg_json));
+                json!({ "legs": legs, "places": places, "is_behind": is_behind })
             }
             Holds::BlindTree(leaves) => {
                 let leaf =
@@ -75,25 +99,35 @@ impl Part {
                 json!({ "sender": sender, "recipients": recipients, "samples": samples, "bytes": bytes })
             }
         };
-        json!({ "party": party, "nodes": nodes, "holds": holds, "memos_on_disk": memos })
+        let on_disk = memos.iter().map(|memo| match memo {
+            MemoSearch::Found => Some(true),
+            MemoSearch::Absent => Some(false),
+            MemoSearch::NotSought | MemoSearch::Inconclusive => None,
+        });
+        json!({
+            "party": party,
+            "nodes": nodes,
+            "holds": holds,
+            "memos_on_disk": Vec::from_iter(on_disk),
+            "inconclusive_memos": memos.iter().filter(|it| **it == MemoSearch::Inconclusive).count(),
+        })
     }
 }
 
 /// Asks no process, so it works as well on nodes that are paused or dead.
 pub fn gather(cluster: &Cluster, key: &TradeKey) -> Result<Evidence, Failure> {
-    let stores = CAST.iter().map(|(.., node)| updates_in_store(&cluster.data_dir(node), key));
+    let stores = CAST.iter().map(|(.., node)| read_store(&cluster.data_dir(node), key));
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
-    let Some(decided) = stores.iter().find_map(|(updates, _)| updates.first()) else {
+    let Some((requested_at, decided_at)) = stores.iter().find_map(|it| it.offsets) else {
         let message = "No participant's disk holds an outcome of that trade yet. Give it a second.";
         return Err(Failure::new("INSPECTION_FAILED", message).retryable(true));
     };
-    let request = request_in_log(cluster, decided.requested_at)?;
+    let request = request_in_log(cluster, requested_at)?;
 
-    let (mut holders, mut whole) = (Vec::new(), BTreeSet::new());
-    for ((name, party, node), (updates, reach)) in CAST.into_iter().zip(&stores) {
-        let legs = Vec::from_iter(updates.iter().flat_map(|update| &update.legs).cloned());
-        whole.extend(legs.iter().cloned());
-        let holds = Holds::Legs { legs, is_behind: *reach < decided.offset };
+    let (mut holders, mut legs) = (Vec::new(), BTreeMap::new());
+    for ((name, party, node), stored) in CAST.into_iter().zip(stores) {
+        legs.extend(stored.legs.clone());
+        let holds = Holds::Legs { legs: stored.legs, is_behind: stored.reach < decided_at };
         holders.push((name, Some(party), vec![cluster.node(node)?], holds));
     }
     let mediators: Vec<_> = cluster.nodes_with(Role::Mediator).collect();
@@ -114,9 +148,8 @@ pub fn gather(cluster: &Cluster, key: &TradeKey) -> Result<Evidence, Failure> {
     };
     holders.push(("sequencer", None, cluster.nodes_with(Role::Sequencer).collect(), ciphertext));
 
-    let legs = Vec::from_iter(whole);
     let parts = holders.into_iter().map(|(name, party, nodes, holds)| {
-        let memos = find_memos(cluster, &nodes, &legs)?;
+        let memos = find_memos(cluster, &nodes, &legs, &holds)?;
         let nodes = nodes.iter().map(|node| node.name.clone()).collect();
         Ok(Part { name, party, nodes, holds, memos })
     });
@@ -143,12 +176,17 @@ pub async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Resu
     }
 }
 
-/// With how far the store reaches.
-fn updates_in_store(data_dir: &Path, key: &TradeKey) -> Result<(Vec<Update>, Offset), Failure> {
+fn read_store(data_dir: &Path, key: &TradeKey) -> Result<Stored, Failure> {
     let store = participant::inspect(data_dir).map_err(unreadable)?;
-    let history = store.updates().map_err(unreadable)?.into_iter().map(|(_, update)| update);
-    let of_trade = history.filter(|it| it.submitter == key.submitter && it.trade_id == key.id);
-    Ok((of_trade.collect(), store.offset().map_err(unreadable)?))
+    let reach = store.offset().map_err(unreadable)?;
+    let mut stored = Stored { offsets: None, legs: BTreeMap::new(), reach };
+    for (party, update) in store.updates().map_err(unreadable)? {
+        if update.submitter == key.submitter && update.trade_id == key.id {
+            stored.offsets = Some((update.requested_at, update.offset));
+            stored.legs.extend(store.legs_by_place(&party, &update).map_err(unreadable)?);
+        }
+    }
+    Ok(stored)
 }
 
 /// A majority has synced it, but any one replica may not have yet.
@@ -193,9 +231,10 @@ fn name_of(cluster: &Cluster, member: MemberId) -> String {
 fn find_memos(
     cluster: &Cluster,
     nodes: &[&Node],
-    legs: &[Leg],
-) -> Result<Vec<Option<bool>>, Failure> {
-    let memos = Vec::from_iter(legs.iter().map(|leg| leg.memo.as_str().as_bytes()));
+    legs: &BTreeMap<u8, Leg>,
+    holds: &Holds,
+) -> Result<Vec<MemoSearch>, Failure> {
+    let memos = Vec::from_iter(legs.values().map(|leg| leg.memo.as_str().as_bytes()));
     let is_sought = |memo: &&[u8]| memo.len() >= SHORTEST_SOUGHT_MEMO_BYTES;
     let mut found = Vec::from_iter(memos.iter().map(|memo| is_sought(memo).then_some(false)));
     let mut search = |bytes: &[u8]| {
@@ -212,7 +251,14 @@ fn find_memos(
                 .map_err(unreadable)?;
         }
     }
-    Ok(found)
+    let is_held = |place| matches!(holds, Holds::Legs { legs, .. } if legs.contains_key(place));
+    let results = legs.keys().zip(found).map(|(place, found)| match found {
+        None => MemoSearch::NotSought,
+        Some(false) => MemoSearch::Absent,
+        Some(true) if is_held(place) => MemoSearch::Found,
+        Some(true) => MemoSearch::Inconclusive,
+    });
+    Ok(results.collect())
 }
 
 fn for_each_file(path: &Path, visit: &mut impl FnMut(&[u8])) -> io::Result<()> {

@@ -109,7 +109,8 @@ async fn accounts(State(powers): State<Arc<Powers>>) -> Response {
         Ok(json!({ "party": party, "node": node, "token": token }))
     });
     let accounts = accounts.collect::<Result<Value, Failure>>();
-    answer(accounts.map(|it| json!({ "accounts": it, "first_trade": powers.first_trade.get() })))
+    let (first_trade, nodes) = (powers.first_trade.get(), powers.nodes.cluster().nodes.len());
+    answer(accounts.map(|it| json!({ "accounts": it, "first_trade": first_trade, "nodes": nodes })))
 }
 
 async fn consortium(State(powers): State<Arc<Powers>>) -> Response {
@@ -128,8 +129,9 @@ async fn evidence(State(powers): State<Arc<Powers>>, Path(key): Path<TradeKey>) 
     };
     answer(gathered.map(|evidence| {
         let parts = evidence.parts.iter().map(|part| part.json(exact));
-        let legs = evidence.legs.iter().map(exact);
-        json!({ "legs": Value::from_iter(legs), "parts": Value::from_iter(parts) })
+        let legs = Value::from_iter(evidence.legs.values().map(exact));
+        let places = Vec::from_iter(evidence.legs.keys());
+        json!({ "legs": legs, "places": places, "parts": Value::from_iter(parts) })
     }))
 }
 

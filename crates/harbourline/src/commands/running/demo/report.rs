@@ -7,7 +7,7 @@ use comfy_table::{Cell, Color, Table, presets};
 use ledger::Leg;
 use serde_json::{Value, json};
 
-use super::evidence::{Evidence, Holds, Part};
+use super::evidence::{Evidence, Holds, MemoSearch, Part};
 use super::story::{BOND, BUYER, CASH, CASH_ISSUER, OUTSIDER, REGISTRAR, SELLER, Settled};
 use crate::calls::render::leg_json;
 use crate::cluster_dir::DEFAULT_DIR;
@@ -59,9 +59,10 @@ fn holdings(evidence: &Evidence) -> Table {
             None => format!("{part}\n{} replicas", nodes.len()),
         };
         let memos = memos.iter().map(|found| match found {
-            Some(true) => Cell::new("on disk").fg(Color::Green),
-            Some(false) => Cell::new("absent").fg(Color::DarkGrey),
-            None => Cell::new("not sought"),
+            MemoSearch::Found => Cell::new("on disk").fg(Color::Green),
+            MemoSearch::Absent => Cell::new("absent").fg(Color::DarkGrey),
+            MemoSearch::NotSought => Cell::new("not sought"),
+            MemoSearch::Inconclusive => Cell::new("text without its leg"),
         });
         table.add_row([Cell::new(who), Cell::new(holds_text(holds))].into_iter().chain(memos));
     }
@@ -71,7 +72,7 @@ fn holdings(evidence: &Evidence) -> Table {
 fn holds_text(holds: &Holds) -> String {
     let lines: Vec<_> = match holds {
         Holds::Legs { legs, .. } if legs.is_empty() => vec!["nothing".to_owned()],
-        Holds::Legs { legs, .. } => legs.iter().map(leg_text).collect(),
+        Holds::Legs { legs, .. } => legs.values().map(leg_text).collect(),
         Holds::BlindTree(leaves) => leaves
             .iter()
             .map(|(hash, confirmers)| format!("hash {hash:.8}…, needs {}", confirmers.join(" ")))

@@ -1,0 +1,52 @@
+// Changes that are safe to repeat. A lost answer is no failure, so they are sent until one comes.
+
+import { leavesItOpen, sleep } from "./api.js";
+import { Failed, html } from "./parts.js";
+import { useEffect, useMemo, useState } from "./vendor/hooks.js";
+
+/** @import { Api, Problem } from "./types.js" */
+/** @typedef {{isSending?: boolean, isInDoubt?: boolean, problem?: Problem}} Sending */
+
+const REPEAT_AFTER_MS = 1000;
+
+/**
+ * `send(prepare)` sends the request that `prepare` makes, and resolves to the answer if it succeeds.
+ *
+ * @param {Api} api
+ * @param {string} path
+ * @param {string[]} conclusiveCodes These say that no copy of the request has taken effect, or will.
+ * @returns {Sending & {send: (prepare: () => object | Promise<object>) => Promise<any>}}
+ */
+export function useSend(api, path, conclusiveCodes) {
+  const [state, setState] = useState({});
+  const page = useMemo(() => new AbortController(), []);
+  useEffect(() => () => page.abort(), []);
+
+  /** @param {() => object | Promise<object>} prepare */
+  const send = async (prepare) => {
+    setState({ isSending: true });
+    for (let request, isInDoubt = false; !page.signal.aborted; await sleep(REPEAT_AFTER_MS)) {
+      try {
+        request ??= await prepare();
+        const answer = await api.call(path, request);
+        setState({});
+        return answer;
+      } catch (error) {
+        const problem = /** @type {Problem} */ (error);
+        isInDoubt ||= request !== undefined && leavesItOpen(problem);
+        isInDoubt &&= !conclusiveCodes.includes(problem.code);
+        const isSending = isInDoubt && problem.retryable;
+        setState({ isSending, isInDoubt, problem });
+        if (!isSending) return undefined;
+      }
+    }
+  };
+  return { ...state, send };
+}
+
+/** @param {{sending: Sending, refused: string}} props `refused` is the title if nothing took effect. */
+export function SendProblem({ sending: { isSending, isInDoubt, problem }, refused }) {
+  const next = isSending ? "This page keeps asking." : "Check before you go on.";
+  const title = isInDoubt ? `Not confirmed. It may have taken effect. ${next}` : refused;
+  return problem && html`<${Failed} title=${title} problem=${problem} />`;
+}

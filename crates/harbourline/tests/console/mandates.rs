@@ -1,0 +1,75 @@
+//! The form for mandates sends nothing that its user did not change or mean.
+
+use ledger::{Code, Outcome, TradeState};
+
+use crate::browser::Browser;
+use crate::entering::command;
+use crate::participant::signed_in;
+use crate::support::TestCluster;
+use crate::support::trading::{commit, fund, leg, trade};
+
+/// `bank-c` has taken 600 of a total of 1,000, and `bank-a` has chosen that mandate in the form.
+async fn amending() -> (TestCluster, Browser) {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 5000).await;
+    let grant = "mandate grant bank-c EUR --rights send --limit 700 --total-limit 1000";
+    command(&test, "bank-a", grant, &[]);
+    commit(test.cluster(), trade("bank-c", "t1", vec![leg("bank-a", "bank-c", "EUR", 600)])).await;
+    let browser = signed_in(&test, "bank-a").await;
+    browser.press("Mandates").await;
+    browser.sees("Granted by bank-a", &["600 of 1,000"]).await;
+    choose(&browser).await;
+    (test, browser)
+}
+
+async fn choose(browser: &Browser) {
+    browser.fill("[name=grantee]", "bank-c").await;
+    browser.fill("[name=instrument]", "EUR").await;
+}
+
+#[tokio::test]
+async fn lowering_a_total_keeps_what_is_used_and_every_other_term() {
+    let (test, browser) = amending().await;
+    let on_file = || command(&test, "bank-a", "mandate list bank-c", &[])["mandates"][0].take();
+    let mut expected = on_file();
+    browser.fill("[name=total_limit]", "800").await;
+    browser.press("Grant").await;
+    browser.sees("Granted by bank-a", &["600 of 800"]).await;
+    expected["total_limit"] = 800.into();
+    assert_eq!(on_file(), expected);
+
+    let more = trade("bank-c", "t2", vec![leg("bank-a", "bank-c", "EUR", 700)]);
+    let state = test.client("bank-c").await.settle(more).await.unwrap().state;
+    let refusal = Outcome::Aborted(Code::NoMandate);
+    assert!(matches!(&state, TradeState::Decided(it) if it.outcome == refusal), "{state:?}");
+}
+
+#[tokio::test]
+async fn a_grant_that_refills_a_total_asks_first() {
+    let (_test, browser) = amending().await;
+    browser.fill("[name=seconds]", "30 days").await;
+    browser.press("Grant").await;
+    browser.sees("dialog", &["bank-c can move the whole total again"]).await;
+    browser.sees("Granted by bank-a", &["600 of 1,000"]).await;
+    browser.press("Yes").await;
+    browser.sees("Granted by bank-a", &["700 0 of 1,000"]).await;
+}
+
+#[tokio::test]
+async fn an_amendment_does_not_bring_back_a_mandate_that_was_revoked_meanwhile() {
+    let (test, browser) = amending().await;
+    let frozen_list = "const real = fetch;
+        window.fetch = async (url, options) => {
+            if (!url.endsWith('/mandates') || options.body.includes('grantee')) return real(url, options);
+            window.list ??= await (await real(url, options)).text();
+            return new Response(list);
+        }";
+    browser.run(frozen_list).await;
+    browser.until("window.list").await;
+    command(&test, "bank-a", "mandate revoke bank-c", &[]);
+    browser.fill("[name=limit]", "100").await;
+    browser.press("Receive").await;
+    browser.press("Grant").await;
+    browser.sees("[role=alert]", &["Not accepted", "has changed meanwhile"]).await;
+    assert_eq!(command(&test, "bank-a", "mandate list bank-c", &[])["mandates"].get(0), None);
+}
