@@ -15,3 +15,5 @@ A restore passes over such a backup, as over any damaged one. An old catalog tha
 
 **What it cost.** A read that fails is followed by up to three more requests. If a store fails the same read twice during a restore while it serves its label, the node begins
 that restore again, and checks every part first. A node that restarts in the second between finding such a part and replacing it has to find it again.
+
+**Since [950](950-a-busy-store-counted-as-damaged.md)** such an object is no longer called damaged. The writer still withdraws its promise and stores the table again, but a restore waits for it, and no catalog is deleted for it. Two of the tests above were replaced then.

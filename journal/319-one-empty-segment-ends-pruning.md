@@ -15,3 +15,5 @@ Nothing is deleted for that reason: a segment that a member still needs stays be
 A note of a gap is now made, and stays, until the member's anchor covers it. The alarm still ends with the member's next backup. The test is `a_segment_that_cannot_be_read_for_a_while_stays_until_an_anchor_covers_it`, in `sequencer/src/tests/pruning.rs`.
 
 **With the fix taken out.** All three tests fail when an error in reading is taken for a store that is away.
+
+**This fix went too far,** which was [bug 950](950-a-busy-store-counted-as-damaged.md). A short object is now told by its size, and a failed read is never damage. The two tests of unreadable objects were replaced then.

@@ -17,12 +17,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use object_store::Error;
+use shell::objects::Unreadable;
 use store::lsm::{Run, Table};
 use stream::Timestamp;
 
 use crate::names::Name;
-use crate::{BackupError, Damage, Vault, retention};
+use crate::{BackupError, Damage, Vault, if_readable, retention};
 
 /// Of a backup that is to be the anchor, so that no backup waits long for the reading.
 const CANDIDATE_BYTES_AT_ONCE: u64 = 64 << 20;
@@ -53,6 +53,13 @@ impl Inherited {
     }
 }
 
+/// What has come of reading some of a backup.
+enum Reading {
+    Sound,
+    Damaged,
+    Unreadable,
+}
+
 pub struct Anchors {
     /// Until the anchor is a backup that is not in doubt.
     inherited: Option<Inherited>,
@@ -68,6 +75,8 @@ pub struct Anchors {
     reading: Option<(Name, Vec<Table>)>,
     /// The last that has been met since the keeper asked.
     pub damage: Option<Damage>,
+    /// The same for a read that has failed.
+    pub unreadable: Option<Unreadable>,
 }
 
 impl Anchors {
@@ -83,6 +92,7 @@ impl Anchors {
             candidates: backups.into(),
             reading: None,
             damage: None,
+            unreadable: None,
         }
     }
 
@@ -114,8 +124,8 @@ impl Anchors {
         if !self.candidates.iter().any(is_within)
             && let Some(reached) = self.reached
         {
-            let is_gone = matches!(vault.open(&reached.name).await?, Err(Damage::Missing(_)));
-            if !is_gone {
+            let catalog = if_readable(vault.open(&reached.name).await)?;
+            if !matches!(catalog, Some(Err(Damage::Missing(_)))) {
                 self.candidates.push_front(reached);
             }
             self.reached = None;
@@ -123,14 +133,18 @@ impl Anchors {
         while let Some(place) = self.candidates.iter().rposition(is_within) {
             let name = self.candidates[place].name;
             match self.read_on(vault, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
-                Ok(()) if self.reading.is_some() => {}
-                Ok(()) => {
+                Reading::Sound if self.reading.is_some() => {}
+                Reading::Sound => {
                     self.move_to(self.candidates[place]);
                     self.candidates.drain(..=place);
                 }
-                Err(damage) => {
-                    self.damage = Some(damage);
+                Reading::Damaged => {
                     self.candidates.remove(place);
+                    continue;
+                }
+                // It is tried again in each turn, until the archive has reached a later one.
+                Reading::Unreadable => {
+                    self.reached = self.reached.or(self.candidates.remove(place));
                     continue;
                 }
             }
@@ -138,10 +152,8 @@ impl Anchors {
         }
         self.look_for_recorded(vault, archived_through).await?;
         // A damaged anchor stays, since the object may be put back, and the log no longer reaches an earlier one.
-        if let Some(name) = self.present.map(|it| it.name).filter(|it| Some(*it) != tip)
-            && let Err(damage) = self.read_on(vault, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?
-        {
-            self.damage = Some(damage);
+        if let Some(name) = self.present.map(|it| it.name).filter(|it| Some(*it) != tip) {
+            self.read_on(vault, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?;
         }
         Ok(())
     }
@@ -168,28 +180,51 @@ impl Anchors {
 
     fn move_to(&mut self, anchor: Backup) {
         self.present = Some(anchor);
+        self.reached.take_if(|it| it.name.offset <= anchor.name.offset);
         self.inherited.take_if(|it| !it.is_in_doubt(anchor.name));
     }
 
-    /// Reads about this much more of the backup.
+    /// Reads about this much more of the backup, and keeps whatever is wrong with it for the keeper.
     async fn read_on(
         &mut self,
         vault: &Vault,
         name: Name,
         scrubbed: &[Run],
+        bytes: u64,
+    ) -> Result<Reading, BackupError> {
+        match self.try_to_read_on(vault, name, scrubbed, bytes).await {
+            Ok(Ok(())) => Ok(Reading::Sound),
+            Ok(Err(damage)) => {
+                // A share that is not mounted lacks every object.
+                vault.check().await?;
+                self.damage = Some(damage);
+                Ok(Reading::Damaged)
+            }
+            Err(BackupError::Unreadable(unreadable)) => {
+                self.unreadable = Some(unreadable);
+                Ok(Reading::Unreadable)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn try_to_read_on(
+        &mut self,
+        vault: &Vault,
+        name: Name,
+        scrubbed: &[Run],
         mut bytes: u64,
-    ) -> Result<Result<(), Damage>, Error> {
+    ) -> Result<Result<(), Damage>, BackupError> {
         let mut due = match self.reading.take() {
             Some((read, due)) if read == name => due,
             _ => match vault.get(&name, scrubbed).await? {
                 Ok(runs) => tables_only_in(&runs, scrubbed),
-                // A share that is not mounted lacks every object.
-                Err(damage) => return vault.check().await.map(|_| Err(damage)),
+                Err(damage) => return Ok(Err(damage)),
             },
         };
         while let Some(table) = due.pop_if(|_| bytes > 0) {
             if let Err(damage) = vault.get_part(name.replica, &table).await? {
-                return vault.check().await.map(|_| Err(damage));
+                return Ok(Err(damage));
             }
             bytes = bytes.saturating_sub(table.bytes());
         }
@@ -230,7 +265,12 @@ impl Anchors {
     }
 
     pub fn pinned(&self) -> Vec<Timestamp> {
-        let anchors = self.candidates.iter().chain(&self.present).map(|it| it.name.offset);
+        let anchors = self
+            .candidates
+            .iter()
+            .chain(&self.present)
+            .chain(&self.reached)
+            .map(|it| it.name.offset);
         anchors.chain([self.newest_within]).collect()
     }
 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream::iter};
+use shell::objects::Unreadable;
 use store::{LsmStore, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 
@@ -101,6 +102,11 @@ impl Keeper {
         self.anchors.as_mut()?.damage.take()
     }
 
+    /// The same for an object of theirs that could not be read.
+    pub fn take_older_unreadable(&mut self) -> Option<Unreadable> {
+        self.anchors.as_mut()?.unreadable.take()
+    }
+
     /// `vault` is an error while the object store cannot even be opened. `now` never goes back.
     /// A backup of the store as it is now needs the log after `ceiling`, so no more is promised.
     pub async fn take_turn(
@@ -122,7 +128,7 @@ impl Keeper {
             Ok(vault) => match self.try_turn(now, vault, store, ceiling, is_midway).await {
                 Ok(turn) => return Ok(turn),
                 Err(BackupError::Store(error)) => return Err(error),
-                Err(BackupError::Objects(error)) => {
+                Err(error @ (BackupError::Objects(_) | BackupError::Unreadable(_))) => {
                     self.has_failed = true;
                     match self.fall_back(now, vault, store).await {
                         Ok(Some((through, promise))) => {
@@ -156,7 +162,8 @@ impl Keeper {
             return Ok(None);
         }
         let held = self.look_for_holds(now, vault).await?;
-        let last = self.writer.fall_back(vault, store, self.archived_through).await?;
+        let last = self.writer.fall_back(vault, store, self.archived_through).await;
+        let last = last.inspect_err(|error| self.writer.note_failure(vault, error))?;
         Ok(last.map(|(tip, ceiling)| (tip.offset, self.promise(tip, ceiling, held))))
     }
 

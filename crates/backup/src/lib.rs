@@ -61,8 +61,20 @@ pub enum BackupError {
     Store(#[from] store::StoreError),
     #[error(transparent)]
     Objects(#[from] object_store::Error),
+    /// The store answers, but a read of one object fails. That object may be sound, so nothing is
+    /// deleted for it, and no earlier backup is restored in its place.
+    #[error(transparent)]
+    Unreadable(#[from] shell::objects::Unreadable),
     /// The member's folder holds an object of another version. It may be the only copy of what the log
     /// has pruned, so nothing is restored past it, and nothing is written or deleted beside it.
     #[error(transparent)]
     Version(#[from] shell::version::Mismatch),
+}
+
+/// For a caller that can do without an object, and assumes nothing about one that is unreadable.
+fn if_readable<T>(read: Result<T, BackupError>) -> Result<Option<T>, BackupError> {
+    match read {
+        Err(BackupError::Unreadable(_)) => Ok(None),
+        read => read.map(Some),
+    }
 }

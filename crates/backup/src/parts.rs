@@ -44,7 +44,7 @@ impl Vault {
         &self,
         replica: u8,
         table: &Table,
-    ) -> Result<Result<Vec<u8>, Damage>, Error> {
+    ) -> Result<Result<Vec<u8>, Damage>, BackupError> {
         let name = self.part(replica, table);
         let checked = |file: Vec<u8>| {
             table.is_intact(&file).then_some(file).ok_or_else(|| self.altered(name.to_path()))
@@ -73,12 +73,7 @@ impl Vault {
         let pages = range.start / PAGE_BYTES as u64..range.end.div_ceil(PAGE_BYTES as u64);
         let skipped = (range.start % PAGE_BYTES as u64) as usize;
         let fetched = async {
-            let pages = match self.open_part(name, Some(pages)).await {
-                Err(_) if self.size(name.to_path()).await? != Some(sealed_bytes(table)) => {
-                    Err(self.altered(name.to_path()))
-                }
-                opened => opened?,
-            };
+            let pages = self.open_part(name, Some(pages)).await?;
             let bytes = pages.and_then(|pages| {
                 let bytes = pages.get(skipped..skipped + (range.end - range.start) as usize);
                 bytes.map(<[u8]>::to_vec).ok_or_else(|| self.altered(name.to_path()))
@@ -108,7 +103,7 @@ impl Vault {
         &self,
         name: PartName,
         pages: Option<Range<u64>>,
-    ) -> Result<Result<Vec<u8>, Damage>, Error> {
+    ) -> Result<Result<Vec<u8>, Damage>, BackupError> {
         let (path, first) = (self.path(name.to_path()), pages.as_ref().map_or(0, |it| it.start));
         let range =
             pages.map(|it| it.start * SEALED_PAGE_BYTES as u64..it.end * SEALED_PAGE_BYTES as u64);

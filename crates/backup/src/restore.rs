@@ -28,6 +28,8 @@ pub struct Restored<D> {
 /// if they are [few](Limits::listed_parts). If one turns out to be damaged or missing, so is the store,
 /// and the caller should restore again, [thoroughly](Limits::thorough).
 ///
+/// It fails if a backup cannot be read, since that may be sound, and an earlier one is no substitute.
+///
 /// `empty_disk` is called for each backup that is tried.
 pub async fn restore<D: Disk + 'static>(
     vault: &Vault,
@@ -73,10 +75,21 @@ async fn restore_first<D: Disk + 'static, Place: Ord>(
             return Ok(Restored { backup: None, damage });
         }
         names.sort_by_key(&order);
+        let passed_over_before = passed_over.len();
+        // Only a backup of the very same state may stand in for one that cannot be read.
+        let mut unread: Option<(Timestamp, BackupError)> = None;
         for name in names {
-            let found = match try_backup(vault, name, &damage, limits, &mut empty_disk).await? {
-                Ok(disk) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),
-                Err(found) => found,
+            if unread.as_ref().is_some_and(|(offset, _)| *offset != name.offset) {
+                break;
+            }
+            let found = match try_backup(vault, name, &damage, limits, &mut empty_disk).await {
+                Ok(Ok(disk)) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),
+                Ok(Err(found)) => found,
+                Err(error @ BackupError::Unreadable(_)) => {
+                    unread = Some((name.offset, error));
+                    continue;
+                }
+                Err(error) => return Err(error),
             };
             passed_over.push(name);
             if !damage.contains(&found) {
@@ -87,6 +100,9 @@ async fn restore_first<D: Disk + 'static, Place: Ord>(
                 }
                 break;
             }
+        }
+        if let Some((_, error)) = unread.filter(|_| passed_over.len() == passed_over_before) {
+            return Err(error);
         }
     }
 }

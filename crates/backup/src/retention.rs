@@ -13,7 +13,7 @@ use store::lsm::Run;
 use stream::Timestamp;
 
 use crate::names::{Listing, Name, PartName};
-use crate::{BackupError, Damage, Limits, Vault};
+use crate::{BackupError, Damage, Limits, Vault, if_readable};
 
 /// This many stay unless they take more than the newest does, or the store has shrunk since.
 const LEAST_KEPT: usize = 6;
@@ -28,7 +28,8 @@ pub struct Exemptions {
     pub pinned: Vec<Timestamp>,
     /// The one of those that is known to be the anchor.
     pub anchor: Option<Timestamp>,
-    /// For each of those whose catalog is damaged, the parts that it may name: all that there were when that was found.
+    /// For each of those whose catalog is damaged, and for any catalog that is unreadable, the parts that it
+    /// may name: all that there were when that was found.
     held: BTreeMap<Timestamp, BTreeSet<PartName>>,
     /// Every backup at these offsets is pinned too, as any may be the anchor from before a start.
     pub inherited: Option<RangeInclusive<Timestamp>>,
@@ -36,8 +37,6 @@ pub struct Exemptions {
     inherited_parts: Option<BTreeSet<PartName>>,
     /// The catalogs whose deletion has failed. The store may still carry it out.
     pub doomed: Vec<Name>,
-    /// The catalogs that the last tidying could not read.
-    doubted: Vec<Name>,
     /// The offsets of those that it kept only because they were pinned.
     spared: Vec<Timestamp>,
     /// The node has been at the head of the log, so no catalog of its own is under keys that it lacks.
@@ -74,8 +73,8 @@ pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
 
 /// Deletes what `tip` has made needless, but none of the parts that are `wanted`.
 ///
-/// An older catalog that cannot be read is added to `doubted`, and every part stays, since it may name
-/// any of them. If it is there already, the error has lasted, and the catalog goes.
+/// An older catalog that cannot be read stays, with every part that it may name, until it is so old that
+/// it would go unread.
 /// One that is pinned stays however it is damaged, since an operator may put the object back.
 pub async fn tidy(
     vault: &Vault,
@@ -92,8 +91,7 @@ pub async fn tidy(
     exemptions.inherited_parts = inherited_from.map(|_| known.unwrap_or_else(all_parts));
     let offsets = listing.catalogs.iter().map(|(name, _)| name.offset);
     let pinned = BTreeSet::from_iter(offsets.filter(|it| exemptions.is_pinned(*it)));
-    let Exemptions { anchor, held, inherited_parts, doomed, doubted, spared, has_all_keys, .. } =
-        exemptions;
+    let Exemptions { anchor, held, inherited_parts, doomed, spared, has_all_keys, .. } = exemptions;
     spared.clear();
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
     let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
@@ -101,7 +99,9 @@ pub async fn tidy(
     // An old disk may be behind what the replica has promised.
     // But whoever can write to the store can plant a name, so one that does not open is treated as any damaged catalog is.
     for (newer, _) in others.iter().take_while(|(it, _)| it.rank() > tip.rank()) {
-        if !*has_all_keys || !matches!(vault.open(newer).await?, Err(Damage::Altered(_))) {
+        if !*has_all_keys
+            || !matches!(if_readable(vault.open(newer).await)?, Some(Err(Damage::Altered(_))))
+        {
             return Ok(());
         }
     }
@@ -112,17 +112,16 @@ pub async fn tidy(
     let (newest_bytes, mut extra_bytes) = (bytes(runs), 0);
     // The runs whose parts are all wanted.
     let (mut kept, mut is_full) = (runs.to_vec(), false);
-    let doubted_before = std::mem::take(doubted);
     let planted = others.iter().filter(|(it, _)| it.rank() > tip.rank()).count();
     doomed.retain(|name| others.iter().any(|it| it.0 == *name));
     let is_missing = |it: &Timestamp| others.iter().all(|(name, _)| name.offset != *it);
-    let mut damaged = Vec::from_iter(anchor.filter(|it| *it < tip.offset && is_missing(it)));
+    let mut unknown = Vec::from_iter(anchor.filter(|it| *it < tip.offset && is_missing(it)));
     for (place, (name, catalog_bytes)) in (1usize..).zip(others) {
         let age = place.saturating_sub(planted);
         let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
         let released = inherited_parts.as_mut().filter(|_| Some(name.offset) < inherited_from);
         let is_read = !is_full || is_pinned || released.is_some();
-        let older = if is_read { Some(vault.get(name, &kept).await?) } else { None };
+        let older = if is_read { if_readable(vault.get(name, &kept).await)? } else { None };
         if let (Some(parts), Some(Ok(older))) = (released, &older) {
             for table in older.iter().flat_map(Run::files) {
                 parts.remove(&vault.part(tip.replica, table));
@@ -132,12 +131,9 @@ pub async fn tidy(
         if name.rank() > tip.rank() && !matches!(older, Some(Err(Damage::Altered(_)))) {
             return Ok(());
         }
-        if is_pinned && matches!(older, Some(Err(_))) {
-            damaged.push(name.offset);
-            continue;
-        }
-        if matches!(older, Some(Err(Damage::Unreadable(_)))) && !doubted_before.contains(name) {
-            doubted.push(*name);
+        let is_unreadable = is_read && older.is_none();
+        if is_unreadable || (is_pinned && matches!(older, Some(Err(_)))) {
+            unknown.push(name.offset);
             continue;
         }
         if let Some(Ok(older)) = older {
@@ -163,17 +159,14 @@ pub async fn tidy(
             return Err(error.into());
         }
     }
-    held.retain(|offset, _| damaged.contains(offset));
-    for offset in damaged {
+    held.retain(|offset, _| unknown.contains(offset));
+    for offset in unknown {
         wanted.extend(&*held.entry(offset).or_insert_with(all_parts));
-        spared.push(offset);
+        spared.extend((pinned.contains(&offset) || *anchor == Some(offset)).then_some(offset));
     }
     wanted.extend(inherited_parts.iter().flatten());
     remove_leftovers(vault, listing, exemptions).await?;
-    if exemptions.doubted.is_empty() {
-        remove_parts(vault, listing, &wanted).await?;
-    }
-    Ok(())
+    Ok(remove_parts(vault, listing, &wanted).await?)
 }
 
 /// Deletes the replica's catalogs of abandoned histories, and its vouchers for catalogs that have gone.

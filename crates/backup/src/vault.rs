@@ -8,16 +8,16 @@ use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
-use shell::objects::Guard;
+use shell::objects::{self, Guard};
 use shell::version::Protocol;
 use store::lsm::{Run, RunHead, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
 use crate::names::{self, Hash, Listing, Name, PARTS, PartName, Voucher};
 use crate::parts::sealed_bytes;
-use crate::{BackupError, progress};
+use crate::{BackupError, if_readable, progress};
 
 const KEY: Purpose = "harbourline backup";
 const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
@@ -26,19 +26,16 @@ const VOUCHER_KEY: Purpose = "harbourline backup vouchers";
 /// Of the keys that await their announcement, the newest this many vouch for each backup.
 const MOST_NEXT_KEYS: usize = 4;
 const PROBES_AT_ONCE: usize = 16;
-const READ_ATTEMPTS: usize = 2;
 const CODE: &str = "BACKUP_DAMAGED";
 
-/// Something that was stored, and that the object store does not have as it was written.
+/// Something that was stored, and that the object store does not have as it was written. It is
+/// known only from an answer of the store, and never from a request that has failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
     #[error("{CODE}: the object {0} is missing")]
     Missing(String),
     #[error("{CODE}: the object {0} has changed, or was made with another seed")]
     Altered(String),
-    /// The error may pass, so the object is written again and never deleted for this.
-    #[error("{CODE}: the object {0} cannot be read, although the label can")]
-    Unreadable(String),
     #[error("{CODE}: no backup reaches {0}")]
     NoneReaches(Timestamp),
     #[error(
@@ -307,7 +304,7 @@ impl Vault {
         needs: Needs,
         runs: &[Run],
         needed: Vec<String>,
-    ) -> Result<Result<Name, Damage>, Error> {
+    ) -> Result<Result<Name, Damage>, BackupError> {
         let (replica, key_epoch, version) = (self.replica, self.key_epoch, self.protocol.version());
         let name = Name { replica, offset, hash: Hash::default(), key_epoch, version };
         let heads = Vec::from_iter(runs.iter().map(Run::head));
@@ -357,31 +354,23 @@ impl Vault {
         guard.serial(&*self.objects).await.map(drop)
     }
 
-    /// An object, or a range of it. The outer error says nothing about the object. One that fails twice,
-    /// each time just before the label is read, is damaged, as by a bad sector.
+    /// An object, or as much of a range as it has. The outer error says nothing about the object. It is
+    /// [`BackupError::Unreadable`] if two reads have failed while the store itself could be checked.
     pub(crate) async fn read(
         &self,
         path: &Path,
         range: Option<Range<u64>>,
-    ) -> Result<Result<Bytes, Damage>, Error> {
-        for _ in 0..READ_ATTEMPTS {
-            let options = GetOptions::new().with_range(range.clone());
-            match async { self.objects.get_opts(path, options).await?.bytes().await }.await {
-                Ok(bytes) => return Ok(Ok(bytes)),
-                Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.to_string()))),
-                Err(error) if self.guard.is_none() || is_refusal(&error) => return Err(error),
-                Err(_) => self.check_label().await?,
-            }
+    ) -> Result<Result<Bytes, Damage>, BackupError> {
+        let mut read = objects::read(&*self.objects, path, range.clone()).await;
+        if read.is_err() && self.guard.is_some() {
+            self.check_label().await?;
+            read = objects::read(&*self.objects, path, range).await;
         }
-        Ok(Err(Damage::Unreadable(path.to_string())))
-    }
-
-    /// `None` if there is no such object. It asks for no range, since one that the object lacks fails
-    /// just as an object store that is away does.
-    pub(crate) async fn size(&self, name: String) -> Result<Option<u64>, Error> {
-        match self.objects.get(&self.path(name)).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => found.map(|unread| Some(unread.meta.size)),
+        match read {
+            Ok(Some(content)) => Ok(Ok(content.bytes)),
+            Ok(None) => Ok(Err(Damage::Missing(path.to_string()))),
+            Err(unreadable) if self.check().await?.is_some() => Err(unreadable.into()),
+            Err(away) => Err(BackupError::Objects(away.into())),
         }
     }
 
@@ -404,7 +393,7 @@ impl Vault {
         &self,
         name: &Name,
         known: &[Run],
-    ) -> Result<Result<Vec<Run>, Damage>, Error> {
+    ) -> Result<Result<Vec<Run>, Damage>, BackupError> {
         let altered = || self.altered(name.to_path());
         let heads = match self.catalog(name).await? {
             Ok(catalog) => catalog.heads,
@@ -417,22 +406,25 @@ impl Vault {
             }
             let pages = head.pages.iter().map(|page| self.get_part(name.replica, page));
             let pages = try_join_all(pages).await?.into_iter().collect::<Result<Vec<_>, _>>();
-            Ok::<_, Error>(pages.and_then(|files| head.into_run(&files).map_err(|_| altered())))
+            Ok::<_, BackupError>(
+                pages.and_then(|files| head.into_run(&files).map_err(|_| altered())),
+            )
         });
         Ok(try_join_all(runs).await?.into_iter().collect())
     }
 
-    /// A damaged backup lets none of the log go.
-    pub(crate) async fn needs(&self, name: &Name) -> Result<Needs, Error> {
-        Ok(self.catalog(name).await?.map(|it| it.needs).unwrap_or_default())
+    /// A backup that is damaged or unreadable lets none of the log go.
+    pub(crate) async fn needs(&self, name: &Name) -> Result<Needs, BackupError> {
+        let catalog = if_readable(self.catalog(name).await)?.and_then(Result::ok);
+        Ok(catalog.map(|it| it.needs).unwrap_or_default())
     }
 
-    async fn catalog(&self, name: &Name) -> Result<Result<Catalog, Damage>, Error> {
+    async fn catalog(&self, name: &Name) -> Result<Result<Catalog, Damage>, BackupError> {
         let altered = |_| self.altered(name.to_path());
         Ok(self.open(name).await?.and_then(|it| postcard::from_bytes(&it).map_err(altered)))
     }
 
-    pub(crate) async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
+    pub(crate) async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, BackupError> {
         let ciphertext = match self.read(&self.path(name.to_path()), None).await? {
             Ok(ciphertext) => ciphertext,
             Err(damage) => return Ok(Err(damage)),
@@ -471,11 +463,6 @@ impl Vault {
         let context = ("catalog", self.member, name.replica, name.offset);
         name.version.marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
-}
-
-/// Every member may read the label, so that can succeed with credentials that open nothing else.
-fn is_refusal(error: &Error) -> bool {
-    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
 }
 
 /// Names the backup that the store with this `label` made last, for [`Vault::having_made`].

@@ -13,7 +13,7 @@ use stream::Timestamp;
 
 use crate::names::{Listing, Name, PartName, Voucher};
 use crate::vault::Needs;
-use crate::{BackupError, Damage, Vault, progress, restore, retention};
+use crate::{BackupError, Damage, Vault, if_readable, progress, restore, retention};
 
 /// Beyond this many of its own catalogs, a writer forgets those that have been deleted.
 const MOST_REMEMBERED: usize = 1024;
@@ -151,7 +151,10 @@ impl Writer {
         match &advanced {
             Ok(Advanced::Found(damage)) => self.note(vault, damage),
             Ok(_) => {}
-            Err(_) => self.forget(),
+            Err(error) => {
+                self.note_failure(vault, error);
+                self.forget();
+            }
         }
         self.is_uploading &= advanced.is_err();
         advanced
@@ -226,14 +229,23 @@ impl Writer {
 
     /// The next backup then stores the part again, or does without it.
     fn note(&mut self, vault: &Vault, damage: &Damage) {
-        let (Damage::Missing(path) | Damage::Altered(path) | Damage::Unreadable(path)) = damage
-        else {
-            return;
-        };
-        let Some(part) = vault.part_at(path) else { return };
-        self.sound.remove(&part);
-        self.sound_runs.clear();
-        self.unreadable.extend(matches!(damage, Damage::Unreadable(_)).then_some(part));
+        let (Damage::Missing(path) | Damage::Altered(path)) = damage else { return };
+        self.doubt(vault.part_at(path));
+    }
+
+    /// No backup is promised on a part that cannot be read, so the next one stores that table again.
+    pub(crate) fn note_failure(&mut self, vault: &Vault, error: &BackupError) {
+        if let BackupError::Unreadable(unreadable) = error {
+            let part = vault.part_at(unreadable.path.as_ref());
+            self.doubt(part);
+            self.unreadable.extend(part);
+        }
+    }
+
+    fn doubt(&mut self, part: Option<PartName>) {
+        if part.is_some_and(|part| self.sound.remove(&part)) {
+            self.sound_runs.clear();
+        }
     }
 
     /// Takes the place of [`Self::advance`] while the object store cannot even be opened.
@@ -364,12 +376,11 @@ impl Writer {
         tip: Option<Name>,
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut lost_through = Timestamp::ZERO;
-        if let Some(tip) = tip
-            && let Err(damage) = vault.read(&vault.path(tip.to_path()), None).await?
-        {
-            self.catalog = None;
-            if matches!(damage, Damage::Missing(_)) {
-                lost_through = tip.offset;
+        if let Some(tip) = tip {
+            match if_readable(vault.read(&vault.path(tip.to_path()), None).await)? {
+                Some(Ok(_)) => {}
+                Some(Err(_missing)) => (self.catalog, lost_through) = (None, tip.offset),
+                None => self.catalog = None,
             }
         }
         // A backup that is gone may betray an older copy of the store.
@@ -420,12 +431,9 @@ impl Writer {
         self.take_stock(vault, &listing);
         self.catalog = Some(Vec::new());
         let Some(tip) = tip else { return Ok(Ok(())) };
-        let runs = match vault.get(&tip, &[]).await? {
+        let runs = match read_tip(vault, store, tip, &[]).await? {
             Ok(runs) => runs,
             Err(damage) => {
-                // A share that has just gone away is no reason to give up a backup.
-                vault.check().await?;
-                progress::give_up_tip(store)?;
                 // An old disk may name a backup that its replica has since tidied away.
                 let listed = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
                 return Ok(if tip.is_superseded_in(&listed) { Ok(()) } else { Err(damage) });
@@ -524,7 +532,9 @@ impl Writer {
         table: &Table,
     ) -> Result<Result<(), Damage>, BackupError> {
         let part = vault.part(vault.replica, table);
-        if !self.listed.remove(&part) || vault.get_part(vault.replica, table).await?.is_err() {
+        let is_stored = self.listed.remove(&part)
+            && matches!(if_readable(vault.get_part(vault.replica, table).await)?, Some(Ok(_)));
+        if !is_stored {
             vault.put_part(table, &view.file(table)?).await?;
             // No backup is given up for one that has not been read back.
             if let Err(damage) = vault.get_part(vault.replica, table).await? {
@@ -589,9 +599,7 @@ impl Writer {
         tip: Name,
     ) -> Result<Result<(), Damage>, BackupError> {
         let runs = self.catalog.as_deref().unwrap_or_default();
-        if let Err(damage) = vault.get(&tip, runs).await? {
-            vault.check().await?;
-            progress::give_up_tip(store)?;
+        if let Err(damage) = read_tip(vault, store, tip, runs).await? {
             return Ok(Err(damage));
         }
         let count = count_parts(runs);
@@ -603,8 +611,7 @@ impl Writer {
                 vault.check().await?;
                 let table = table.clone();
                 self.note(vault, &damage);
-                // Or a listing after a restart would take it for sound. An error in reading may pass,
-                // and then the object may be the only good copy.
+                // Or a listing after a restart would take it for sound.
                 if matches!(damage, Damage::Altered(_)) {
                     replace_altered(vault, &store.synced(), &table).await?;
                 }
@@ -613,6 +620,22 @@ impl Writer {
         }
         Ok(Ok(()))
     }
+}
+
+/// The runs of the store's last backup. If they cannot be had, the next backup is made without it.
+async fn read_tip(
+    vault: &Vault,
+    store: &LsmStore,
+    tip: Name,
+    known: &[Run],
+) -> Result<Result<Vec<Run>, Damage>, BackupError> {
+    let runs = vault.get(&tip, known).await;
+    if matches!(runs, Ok(Err(_)) | Err(BackupError::Unreadable(_))) {
+        // A share that has just gone away is no reason to give up a backup.
+        vault.check().await?;
+        progress::give_up_tip(store)?;
+    }
+    runs
 }
 
 /// Writes over a part, since a deletion may land after the part has been stored again. It deletes only one

@@ -215,13 +215,13 @@ async fn check_not_newer(
     path: &Path,
     as_of: Option<SystemTime>,
 ) -> S3Result<()> {
+    let Some(as_of) = as_of else { return Ok(()) };
+    let stored_at = match store.head(path).await {
+        Err(object_store::Error::NotFound { .. }) => return Ok(()),
+        found => SystemTime::from(found.map_err(failed)?.last_modified),
+    };
     // A time that is yet to come says only that the clock has been set back.
-    if let Some(as_of) = as_of
-        && let Ok(found) = store.head(path).await
-        && let stored_at = SystemTime::from(found.last_modified)
-        && as_of < stored_at
-        && stored_at <= SystemTime::now()
-    {
+    if as_of < stored_at && stored_at <= SystemTime::now() {
         return Err(s3_error!(ServiceUnavailable, "the object is newer than this request"));
     }
     Ok(())

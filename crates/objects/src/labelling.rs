@@ -39,10 +39,11 @@ pub(crate) async fn label_if_new(
 /// their label first and the archive last, and each is written under a draft's name and then renamed.
 fn is_new(folder: &Path) -> bool {
     let is_draft = |name: &str| name.strip_prefix(LABEL).is_some_and(|it| it.starts_with('#'));
+    let is_absent = |folder: &Path| folder.try_exists().is_ok_and(|exists| !exists);
     let (backups, archive) = (folder.join(BACKUPS), folder.join(ARCHIVE));
     holds_only(folder, |name| name == BACKUPS || name == ARCHIVE)
-        && (!backups.exists() || holds_only(&backups, |name| name == LABEL || is_draft(name)))
-        && (!archive.exists() || backups.join(LABEL).exists() && holds_only(&archive, is_draft))
+        && (is_absent(&backups) || holds_only(&backups, |name| name == LABEL || is_draft(name)))
+        && (is_absent(&archive) || backups.join(LABEL).exists() && holds_only(&archive, is_draft))
 }
 
 fn holds_only(folder: &Path, is_allowed: impl Fn(&str) -> bool) -> bool {

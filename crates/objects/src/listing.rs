@@ -4,14 +4,14 @@
 //! that follow the page before it. An object that is there throughout is on exactly one page.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, Result};
+use object_store::{ObjectMeta, ObjectStore, Result};
 use s3s::dto::{CommonPrefix, ListObjectsV2Output, Object};
+use shell::objects::{Entry, entries};
 
 /// About what one page takes while it is made and written. That is some 50,000 of a node's names.
 pub(crate) const PAGE_BYTES: usize = 32 << 20;
@@ -40,7 +40,7 @@ impl Page {
     ) -> Result<ListObjectsV2Output> {
         let mut objects = store.list(Some(folder));
         while let Some(object) = objects.try_next().await? {
-            self.add(object.location.into(), Some((object.size, object.last_modified.into())));
+            self.add_object(object);
         }
         Ok(self.into_output())
     }
@@ -52,20 +52,19 @@ impl Page {
         on_disk: PathBuf,
     ) -> Result<ListObjectsV2Output> {
         let reading = move || {
-            for entry in unless_gone(on_disk.read_dir())?.into_iter().flatten() {
-                let entry = entry?;
-                let Some(found) = unless_gone(entry.path().metadata())? else { continue };
-                let Ok(name) = entry.file_name().into_string() else { continue };
-                if found.is_dir() {
-                    self.add(format!("{folder}/{name}/"), None);
-                } else if !is_unfinished(&name) {
-                    self.add(format!("{folder}/{name}"), Some((found.len(), found.modified()?)));
+            for entry in entries(folder, &on_disk) {
+                match entry? {
+                    Entry::Folder(folder) => self.add(format!("{folder}/"), None),
+                    Entry::Object(object) => self.add_object(object),
                 }
             }
-            Ok::<_, io::Error>(self.into_output())
+            Ok(self.into_output())
         };
-        let read = tokio::task::spawn_blocking(reading).await?;
-        read.map_err(|it| object_store::Error::Generic { store: "directory", source: it.into() })
+        tokio::task::spawn_blocking(reading).await?
+    }
+
+    fn add_object(&mut self, object: ObjectMeta) {
+        self.add(object.location.into(), Some((object.size, object.last_modified.into())));
     }
 
     fn add(&mut self, name: String, object: Option<(u64, SystemTime)>) {
@@ -109,17 +108,4 @@ impl Page {
 /// The name is held once by itself and once in XML, which has up to six bytes for these signs.
 fn bytes_of(name: &str) -> usize {
     ENTRY_BYTES + 2 * name.len() + 5 * name.matches(['&', '<', '>', '"', '\'']).count()
-}
-
-fn unless_gone<T>(found: io::Result<T>) -> io::Result<Option<T>> {
-    match found {
-        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        found => found.map(Some),
-    }
-}
-
-/// An upload is written as `NAME#NUMBER`, and then renamed.
-fn is_unfinished(name: &str) -> bool {
-    let is_number = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit());
-    name.split_once('#').is_some_and(|(_, suffix)| is_number(suffix))
 }

@@ -18,6 +18,7 @@ mod jobs;
 mod kept;
 mod key;
 mod layout;
+mod notes;
 mod pruning;
 mod records;
 mod rekeying;
@@ -32,21 +33,21 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
-use shell::objects::{Guard, WrongStore};
+use shell::objects::{Content, Guard, Unreadable, WrongStore};
 use shell::version::Mismatch;
 use stream::{Batch, MemberId, StreamError, Timestamp};
 use tokio::sync::OnceCell;
 
 pub use self::ends::End;
-pub(crate) use self::ends::Note;
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
 use self::kept::Direction;
 pub use self::key::Key;
 use self::key::Place;
 use self::layout::{Chunk, Directory};
+pub(crate) use self::notes::Note;
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Findings, Pruning};
-use self::records::{if_found, if_sound};
+use self::records::{FailedRead, if_found, if_sound};
 pub use self::rekeying::{Rekeyed, rekey};
 use crate::checked;
 pub use crate::entry::Boundary;
@@ -87,6 +88,11 @@ enum Error {
     Store(#[from] object_store::Error),
     #[error(transparent)]
     Version(#[from] Mismatch),
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+    #[error("{0} is missing")]
+    Missing(Path),
+    /// Its bytes have been read, and fail their check.
     #[error("{0} is damaged")]
     Damaged(Path),
     /// The store is there, and is the right one. Most likely it is full.
@@ -137,6 +143,7 @@ struct Archive<'a> {
     /// Of the label that the job began with.
     serial: u64,
     directories: &'a Directories,
+    failed_read: &'a FailedRead,
     /// Where this replica's own segments begin.
     local: &'a Boundary,
     lineage: &'a Lineage,
@@ -372,7 +379,7 @@ impl Archive<'_> {
     async fn open(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
         let path = path(SEGMENTS, after);
         let header = self.fetch(&path, Some(0..checked::HEADER_BYTES as u64)).await;
-        let Some((header, size)) = if_found(header)? else { return Ok(None) };
+        let Some(Content { bytes: header, size }) = if_found(header)? else { return Ok(None) };
         let Some(length) = checked::record_bytes(&header) else { return Err(Error::Damaged(path)) };
         let body_start = length as u64;
         let directory: Directory = self.record(Place::start_of(&path), Some(0..body_start)).await?;

@@ -2,8 +2,10 @@
 
 mod barrier;
 mod label;
+mod listing;
 mod paced;
 mod proof;
+mod read;
 mod timeouts;
 mod uploads;
 
@@ -12,15 +14,16 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
+pub use self::listing::{Entry, entries};
 use self::paced::Paced;
 use self::proof::Tenant;
 pub use self::proof::{AS_OF, Challenge, ProofKey, made_as_of};
+pub use self::read::{Content, Unreadable, read};
 use self::timeouts::IdleTimeouts;
 use crate::NodeError;
 
@@ -155,8 +158,7 @@ impl ObjectStoreConfig {
                         format!("the directory {} is not there; mount it", path.display());
                     return Err(NodeError::permanent("OBJECT_STORE_UNUSABLE", message));
                 }
-                let store = LocalFileSystem::new_with_prefix(path).map_err(unusable)?;
-                Ok(Arc::new(Paced::new(store.with_fsync(true))))
+                Ok(Arc::new(Paced::new(path).map_err(unusable)?))
             }
             Self::S3 { bucket, prefix, region, endpoint, credentials, proves_answers } => {
                 // Callers retry for ever, and want to say meanwhile that the store is away.
@@ -197,10 +199,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn an_upload_that_keeps_moving_may_take_longer_than_a_server_may_be_silent() {
-        const SECONDS: usize = 33;
-        const BYTES_PER_S: usize = 128 << 10;
+    /// The folder holds the credentials.
+    pub async fn bucket_on_loopback() -> (ObjectStoreConfig, TcpListener, tempfile::TempDir) {
         let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0"));
         let (credentials, listener) = (folder.path().join("key"), listener.await.unwrap());
         std::fs::write(&credentials, "id:secret").unwrap();
@@ -212,6 +212,14 @@ mod tests {
             credentials: Some(credentials),
             proves_answers: false,
         };
+        (config, listener, folder)
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_keeps_moving_may_take_longer_than_a_server_may_be_silent() {
+        const SECONDS: usize = 33;
+        const BYTES_PER_S: usize = 128 << 10;
+        let (config, listener, _folder) = bucket_on_loopback().await;
         tokio::spawn(async move {
             let (mut line, mut head) = (BufReader::new(listener.accept().await?.0), String::new());
             while line.read_line(&mut head).await? > "\r\n".len() {}

@@ -76,6 +76,7 @@ faults! {
     StoreFull "object store full",
     ObjectAltered "objects altered",
     ObjectCutShort "objects cut short",
+    ObjectUnreadable "objects unreadable",
     ParticipantDiskFull "participant's disk full",
     LongOutage "long outage everywhere",
     LoneLeader "leader that syncs alone, and then loses its disk",
@@ -320,6 +321,7 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         }
         Fault::StoreAwayFromOne => _ = env.objects.away_from.insert(victim, until),
         Fault::StoreFull => env.objects.fill(&mut env.dice, until),
+        Fault::ObjectUnreadable => env.objects.fail_reads(&mut env.dice, until),
         Fault::ObjectAltered | Fault::ObjectCutShort => {
             let (cuts_short, head) =
                 (fault == Fault::ObjectCutShort, env.witness.log.head().offset);

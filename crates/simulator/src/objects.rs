@@ -1,11 +1,12 @@
 //! The object store. Each request takes a turn of its own, so that errands interleave, a process
 //! can die halfway through one, and between two requests the store can go away, or be replaced by
 //! one that is empty, older or another ledger's. It can also run out of room, and its objects can be
-//! altered or cut short.
+//! altered, cut short, or unreadable for a while.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -24,7 +25,7 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use shell::objects::Label;
+use shell::objects::{LABEL, Label};
 use stream::Timestamp;
 
 use crate::dice::{Dice, millis};
@@ -41,6 +42,7 @@ pub struct Objects {
     /// For processes that alone cannot reach it.
     pub away_from: BTreeMap<ProcessId, Duration>,
     full_until: Duration,
+    unreadable_until: Duration,
     /// Until then requests go to a stand-in, as they do when a share is not mounted.
     replaced_until: Duration,
     is_away: Arc<AtomicBool>,
@@ -62,6 +64,9 @@ impl Objects {
         if now >= self.replaced_until {
             self.buckets.iter().for_each(|bucket| bucket.volumes().stand_in = None);
         }
+        if now >= self.unreadable_until {
+            self.buckets.iter().for_each(|bucket| bucket.volumes().read_errors = None);
+        }
         if now >= self.full_until {
             self.buckets.iter().for_each(|bucket| bucket.volumes().capacity_bytes = None);
         }
@@ -82,6 +87,18 @@ impl Objects {
             let used = used_bytes(&bucket.real());
             bucket.volumes().capacity_bytes =
                 dice.pick(&[None, Some(0), Some(used / 2), Some(used)]);
+        }
+    }
+
+    /// Fails every read of some objects, new ones too, while the label and the others can be read.
+    pub fn fail_reads(&mut self, dice: &mut Dice, until: Duration) {
+        self.unreadable_until = until;
+        for bucket in &self.buckets {
+            bucket.volumes().read_errors = Some(ReadErrors {
+                salt: dice.below(1 << 30),
+                percent: dice.pick(&[10, 30, 60, 100]),
+                has_listings: dice.chance(20),
+            });
         }
     }
 
@@ -125,7 +142,7 @@ impl Objects {
     }
 
     pub fn was_out_after(&self, time: Duration) -> bool {
-        let ends = [self.away_until, self.full_until, self.replaced_until];
+        let ends = [self.away_until, self.full_until, self.replaced_until, self.unreadable_until];
         ends.iter().chain(self.away_from.values()).any(|end| *end > time)
     }
 
@@ -216,12 +233,33 @@ fn label(store: &InMemory, ledger: &str, serial: u64) {
     block_on(label.write(store, "")).expect("memory does not fail");
 }
 
+/// Which objects cannot be read.
+#[derive(Clone, Copy, Debug)]
+struct ReadErrors {
+    salt: usize,
+    percent: u64,
+    /// Whether as many of the folders cannot be listed.
+    has_listings: bool,
+}
+
+impl ReadErrors {
+    fn check(self, path: &Path) -> Result<()> {
+        let mut hasher = DefaultHasher::new();
+        (self.salt, path.as_ref()).hash(&mut hasher);
+        if path.as_ref() != LABEL && hasher.finish() % 100 < self.percent {
+            return Err(object_store::Error::Generic { store: "simulated", source: "busy".into() });
+        }
+        Ok(())
+    }
+}
+
 #[derive(Debug, Default)]
 struct Volumes {
     real: Arc<InMemory>,
     stand_in: Option<Arc<InMemory>>,
     copy: InMemory,
     capacity_bytes: Option<u64>,
+    read_errors: Option<ReadErrors>,
     /// From when pruning is refused a marker or a copy, with no reserve to give up, until a marker is stored.
     must_delete_first: bool,
     /// The segments that were deleted at such a time, and before their marker.
@@ -322,6 +360,13 @@ impl Bucket {
         self.volumes().lost_through
     }
 
+    async fn travel_to_list(&self, folder: Option<&Path>) -> Result<Arc<InMemory>> {
+        let mounted = self.travel().await?;
+        let errors = self.volumes().read_errors.filter(|it| it.has_listings);
+        errors.zip(folder).map_or(Ok(()), |(errors, folder)| errors.check(folder))?;
+        Ok(mounted)
+    }
+
     /// A request on its way there, or an answer on its way back. Returns what is mounted then.
     async fn travel(&self) -> Result<Arc<InMemory>> {
         let mut has_waited = false;
@@ -377,7 +422,9 @@ impl ObjectStore for Bucket {
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
-        self.travel().await?.get_opts(at, how).await
+        let mounted = self.travel().await?;
+        self.volumes().read_errors.map_or(Ok(()), |errors| errors.check(at))?;
+        mounted.get_opts(at, how).await
     }
 
     fn delete_stream(
@@ -398,13 +445,17 @@ impl ObjectStore for Bucket {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (bucket, prefix) = (self.clone(), prefix.cloned());
-        let listing =
-            async move { bucket.travel().await.map(|mounted| mounted.list(prefix.as_ref())) };
+        let listing = async move {
+            bucket
+                .travel_to_list(prefix.as_ref())
+                .await
+                .map(|mounted| mounted.list(prefix.as_ref()))
+        };
         once(listing).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.travel().await?.list_with_delimiter(prefix).await
+        self.travel_to_list(prefix).await?.list_with_delimiter(prefix).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {

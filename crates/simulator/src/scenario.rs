@@ -83,7 +83,9 @@ pub const MOVING_SEEDS: Range<u64> = 50_000_000_000..51_000_000_000;
 /// In these the object store is full or away from one node, participants' disks are full, and large packets are lost.
 pub const CRAMPED_SEEDS: Range<u64> = 51_000_000_000..52_000_000_000;
 /// In these objects are altered or cut short.
-pub const DAMAGE_SEEDS: Range<u64> = 52_000_000_000..53_000_000_000;
+pub const DAMAGE_SEEDS: Range<u64> = 52_000_000_000..UNREADABLE_SEEDS.start;
+/// In these some objects cannot be read for a while, and nodes lose their disks. A third end in a disaster.
+pub const UNREADABLE_SEEDS: Range<u64> = 52_500_000_000..53_000_000_000;
 /// These end with an outage of one node, link or disk, or of the object store, that outlasts every instruction.
 pub const OUTAGE_SEEDS: Range<u64> = 53_000_000_000..54_000_000_000;
 /// In these every process is down or frozen for many seconds, with right clocks, and faults follow as they come back.
@@ -100,7 +102,7 @@ pub const TANGLED_DISASTER_SEEDS: Range<u64> = 58_000_000_000..59_000_000_000;
 pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 28] = [
+const KINDS: [u64; 29] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -122,6 +124,7 @@ const KINDS: [u64; 28] = [
     MOVING_SEEDS.start,
     CRAMPED_SEEDS.start,
     DAMAGE_SEEDS.start,
+    UNREADABLE_SEEDS.start,
     OUTAGE_SEEDS.start,
     LONG_OUTAGE_SEEDS.start,
     PUT_BACK_SEEDS.start,
@@ -445,6 +448,10 @@ impl Scenario {
             _ if MOVING_SEEDS.contains(&seed) => storm(&ordinary).move_replicas(dice),
             _ if CRAMPED_SEEDS.contains(&seed) => storm(&ordinary).cramp(dice),
             _ if DAMAGE_SEEDS.contains(&seed) => storm(&ordinary).damage_objects(dice),
+            _ if UNREADABLE_SEEDS.contains(&seed) => {
+                let storm = storm(&ordinary).fail_reads(dice);
+                if dice.chance(33) { storm.lose_a_majority() } else { storm }
+            }
             _ if OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).end_with_an_outage(dice),
             _ if LONG_OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).stop_everything(dice),
             _ if LONE_LEADER_SEEDS.contains(&seed) => storm(&ordinary).leave_leaders_alone(),
@@ -535,6 +542,13 @@ impl Scenario {
             self.backup_interval = millis(100);
         }
         Self { sequencer_percent: 15, ..self.that_must_heal(dice) }
+    }
+
+    fn fail_reads(mut self, dice: &mut Dice) -> Self {
+        self.faults.extend([Fault::WipedDisk, Fault::OldDisk, Fault::Blackout]);
+        self.add_faults(&[Fault::ObjectUnreadable]);
+        self.retention.spare_bytes = 0;
+        self.that_must_heal(dice)
     }
 
     fn that_must_heal(self, dice: &mut Dice) -> Self {

@@ -9,7 +9,8 @@ use harbourline_simulator::{
     FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
     Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS,
     OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
-    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, sweep,
+    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS,
+    sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -309,6 +310,13 @@ fn no_damaged_object_is_believed_and_the_archive_and_the_backups_heal() {
         (Group::Recovery, "backups restored"),
     ];
     exercising(DAMAGE_SEEDS, 30, &named);
+}
+
+#[test]
+fn no_object_that_cannot_be_read_is_taken_for_damaged_or_lost() {
+    let named =
+        [(Group::Faults, Fault::ObjectUnreadable.name()), (Group::Recovery, "backups restored")];
+    exercising(UNREADABLE_SEEDS, 20, &named);
 }
 
 #[test]

@@ -5,12 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use harbourline_backup::{Damage, HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
+use harbourline_backup::{
+    BackupError, Damage, HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn,
+};
 use object_store::path::Path;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shell::objects::Label;
-use store::LsmStore;
+use store::{LsmStore, Read, StoreError};
 use stream::{Abandoned, Timestamp};
 
 use crate::node::{LIMITS, Node, keys, position};
@@ -230,25 +232,80 @@ fn a_read_that_fails_for_a_while_costs_no_object() {
 }
 
 #[test]
-fn an_old_catalog_that_cannot_be_read_stops_no_backup_and_goes_only_if_that_lasts() {
-    let (objects, mut replica, _) = twins();
-    (0..3).for_each(|_| _ = replica.work(3).unwrap());
-    let oldest = objects.ending_in("backup").remove(0);
-    give_bad_sector(&objects, &oldest);
-    let is_kept = Vec::from_iter((0..24).map(|_| {
+fn an_old_catalog_that_cannot_be_read_stops_no_backup_and_goes_only_with_age() {
+    let [readable, unreadable] = [false, true].map(|is_unreadable| {
+        let (objects, mut replica, _) = twins();
         replica.work(3).unwrap();
-        objects.ending_in("backup").contains(&oldest)
-    }));
-    assert!(is_kept[8] && !is_kept[23], "{is_kept:?}");
+        let oldest = ["backup", "part"].map(|kind| objects.ending_in(kind).remove(0));
+        (0..2).for_each(|_| _ = replica.work(3).unwrap());
+        if is_unreadable {
+            give_bad_sector(&objects, &oldest[0]);
+        }
+        let has_lost_any = |_| {
+            replica.work(3).unwrap();
+            oldest.iter().any(|path| objects.all().iter().all(|it| it.location != *path))
+        };
+        (0..600).position(has_lost_any).expect("it goes in the end")
+    });
+    assert!(unreadable >= readable, "it went after {unreadable} backups, and not {readable}");
 }
 
 #[test]
-fn a_restore_passes_over_a_backup_that_cannot_be_read() {
-    let (objects, mut replica, mut twin) = twins();
-    twin.work(3).unwrap();
+fn a_restore_waits_for_a_backup_that_cannot_be_read_until_that_passes_or_it_is_removed() {
+    for (kind, passes) in [("part", true), ("backup", true), ("part", false), ("backup", false)] {
+        let (objects, mut replica, mut twin) = twins();
+        twin.work(3).unwrap();
+        replica.work(6).unwrap();
+        let victim = objects.ending_in(kind).remove(0);
+        give_bad_sector(&objects, &victim);
+        let failure = replica.node.restore(0).err();
+        assert!(matches!(failure, Some(BackupError::Unreadable(it)) if it.path == victim));
+        match passes {
+            true => objects.bad_sectors.lock().unwrap().clear(),
+            false => objects.remove(&victim),
+        }
+        assert_eq!(replica.node.restorable(), Some(if passes { 6 } else { 3 }));
+    }
+}
+
+#[test]
+fn a_part_that_cannot_be_read_does_not_condemn_a_store_that_is_being_restored() {
+    let (objects, mut replica, _) = twins();
     replica.work(6).unwrap();
+    let node = &mut replica.node;
+    node.restore_lazily();
     give_bad_sector(&objects, &objects.ending_in("part")[0]);
-    assert_eq!(replica.node.restorable(), Some(3));
+    let failure = node.store.synced().scan(vec![]..vec![u8::MAX]).find_map(Result::err);
+    assert!(matches!(failure, Some(StoreError::NotRestored(_))), "{failure:?}");
+    assert!(matches!(node.advance(), Err(BackupError::Unreadable(_))));
+    objects.bad_sectors.lock().unwrap().clear();
+    assert_eq!(replica.work(0), Ok(6));
+}
+
+#[test]
+fn no_copy_of_a_revocation_is_left_out_because_it_cannot_be_read() {
+    let (objects, Replica { node, .. }, _) = twins();
+    block_on(node.vault.start_retractions_after(Timestamp(1))).unwrap();
+    block_on(node.vault.put_retractions(Timestamp(5), b"revoked")).unwrap();
+    give_bad_sector(&objects, &objects.ending_in("copy")[0]);
+    assert!(block_on(node.vault.read_retractions()).is_err());
+    objects.bad_sectors.lock().unwrap().clear();
+    assert_eq!(block_on(node.vault.read_retractions()).unwrap().copies, [b"revoked"]);
+}
+
+#[test]
+fn a_backup_that_cannot_be_read_as_the_archive_reaches_it_becomes_the_anchor_once_it_can() {
+    for victim in 0..2 {
+        let (objects, mut replica, needed) = with_a_candidate_that_the_newest_backup_has_left();
+        give_bad_sector(&objects, &needed[victim]);
+        replica.archived_through = Timestamp(7);
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        assert_eq!((replica.anchor, replica.keeper.take_older_damage()), (3, None));
+        assert_eq!(replica.keeper.take_older_unreadable().unwrap().path, needed[victim]);
+        objects.bad_sectors.lock().unwrap().clear();
+        replica.work(3).unwrap();
+        assert_eq!((replica.anchor, restorable_after_a_loss(&mut replica)), (6, Some(6)));
+    }
 }
 
 /// If the sequencers lose their disks, every later backup is given up.
@@ -686,7 +743,10 @@ fn an_anchor_whose_catalog_is_damaged_is_whole_again_once_that_is_put_back() {
             replica.restart();
         }
         (0..40).for_each(|_| _ = replica.work(3).unwrap());
-        assert!(replica.keeper.take_older_damage().is_some(), "{harm}, {restarts}");
+        let keeper = &mut replica.keeper;
+        let found =
+            [keeper.take_older_damage().is_some(), keeper.take_older_unreadable().is_some()];
+        assert_eq!(found, [harm != "unreadable", harm == "unreadable"], "{harm}, {restarts}");
 
         objects.bad_sectors.lock().unwrap().clear();
         if harm != "unreadable" {

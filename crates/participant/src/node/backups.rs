@@ -237,6 +237,9 @@ async fn back_up(
         if let Some(damage) = keeper.take_older_damage() {
             tracing::warn!(%damage, "an older backup, which a resumed log may need, is damaged");
         }
+        if let Some(error) = keeper.take_older_unreadable() {
+            tracing::warn!(%error, "an older backup, which a resumed log may need, cannot be read");
+        }
         let made = backup::record_of_last_backup(&serving.store.label());
         if let Some(made) = made.filter(|it| config.backup.records_last_backup && *it != recorded) {
             // The folder may be read-only. A restored store then earns its first voucher with its next backup.

@@ -142,6 +142,7 @@ async fn restore(
     let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
     let failed = |error| match error {
         BackupError::Objects(error) => away(error.to_string()),
+        BackupError::Unreadable(error) => away(error.to_string()),
         BackupError::Version(mismatch) => mismatch.into(),
         BackupError::Store(error) => bad_disk(error),
     };
@@ -159,36 +160,40 @@ async fn restore(
     shared.renew_hold(&vault).await.map_err(failed)?;
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
     let has_last_resort = at_least > Offset::ZERO && !findings.abandoned.ranges().is_empty();
-    let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)?
-        || has_last_resort
-    {
-        let (keyring, listed) = announced_keys(config, keys, shared).await?;
-        let vault = with_keys(vault, &keyring);
-        let kept = |name| fs::read_to_string(config.seed.with_file_name(name)).unwrap_or_default();
-        let vault = vault.with_vouchers(&kept(VOUCHERS_FILE)).having_made(&kept(LAST_BACKUP_FILE));
-        let mut found =
-            backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?;
-        // As a last resort, it asks the log about the backups that it has passed over.
-        let abandoned = &mut findings.abandoned;
-        while found.backup.is_none() && has_last_resort {
-            let vault = vault.clone().without(&[abandoned.certain(), &listed].concat());
-            let doubted = backup::restore_earliest(&vault, at_least, limits, empty_disk).await;
-            let Restored { backup, damage } = doubted.map_err(failed)?;
-            found.damage.extend(damage);
-            let Some((disk, offset)) = backup else { break };
-            let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
-            match is_on_the_log(config, position.map_err(bad_disk)?).await? {
-                true => found.backup = Some((disk, offset)),
-                false => abandoned.rule_out(Abandoned::between(
-                    Offset(offset.0 - 1),
-                    Offset(offset.0.saturating_add(1)),
-                )),
+    let Restored { backup, damage } =
+        if vault.has_backups().await.map_err(failed)? || has_last_resort {
+            let (keyring, listed) = announced_keys(config, keys, shared).await?;
+            let vault = with_keys(vault, &keyring);
+            let kept = |name| match fs::read(config.seed.with_file_name(name)) {
+                Ok(bytes) => Ok(String::from_utf8_lossy(&bytes).into_owned()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+                Err(error) => Err(Stop::Wait(format!("its file {name} to be readable ({error})"))),
+            };
+            let vault =
+                vault.with_vouchers(&kept(VOUCHERS_FILE)?).having_made(&kept(LAST_BACKUP_FILE)?);
+            let mut found =
+                backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?;
+            // As a last resort, it asks the log about the backups that it has passed over.
+            let abandoned = &mut findings.abandoned;
+            while found.backup.is_none() && has_last_resort {
+                let vault = vault.clone().without(&[abandoned.certain(), &listed].concat());
+                let doubted = backup::restore_earliest(&vault, at_least, limits, empty_disk).await;
+                let Restored { backup, damage } = doubted.map_err(failed)?;
+                found.damage.extend(damage);
+                let Some((disk, offset)) = backup else { break };
+                let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
+                match is_on_the_log(config, position.map_err(bad_disk)?).await? {
+                    true => found.backup = Some((disk, offset)),
+                    false => abandoned.rule_out(Abandoned::between(
+                        Offset(offset.0 - 1),
+                        Offset(offset.0.saturating_add(1)),
+                    )),
+                }
             }
-        }
-        found
-    } else {
-        Restored { backup: None, damage: Vec::new() }
-    };
+            found
+        } else {
+            Restored { backup: None, damage: Vec::new() }
+        };
     for damage in &damage {
         tracing::error!(%damage, "passing over a backup");
     }

@@ -4,19 +4,16 @@
 //! after that segment, so the log can go on from it when every disk has been lost. Its registry seldom
 //! changes, and is in `registries/T`, named for the last change. `abandoned/T` keeps, as evidence, a
 //! segment of a history that an operator has given up.
-//!
-//! `heads/N` holds the last committed position that replica `N` noted while it led. It proves how far
-//! the log went beyond the newest segment, and says until when the store was there.
 
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use serde::{Deserialize, Serialize};
 use stream::{Position, Timestamp};
 
 use super::key::Place;
 use super::layout::Directory;
+use super::notes::Note;
 use super::pruning::PRUNED;
 use super::records::if_found;
 use super::{Archive, Error, SEGMENTS, path};
@@ -25,18 +22,10 @@ use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
 pub(super) const ENDS: &str = "ends";
-pub(super) const HEADS: &str = "heads";
 pub(super) const REGISTRIES: &str = "registries";
 const ABANDONED: &str = "abandoned";
 /// How often, in the log's time, the registry is read back, so that damage is mended before it is needed.
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Note {
-    pub head: Position,
-    /// The log's time as it was written. That is well after `head` if nothing could be committed for a while.
-    pub at: Timestamp,
-}
 
 /// How far the archive reaches.
 pub struct End {
@@ -45,6 +34,8 @@ pub struct End {
     pub(crate) position: Position,
     /// What the leaders have noted.
     pub(crate) notes: Vec<Note>,
+    /// The note that is damaged may have been the latest, so the others vouch for nothing.
+    pub(crate) has_damaged_note: bool,
     /// An object without which `base` is earlier than it should be, or missing.
     pub(crate) damaged: Option<Path>,
 }
@@ -84,23 +75,28 @@ impl End {
 
 impl Archive<'_> {
     /// It takes the place of the earlier ends, and of damaged ones beyond both this replica's log and the
-    /// segments. Any other stays until a later one is stored, since it may be readable again, and members'
-    /// anchors rest on it.
-    pub(super) async fn store_end(&self, end: &Base) -> Result<(), Error> {
+    /// segments. Any other stays until a later one is stored, since it may be put back, and members'
+    /// anchors rest on it. Returns whether the archive is known to have this end, or a later one.
+    pub(super) async fn store_end(&self, end: &Base) -> Result<bool, Error> {
         let (through, others) = (end.checkpoint.offset(), self.list(ENDS).await?);
         for &later in others.iter().rev().take_while(|time| **time >= through) {
-            // One that is gone has just been replaced by a still later one.
-            if !matches!(if_found(self.get_end(later).await)?, Some(None)) {
-                return Ok(());
+            match if_found(self.get_end(later).await) {
+                Ok(Some(None)) => {}
+                // One that is gone has just been replaced by a still later one.
+                Ok(_) => return Ok(true),
+                Err(Error::Unreadable(_)) => return Ok(false),
+                Err(error) => return Err(error),
             }
         }
         let changed_at = end.registry.last().map_or(Timestamp::ZERO, |it| it.position.offset);
         let registries = self.list(REGISTRIES).await?;
         let period = |time: &Timestamp| u128::from(time.0) / SCRUB_EVERY.as_micros();
         let is_scrub_due = others.last().map(period) != Some(period(&through));
-        if !registries.contains(&changed_at)
-            || (is_scrub_due && self.get_registry(changed_at).await?.is_none())
-        {
+        let is_lost = async || match self.get_registry(changed_at).await {
+            Err(Error::Unreadable(_)) => Ok(false),
+            found => found.map(|it| it.is_none()),
+        };
+        if !registries.contains(&changed_at) || (is_scrub_due && is_lost().await?) {
             self.put_value(&path(REGISTRIES, changed_at), &end.registry).await?;
         }
         let mut rest = Base { registry: Vec::new(), ..end.clone() };
@@ -116,7 +112,7 @@ impl Archive<'_> {
         for path in needless.chain(older.map(|it| path(REGISTRIES, it))) {
             self.delete(&path).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// No real checkpoint that was listed before this call is later, since each is stored after its segment.
@@ -165,39 +161,21 @@ impl Archive<'_> {
                 }
             }
         }
-        Ok(End { base, position, notes: self.notes().await?, damaged })
+        let notes = self.notes().await?;
+        let has_damaged_note = !notes.damaged.is_empty();
+        Ok(End { base, position, notes: notes.all()?, has_damaged_note, damaged })
     }
 
-    async fn notes(&self) -> Result<Vec<Note>, Error> {
-        let mut notes = Vec::new();
-        for replica in self.list(HEADS).await? {
-            notes.extend(self.get_value::<Note>(&path(HEADS, replica)).await?);
+    /// Committed positions, for when [`Self::end`] has failed. Whatever can be read still bears witness
+    /// against a log that lacks it, although it vouches for none.
+    pub(super) async fn readable_positions(&self) -> Result<Vec<Position>, Error> {
+        let mut positions = Vec::from_iter(self.notes().await?.heads());
+        if let Some(last) = self.list(SEGMENTS).await?.pop()
+            && let Ok(Some(opened)) = self.open(last).await
+        {
+            positions.push(opened.directory.through);
         }
-        Ok(notes)
-    }
-
-    pub(super) async fn heads(&self) -> Result<Vec<Position>, Error> {
-        Ok(self.notes().await?.into_iter().map(|note| note.head).collect())
-    }
-
-    /// Returns false, and writes nothing, if a note names a commit that this log lacks. The store may
-    /// have been an older copy when the leader checked its log, so it reads them all each time.
-    pub(super) async fn note_head(
-        &self,
-        replica: u8,
-        at: Timestamp,
-        head: &Stamp,
-        epochs: &[Epoch],
-    ) -> Result<bool, Error> {
-        let is_missing = |note: &Position| {
-            note.offset > head.resumed.at
-                && matches!(lineage::place(epochs, head, *note), Placement::Missing { .. })
-        };
-        if self.heads().await?.iter().any(is_missing) {
-            return Ok(false);
-        }
-        let note = Note { head: head.position, at };
-        self.put_value(&path(HEADS, Timestamp(replica.into())), &note).await.map(|()| true)
+        Ok(positions)
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time
@@ -222,7 +200,7 @@ impl Archive<'_> {
             if let Placement::Abandoned(_) | Placement::Missing { .. } =
                 lineage::place(&end.epochs, &end.checkpoint.stamp, opened.directory.through)
             {
-                let bytes = self.store.get(&opened.path).await?.bytes().await?;
+                let bytes = self.fetch(&opened.path, None).await?.bytes;
                 // Another replica may have replaced it since it was opened, and may still do so.
                 let read =
                     self.key.take::<Directory>(bytes.clone(), Place::start_of(&opened.path))?;

@@ -9,6 +9,7 @@ use shell::version::Protocol;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::kept::Direction;
+use super::records::FailedRead;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
 use crate::ConnectionId;
 use crate::entry::{Base, Stamp};
@@ -58,9 +59,10 @@ pub enum Outcome {
     Refilled(Result<Stretch, String>),
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
-    /// In place of `End`, from a store that is refused as an older copy. Its notes are authentic all the
-    /// same, and it may be the real store, beside a log that has gone on from copies.
-    OlderCopy {
+    /// In place of `End`, from a store that cannot vouch, as an object is unreadable or it is refused as an
+    /// older copy. What has been read is authentic all the same, and a store that seems older may be the
+    /// real one, beside a log that has gone on from copies.
+    PartialEnd {
         problem: String,
         heads: Vec<Position>,
     },
@@ -81,6 +83,8 @@ pub struct Stored {
 pub struct Review {
     pub serial: u64,
     pub findings: Result<Findings, String>,
+    /// Why an object that some job has asked for still cannot be read.
+    pub unreadable: Option<String>,
 }
 
 pub enum Stretch {
@@ -113,11 +117,17 @@ pub struct Session {
     guard: Guard,
     key: Key,
     directories: Directories,
+    failed_read: FailedRead,
 }
 
 impl Session {
     pub fn new(ledger: &str, replica: u8, key: Key) -> Self {
-        Self { guard: Guard::new(ledger, "", replica), key, directories: Directories::default() }
+        Self {
+            guard: Guard::new(ledger, "", replica),
+            key,
+            directories: Directories::default(),
+            failed_read: FailedRead::default(),
+        }
     }
 
     /// It needs no runtime of its own, so over an in-memory store it can be run to its end in one poll.
@@ -126,14 +136,24 @@ impl Session {
     }
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
-        let Self { guard, key, directories } = self;
+        let Self { guard, key, directories, failed_read } = self;
         let Local { boundary: local, lineage, protocol } = &*job.local;
         let key = &key.writing(protocol.version());
-        let under = |serial| Archive { store, guard, key, serial, directories, local, lineage };
+        let under = |serial| Archive {
+            store,
+            guard,
+            key,
+            serial,
+            directories,
+            failed_read,
+            local,
+            lineage,
+        };
         let found = match guard.check_against(store, local.at.0, local.at.0).await {
             Err(error) if matches!(job.task, Task::FindEnd) && WrongStore::is_older(&error) => {
-                let heads = under(guard.serial(store).await?).heads().await?;
-                return Ok(Outcome::OlderCopy { problem: report(error.into()), heads });
+                let heads =
+                    Vec::from_iter(under(guard.serial(store).await?).notes().await?.heads());
+                return Ok(Outcome::PartialEnd { problem: report(error.into()), heads });
             }
             found => found?,
         };
@@ -151,15 +171,18 @@ impl Session {
                 if let Some(through) = through {
                     guard.confirm(store, found, through.0, &paths).await?;
                 }
-                let has_checkpoint = count == segments.len();
-                if has_checkpoint {
-                    // After the mark, or a log that went on from it would take the store for an older copy.
-                    archive.store_end(end).await?;
-                }
+                // It follows the mark, or a log that went on from it would take the store for an older copy.
+                let has_checkpoint = count == segments.len() && archive.store_end(end).await?;
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint })))
             }
             Task::FindEnd => {
-                let end = archive.end().await?;
+                let end = match archive.end().await {
+                    Err(error @ Error::Unreadable(_)) => {
+                        let heads = archive.readable_positions().await?;
+                        return Ok(Outcome::PartialEnd { problem: report(error), heads });
+                    }
+                    end => end?,
+                };
                 guard.check_unchanged(store, found).await?;
                 // Or a log that went on from there would take the store for an older copy.
                 let reached = end.base.as_ref().map_or(0, |base| base.checkpoint.offset().0);
@@ -192,6 +215,7 @@ impl Session {
                 Ok(Outcome::Reviewed(Ok(Review {
                     serial: found,
                     findings: findings.map_err(report),
+                    unreadable: archive.retry_failed_read().await,
                 })))
             }
         }

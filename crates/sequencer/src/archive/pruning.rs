@@ -342,7 +342,10 @@ impl Archive<'_> {
 
     /// Whether a segment that ends here would only be deleted again.
     pub(super) async fn is_needless(&self, through: Timestamp) -> Result<bool, Error> {
-        Ok(through <= self.pruned().await?.at && self.list(GAPS).await?.last() < Some(&through))
+        // The names come first, so that a marker which cannot be read stops no new segment.
+        Ok(self.list(PRUNED).await?.last() >= Some(&through)
+            && through <= self.pruned().await?.at
+            && self.list(GAPS).await?.last() < Some(&through))
     }
 
     pub(super) async fn pruned(&self) -> Result<Boundary, Error> {

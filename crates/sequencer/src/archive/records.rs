@@ -1,46 +1,59 @@
-//! Reading and writing the archive's records, and telling a damaged object from a store that is away.
+//! Reading and writing the archive's records, and telling a damaged object from one that cannot be read.
 //!
-//! An object is damaged if it is not authentic, if it is cut short, or if it cannot be read time after
-//! time while the store's label can. Whoever meets one goes on as if it were missing.
+//! An object is damaged only if the store has handed over its bytes, and those are too few or not authentic.
+//! Whoever meets one goes on as if it were missing. One that is unreadable may hold anything, so it is
+//! never passed over, replaced or deleted for that. A job that depends on it fails, and is tried again.
 
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
 
-use bytes::Bytes;
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shell::objects::WrongStore;
+use shell::objects::{self, Content, WrongStore};
 
 use super::key::Place;
 use super::{Archive, Error};
 
-const READ_ATTEMPTS: usize = 3;
 const WRITE_ATTEMPTS: usize = 3;
 
+/// A read that has failed while the store's label could be read, and has not succeeded since.
+#[derive(Default)]
+pub(super) struct FailedRead(Mutex<Option<Read>>);
+
+type Read = (Path, Option<Range<u64>>);
+
+impl FailedRead {
+    fn lock(&self) -> MutexGuard<'_, Option<Read>> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+}
+
 impl Archive<'_> {
-    /// Returns the size of the whole object too.
     pub(super) async fn fetch(
         &self,
         path: &Path,
         range: Option<Range<u64>>,
-    ) -> Result<(Bytes, u64), Error> {
-        for _ in 0..READ_ATTEMPTS {
-            let read = async {
-                let options = GetOptions::new().with_range(range.clone());
-                let answer = self.store.get_opts(path, options).await?;
-                let size = answer.meta.size;
-                Ok((answer.bytes().await?, size))
-            };
-            match read.await {
-                Ok(read) => return Ok(read),
-                Err(error @ object_store::Error::NotFound { .. }) => return Err(error.into()),
-                // A range that the object lacks fails in this way too, and so does a bad sector.
-                Err(error) => tracing::debug!(%path, %error, "cannot read an object"),
+    ) -> Result<Content, Error> {
+        match objects::read(self.store, path, range.clone()).await {
+            Ok(found) => found.ok_or_else(|| Error::Missing(path.clone())),
+            Err(unreadable) => {
+                self.guard.check_unchanged(self.store, self.serial).await?;
+                self.failed_read.lock().get_or_insert((path.clone(), range));
+                Err(unreadable.into())
             }
-            self.guard.check_unchanged(self.store, self.serial).await?;
         }
-        Err(Error::Damaged(path.clone()))
+    }
+
+    /// Repeats the read that has failed, and says why if it still does. Some jobs can do without the
+    /// object, so nothing else would tell an operator.
+    pub(super) async fn retry_failed_read(&self) -> Option<String> {
+        let (path, range) = self.failed_read.lock().take()?;
+        match self.fetch(&path, range).await {
+            Err(Error::Unreadable(unreadable)) => Some(unreadable.to_string()),
+            _ => None,
+        }
     }
 
     pub(super) async fn record<T: DeserializeOwned>(
@@ -48,7 +61,7 @@ impl Archive<'_> {
         place: Place<'_>,
         range: Option<Range<u64>>,
     ) -> Result<T, Error> {
-        let (bytes, _) = self.fetch(place.object, range).await?;
+        let Content { bytes, .. } = self.fetch(place.object, range).await?;
         self.key.take(bytes, place)?.ok_or_else(|| Error::Damaged(place.object.clone()))
     }
 
@@ -99,7 +112,7 @@ impl Archive<'_> {
 
 pub(super) fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
-        Err(Error::Store(object_store::Error::NotFound { .. })) => Ok(None),
+        Err(Error::Missing(_) | Error::Store(object_store::Error::NotFound { .. })) => Ok(None),
         result => result.map(Some),
     }
 }

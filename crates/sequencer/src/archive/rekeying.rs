@@ -9,14 +9,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use shell::objects::Guard;
+use shell::objects::{self, Guard};
 use shell::version::Version;
 use stream::Timestamp;
 
-use super::ends::{ENDS, HEADS, REGISTRIES};
+use super::ends::{ENDS, REGISTRIES};
 use super::kept::KEPT;
 use super::key::{Key, Place};
 use super::layout::Directory;
+use super::notes::HEADS;
 use super::pruning::{GAPS, PRUNED};
 use super::{Error, SEGMENTS, UPLOADS_IN_FLIGHT};
 use crate::checked;
@@ -45,7 +46,8 @@ pub async fn rekey(
             let listed = store.list(Some(&folder.into())).map_ok(|it| it.location);
             let paths: Vec<_> = listed.try_collect().await?;
             let each = iter(paths).map(async |path| {
-                let before = store.get(&path).await?.bytes().await?;
+                let found = objects::read(store, &path, None).await?;
+                let before = found.ok_or_else(|| Error::Missing(path.clone()))?.bytes;
                 let mut object = Object { old, new, bytes: before.to_vec(), is_damaged: false };
                 object.rekey(folder, &path)?;
                 if object.bytes != before {

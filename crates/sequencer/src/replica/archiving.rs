@@ -100,6 +100,8 @@ pub struct Archiving {
     absence: Option<String>,
     /// Of the last pruning, or why it failed.
     findings: Result<Findings, String>,
+    /// See [`Review::unreadable`].
+    unreadable: Option<String>,
     /// The ends of the segments that have left memory but not the disk.
     on_disk_only: VecDeque<(Checkpoint, Arc<Boundary>)>,
     /// Where the segments in memory began for the latest store, and for the latest review.
@@ -133,6 +135,7 @@ impl Archiving {
             store_problem: None,
             absence: None,
             findings: Ok(Findings::default()),
+            unreadable: None,
             on_disk_only: VecDeque::new(),
             store_began_from: Timestamp::ZERO,
             review_began_from: Timestamp::ZERO,
@@ -223,6 +226,10 @@ impl Archiving {
         self.serial.is_some() && self.absence.is_none()
     }
 
+    pub fn has_unreadable_object(&self) -> bool {
+        self.is_store_present() && self.unreadable.is_some()
+    }
+
     pub fn alarms(&self) -> impl Iterator<Item = (Alarm, String)> {
         let failing = match (self.problem(), &self.findings) {
             (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
@@ -239,7 +246,7 @@ impl Archiving {
             format!("the archive has lost envelopes that no backup is known to cover, of {members}")
         });
         let alarms = [
-            (Alarm::ArchiveFailing, failing),
+            (Alarm::ArchiveFailing, failing.or_else(|| self.unreadable.clone())),
             (Alarm::ArchiveGap, gap),
             (Alarm::PruningHeld, held),
         ];
@@ -282,12 +289,14 @@ impl Archiving {
         self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
         self.last_review_took = now.saturating_sub(self.review_began.0);
         self.absence = review.as_ref().err().cloned();
-        let Ok(Review { serial, findings }) = review else { return self.promises.clear() };
+        let Ok(Review { serial, findings, unreadable }) = review else {
+            return self.promises.clear();
+        };
         self.marked_through = self.marked_through.max(self.review_began_from);
         if findings.as_ref().is_ok_and(|it| it.has_more) {
             self.review_at = Some(now);
         }
-        self.findings = findings;
+        (self.findings, self.unreadable) = (findings, unreadable);
         let earlier = self.serial.replace(serial);
         if earlier != Some(serial) {
             self.review_at = Some(now);

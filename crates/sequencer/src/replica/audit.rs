@@ -7,8 +7,8 @@
 //! **Invariant.** After a majority has started, the leader stamps nothing until its log has passed a
 //! witness that can vouch for it, and it has waited a bounded time for the rest. These can vouch:
 //!
-//! - The object store, if its notes reach to within [`NOTE_LAG`] of the log's end. It was then
-//!   taking notes when the disks were last written, and would know of much that followed.
+//! - The object store, if all its notes are read and sound, and reach to within [`NOTE_LAG`] of the log's end.
+//!   It was then taking notes when the disks were last written, and would know of much that followed.
 //! - All the participants' nodes together. Fewer cannot, since those may have been rolled back too.
 //! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
 //!   may be copies from just after an order that was given long ago.
@@ -98,7 +98,7 @@ pub struct Audit {
     has_passed: bool,
     /// Once this question of [`Heads`] is reached, the log must hold what was found.
     check_at: Option<u64>,
-    /// A member's position or an older copy's note that the log lacks, and the question at which that becomes a proof.
+    /// A member's position or a partial end's that the log lacks, and the question at which that becomes a proof.
     claim: Option<(Position, u64)>,
     /// `None` while a job is out.
     note_at: Option<Duration>,
@@ -233,7 +233,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn hear_an_older_copy(&mut self, notes: &[Position]) {
+    pub(super) fn hear_a_partial_end(&mut self, notes: &[Position]) {
+        if self.candidacy.is_waiting() {
+            notes.iter().for_each(|note| self.candidacy.witness(note.offset));
+        }
         let is_missing = |note: &&Position| {
             note.offset > self.history.head.resumed.at
                 && matches!(self.history.place(**note), Placement::Missing { .. })
@@ -323,7 +326,8 @@ impl Replica {
             lineage::place(&epochs, &head, note.head) == Placement::OnLog
                 && (is_within(note.head.offset, NOTE_LAG) || is_within(note.at.min(end), NEXT_NOTE))
         };
-        is_within(head.resumed.at, NOTE_LAG) || found.notes.iter().any(vouches)
+        is_within(head.resumed.at, NOTE_LAG)
+            || (!found.has_damaged_note && found.notes.iter().any(vouches))
     }
 
     /// What a leader waits for that nobody has vouched for, in words.
@@ -331,6 +335,12 @@ impl Replica {
         let hearing = self.audit.hearing.as_ref().filter(|it| it.lacks_witness)?;
         let silent = super::list(&Vec::from_iter(hearing.shown.silent(&self.history.policy)))?;
         let (store, otherwise) = match &self.audit.found {
+            Some(Ok(found)) if found.has_damaged_note => {
+                ("has a damaged note", "governance to resume the log")
+            }
+            Some(Err(_)) if self.archiving.has_unreadable_object() => {
+                ("has an object that cannot be read", "that object to be readable again")
+            }
             Some(Ok(_)) => ("has no recent note of it", "governance to resume the log"),
             _ => ("does not answer", "the store to come back"),
         };

@@ -37,7 +37,7 @@ pub fn names(world: &World, folder: &str) -> Vec<Path> {
     block_on(objects.try_collect()).unwrap()
 }
 
-fn get(world: &World, path: &Path) -> Bytes {
+pub fn get(world: &World, path: &Path) -> Bytes {
     block_on(async { world.store.get(path).await?.bytes().await }).unwrap()
 }
 
@@ -49,7 +49,7 @@ fn find(bytes: &[u8], text: &[u8]) -> Option<usize> {
     bytes.windows(text.len()).position(|window| window == text)
 }
 
-fn flip_last_bit(world: &World, path: &Path) {
+pub fn flip_last_bit(world: &World, path: &Path) {
     let mut bytes = get(world, path).to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     put(world, path, bytes);
@@ -168,7 +168,7 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
 }
 
 /// The same, once the segment has left the replicas' disks too.
-fn with_a_member_long_stopped() -> (World, usize, Path) {
+pub fn with_a_member_long_stopped() -> (World, usize, Path) {
     let (mut world, active, segment) = with_a_stopped_member();
     world.run_ms(stream::ONCE_WINDOW.as_millis() as u64 + 2000);
     trade(&mut world, active, 3);
@@ -487,32 +487,37 @@ impl ObjectStore for Distant {
     }
 }
 
+pub fn perform_with_a_failing_read(world: &World, session: &Session, job: &Job) -> Outcome {
+    let (inner, unreadable) = (world.store.clone(), world.unreadable.clone());
+    finish(session.perform(&Distant { inner, unreadable, room_bytes: u64::MAX }, job))
+}
+
 /// Prunes a copy of the archive as if backups covered everything. Returns how many turns that took.
-fn prune_all(world: &mut World, unreadable: Option<Path>) -> usize {
+fn prune_all(world: &mut World) -> usize {
     let backups = Backups::from_iter((2..5).map(|id| (MemberId(id), Timestamp::MAX)));
     let anchors = backups.clone();
     let pruning = Pruning { backups, anchors, older_than: Timestamp::MAX, ..Pruning::default() };
-    review(world, pruning, unreadable, u64::MAX)
+    review(world, pruning, u64::MAX)
 }
 
 /// Prunes once, in a store that holds no more than `room_bytes`.
-pub fn review(
-    world: &mut World,
-    pruning: Pruning,
-    unreadable: Option<Path>,
-    room_bytes: u64,
-) -> usize {
-    review_at(Timestamp::ZERO, world, pruning, unreadable, room_bytes)
+pub fn review(world: &mut World, pruning: Pruning, room_bytes: u64) -> usize {
+    review_at(Timestamp::ZERO, world, pruning, room_bytes)
 }
 
 /// The same, by a replica whose own segments begin `at` that time.
-pub fn review_at(
+pub fn review_at(at: Timestamp, world: &mut World, pruning: Pruning, room_bytes: u64) -> usize {
+    try_review_at(at, world, pruning, None, room_bytes).unwrap()
+}
+
+/// The same, but an object may be `unreadable`, and so the pruning may fail.
+pub fn try_review_at(
     at: Timestamp,
     world: &mut World,
     pruning: Pruning,
     unreadable: Option<Path>,
     room_bytes: u64,
-) -> usize {
+) -> Result<usize, String> {
     let task = Task::Review { serial: Some(0), pruning: Some(pruning) };
     let local =
         Local { boundary: Boundary { at, ..Boundary::default() }.into(), ..Local::default() };
@@ -524,9 +529,8 @@ pub fn review_at(
     let began = turn();
     let outcome = finish(session.perform(&store, &job));
     let Outcome::Reviewed(Ok(review)) = outcome else { panic!("the store is there") };
-    assert_eq!(review.findings.err(), None);
     world.store = store.inner.fork();
-    turn() - began
+    review.findings.map(|_| turn() - began)
 }
 
 /// As [`review_at`], but it stops once the list of objects has changed so often. Returns whether it came to its end.
@@ -599,16 +603,9 @@ fn an_upload_that_keeps_trying_does_not_take_the_reserve_back_before_pruning_has
 fn pruning_takes_far_fewer_round_trips_than_there_are_segments() {
     let (mut world, active, _) = with_a_stopped_member();
     trade(&mut world, active, 10);
-    let (segments, turns) = (names(&world, "segments").len(), prune_all(&mut world, None));
+    let (segments, turns) = (names(&world, "segments").len(), prune_all(&mut world));
     assert_eq!(names(&world, "segments"), []);
     assert!(turns < segments / 2, "{segments} segments took {turns} round trips");
-}
-
-#[test]
-fn a_marker_with_a_bad_sector_is_not_taken_for_a_store_that_is_away() {
-    let (mut world, ..) = with_a_stopped_member();
-    let marker = names(&world, "pruned").pop();
-    prune_all(&mut world, marker);
 }
 
 /// The slow replica is held up after each number of requests in turn, while the other does all of its job.

@@ -18,7 +18,7 @@ pub fn copy_disks(world: &World) -> Vec<FakeDisk> {
 }
 
 /// The member that has read nothing since the copies were made, and would gladly go on from them.
-fn join_a_latecomer(world: &mut World) -> usize {
+pub fn join_a_latecomer(world: &mut World) -> usize {
     let latecomer = world.join_from_the_beginning(3, 0);
     world.send(latecomer, submission(Class::Starts, "forked", &[3]));
     latecomer
@@ -33,7 +33,7 @@ pub fn roll_back(
     victims.for_each(|replica| world.restart(replica, |disk, _| *disk = copies[replica].copy()));
 }
 
-fn halts_before_anything_new(world: &mut World, latecomer: usize) {
+pub fn halts_before_anything_new(world: &mut World, latecomer: usize) {
     stays_halted(world);
     let latecomer = &world.members[latecomer];
     assert!(latecomer.heads.is_empty() && latecomer.read.is_empty(), "it was served");

@@ -10,7 +10,7 @@ use object_store::path::Path;
 use stream::{Class, MemberId, Policy, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
-use super::damage::{names, review, review_at, review_cut_short, with_a_stopped_member};
+use super::damage::{names, review, review_at, review_cut_short};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::{KEY, LEDGER, World};
@@ -27,7 +27,7 @@ fn lose_all_disks_and_resume(world: &mut World) {
     world.all_ready();
 }
 
-fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
+pub fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
     let member = world.join_from_the_beginning(id, 0);
     world.until("it is read", |world| world.members[member].has_read(text));
     member
@@ -183,7 +183,7 @@ fn an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anch
         let anchors = Backups::from([(MemberId(2), Timestamp::MAX), (MemberId(3), anchor)]);
         let older_than = world.true_time().minus(Duration::from_secs(1));
         let pruning = Pruning { backups, anchors, older_than, ..Pruning::default() };
-        review(&mut world, pruning, None, full);
+        review(&mut world, pruning, full);
         assert!(stored_bytes(&world) < full / 2);
         assert!(names(&world, "gaps").is_empty());
         if anchor == Timestamp::ZERO {
@@ -215,27 +215,6 @@ fn a_reader_from_before_what_is_kept_apart_is_asked_only_for_a_backup_that_exist
     world.until("it is read", |world| world.members[restored].has_read("kept apart"));
 }
 
-#[test]
-fn a_segment_that_cannot_be_read_for_a_while_stays_until_an_anchor_covers_it() {
-    let (mut world, _, segment) = with_a_stopped_member();
-    let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
-    let mut anchors = backups.clone();
-    anchors.remove(&MemberId(3));
-    let at = start_of_newest_segment(&world);
-    let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
-    for unreadable in [Some(segment.clone()), None] {
-        review_at(at, &mut world, pruning.clone(), unreadable, u64::MAX);
-    }
-    assert!(pruned_through(&world) > at.minus(Duration::from_secs(1)));
-    assert!(names(&world, "segments").contains(&segment), "it has been deleted");
-    let restored = reads_from_the_beginning(&mut world, 3, "commit");
-
-    let position = world.members[restored].position.offset;
-    let anchors = Backups::from([2, 3, 4].map(|id| (MemberId(id), position)));
-    review(&mut world, Pruning { anchors, ..pruning }, None, u64::MAX);
-    assert_eq!(names(&world, "gaps"), []);
-}
-
 /// Member 3 has a backup of everything, but beyond the archive's end.
 fn prune_when_full(world: &mut World) {
     let backups = Backups::from([2, 3].map(|id| (MemberId(id), Timestamp::MAX)));
@@ -243,7 +222,7 @@ fn prune_when_full(world: &mut World) {
     let (at, full) = (start_of_newest_segment(world), stored_bytes(world));
     let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
     for _ in 0..3 {
-        review_at(at, world, pruning.clone(), None, full);
+        review_at(at, world, pruning.clone(), full);
     }
     assert!(stored_bytes(world) < full / 2);
 }
@@ -315,7 +294,7 @@ fn a_full_archive_keeps_no_envelope_twice() {
         |path: &Path| Vec::from_iter(path.filename().unwrap().split('-').map(String::from));
     for room in (full..full + (256 << 10)).step_by(16 << 10) {
         world.store = store.fork();
-        review_at(at, &mut world, pruning.clone(), None, room);
+        review_at(at, &mut world, pruning.clone(), room);
         let kept = Vec::from_iter(names(&world, "kept").iter().map(fields));
         let overlaps = kept.windows(2).any(|it| it[0][0] == it[1][0] && it[0][2] > it[1][1]);
         assert!(!overlaps, "known issue 602: {kept:?}");
@@ -420,7 +399,7 @@ fn an_archive_that_is_far_over_its_room_is_pruned_all_the_same() {
     let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
     let anchors = backups.clone();
     let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
-    review_at(at, &mut world, pruning, None, room);
+    review_at(at, &mut world, pruning, room);
     assert!(stored_bytes(&world) < room && pruned_through(&world) > Timestamp::ZERO);
     assert_eq!(names(&world, "reserve"), reserve);
 }

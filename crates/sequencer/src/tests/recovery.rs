@@ -289,7 +289,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                     assert_eq!(result.unwrap().findings.err(), Some(wanted.clone()))
                 }
                 Outcome::End(_)
-                | Outcome::OlderCopy { .. }
+                | Outcome::PartialEnd { .. }
                 | Outcome::HeadNoted { .. }
                 | Outcome::Refilled(_) => {
                     unreachable!("it was not asked for")

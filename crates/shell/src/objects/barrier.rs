@@ -12,6 +12,8 @@ use object_store::path::Path;
 use object_store::{Error, ObjectMeta, Result};
 use parking_lot::Mutex;
 
+use super::listing::unblock;
+
 const MAX_REMEMBERED: usize = 8192;
 
 #[derive(Debug)]
@@ -47,10 +49,7 @@ impl Barrier {
         }
         file.pop();
         let sync_folder = self.sync_folder;
-        let synced = match tokio::runtime::Handle::try_current() {
-            Ok(runtime) => runtime.spawn_blocking(move || sync_folder(&file)).await?,
-            Err(_) => sync_folder(&file),
-        };
+        let synced = unblock(move || Ok(sync_folder(&file))).await?;
         synced.map_err(|error| Error::Generic { store: "directory", source: error.into() })?;
         self.note_durable(&object.location, &object.e_tag);
         Ok(())

@@ -21,6 +21,8 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, Result};
 use parking_lot::Mutex;
 
+use super::{Content, read};
+
 pub const LABEL: &str = "label";
 pub(super) const MARKS: &str = "marks";
 /// A read of just this range asks whether an object is stored for good.
@@ -40,10 +42,8 @@ impl Label {
 
     /// The label in `folder`. One that cannot be understood counts as none.
     pub async fn read(store: &dyn ObjectStore, folder: &str) -> Result<Option<Self>> {
-        let bytes = match store.get(&Path::from(folder).join(LABEL)).await {
-            Err(Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
-        };
+        let found = read(store, &Path::from(folder).join(LABEL), None).await?;
+        let Some(Content { bytes, .. }) = found else { return Ok(None) };
         let words = str::from_utf8(&bytes).ok().and_then(|text| text.trim().rsplit_once(' '));
         Ok(words.and_then(|(ledger, serial)| {
             Some(Self { ledger: ledger.to_owned(), serial: serial.parse().ok()? })

@@ -21,13 +21,14 @@ use object_store::{
 
 use super::barrier::Barrier;
 use super::label::{MARKS, PROBE};
+use super::listing::{self, unblock};
 
 const PIECE_BYTES: usize = 512 << 10;
 
-/// It leaves everything to the store that it wraps, but the plain put of a large object, and the
-/// [`Barrier`] before marks and probes.
+/// It leaves everything to the store that it wraps, but the plain put of a large object, listings, and the
+/// [`Barrier`] before marks and probes. The path is that store's directory.
 #[derive(Clone, Debug)]
-pub struct Paced(LocalFileSystem, Arc<Barrier>);
+pub struct Paced(LocalFileSystem, Arc<Barrier>, PathBuf);
 
 /// As the wrapped store does, it writes under a name that listings pass over, and then renames.
 fn put(path: &path::Path, payload: &PutPayload) -> io::Result<()> {
@@ -53,8 +54,18 @@ fn create_draft(path: &path::Path) -> io::Result<(File, PathBuf)> {
 }
 
 impl Paced {
-    pub fn new(store: LocalFileSystem) -> Self {
-        Self(store, Arc::default())
+    pub fn new(directory: &path::Path) -> Result<Self> {
+        let store = LocalFileSystem::new_with_prefix(directory)?.with_fsync(true);
+        // The store has resolved any link in the path, once and for all.
+        let root = store.path_to_filesystem(&MARKS.into())?.with_file_name("");
+        Ok(Self(store, Arc::default(), root))
+    }
+
+    /// The folder of a listing, and where that is on the disk.
+    fn locate(&self, prefix: Option<&Path>) -> (Path, PathBuf) {
+        let folder = prefix.cloned().unwrap_or_default();
+        let on_disk = self.2.join(folder.as_ref());
+        (folder, on_disk)
     }
 
     async fn make_durable(&self, object: &ObjectMeta) -> Result<()> {
@@ -71,11 +82,7 @@ impl Paced {
             return self.0.put_opts(at, data, how).await;
         }
         let (path, payload) = (self.0.path_to_filesystem(at)?, data.clone());
-        let written = match tokio::runtime::Handle::try_current() {
-            Ok(runtime) => runtime.spawn_blocking(move || put(&path, &payload)).await?,
-            Err(_) => put(&path, &payload),
-        };
-        match written {
+        match unblock(move || Ok(put(&path, &payload))).await? {
             Ok(()) => {
                 // An object server passes the tag on, and its clients require one.
                 let ObjectMeta { e_tag, version, .. } = self.0.head(at).await?;
@@ -123,7 +130,8 @@ impl ObjectStore for Paced {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let listed = self.0.list(prefix);
+        let (folder, on_disk) = self.locate(prefix);
+        let listed = listing::of_all_levels(folder, on_disk);
         if !prefix.is_some_and(|it| it.parts().any(|part| part.as_ref() == MARKS)) {
             return listed;
         }
@@ -136,7 +144,8 @@ impl ObjectStore for Paced {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.0.list_with_delimiter(prefix).await
+        let (folder, on_disk) = self.locate(prefix);
+        listing::of_one_level(folder, on_disk).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
@@ -160,7 +169,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let files = LocalFileSystem::new_with_prefix(folder.path()).unwrap();
         let never = Barrier::syncing_with(|_| Err(io::Error::other("the power has failed")));
-        let (store, guard) = (Paced(files, never.into()), Guard::new("ours", "", 0));
+        let (store, guard) =
+            (Paced(files, never.into(), folder.path().into()), Guard::new("ours", "", 0));
         Label::first("ours").write(&store, "").await.unwrap();
         guard.confirm(&store, 0, 5, &[]).await.unwrap();
 
@@ -178,7 +188,7 @@ mod tests {
     #[tokio::test]
     async fn a_large_object_replaces_the_last_whole_and_a_crashed_draft_is_never_seen() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Paced::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap());
+        let store = Paced::new(folder.path()).unwrap();
         let name = Path::from("new/folder/object");
         for length in [3 * PIECE_BYTES, 2 * PIECE_BYTES + 1] {
             let bytes = Vec::from_iter((0..length).map(|at| (at % 251) as u8));

@@ -1,0 +1,153 @@
+//! An archive whose objects are sound, while reads of one of them fail.
+
+use std::time::Duration;
+
+use object_store::path::Path;
+use stream::{MemberId, Timestamp};
+
+use super::archive::{alarm, pruned_through, trade};
+use super::damage::{
+    flip_last_bit, get, names, review_at, try_review_at, with_a_member_long_stopped,
+    with_a_stopped_member,
+};
+use super::old_disks::{
+    copy_disks, halts_before_anything_new, join_a_latecomer, roll_back, running_with_two_members,
+};
+use super::pruning::{reads_from_the_beginning, start_of_newest_segment};
+use super::world::World;
+use crate::archive::{Backups, Pruning};
+
+fn note_of(replica: usize) -> Path {
+    format!("heads/{replica:020}").into()
+}
+
+/// The disks are put back to when the first of two leaders led, and the member that has read more is silent.
+/// `harm` is given both leaders' notes. Returns a member that would go on from the old disks.
+fn old_disks_after_two_leaders(harm: impl FnOnce(&mut World, [Path; 2])) -> (World, usize) {
+    let (mut world, member) = running_with_two_members();
+    world.run_ms(2000);
+    let (first, copies) = (world.leader(), copy_disks(&world));
+    world.lose_power(first);
+    world.say(member, "lost");
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    let notes = [first, world.leader()].map(note_of);
+    harm(&mut world, notes);
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = join_a_latecomer(&mut world);
+    (world, latecomer)
+}
+
+fn orders_nothing(world: &mut World, latecomer: usize) {
+    world.run_ms(20_000);
+    assert!(world.members[latecomer].read.is_empty(), "the short log has gone on");
+    assert!((0..3).all(|replica| world.is_waiting_for(replica, "the leader to check")));
+}
+
+#[test]
+fn an_earlier_note_does_not_vouch_for_old_disks_while_the_latest_cannot_be_read() {
+    let (mut world, latecomer) =
+        old_disks_after_two_leaders(|world, [_, latest]| world.unreadable = Some(latest));
+    orders_nothing(&mut world, latecomer);
+    world.unreadable = None;
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+#[test]
+fn an_earlier_note_does_not_vouch_for_old_disks_if_the_latest_is_damaged() {
+    let (mut world, latecomer) =
+        old_disks_after_two_leaders(|world, [_, latest]| flip_last_bit(world, &latest));
+    orders_nothing(&mut world, latecomer);
+}
+
+#[test]
+fn a_note_halts_old_disks_although_another_cannot_be_read() {
+    let (mut world, latecomer) =
+        old_disks_after_two_leaders(|world, [earlier, _]| world.unreadable = Some(earlier));
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+#[test]
+fn a_store_with_a_damaged_note_vouches_again_once_a_leader_has_run() {
+    let (mut world, member) = running_with_two_members();
+    world.run_ms(2000);
+    let first = world.leader();
+    world.lose_power(first);
+    flip_last_bit(&world, &note_of(first));
+    world.say(member, "kept");
+    world.run_ms(2000);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+}
+
+#[test]
+fn a_note_that_cannot_be_read_is_named_and_left_alone_and_stops_no_other() {
+    for is_the_leaders in [true, false] {
+        let (mut world, _) = running_with_two_members();
+        world.run_ms(2000);
+        let first = world.leader();
+        world.lose_power(first);
+        world.run_ms(3000);
+        let own = note_of(world.leader());
+        let victim = if is_the_leaders { own.clone() } else { note_of(first) };
+        let before = [&victim, &own].map(|it| get(&world, it));
+        world.unreadable = Some(victim.clone());
+        world.run_ms(3000);
+        assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains(victim.as_ref()));
+        assert_eq!(get(&world, &victim), before[0]);
+        assert_eq!(get(&world, &own) == before[1], is_the_leaders);
+        world.unreadable = None;
+        world.until("the alarm ends", |world| alarm(world, "ARCHIVE_FAILING").is_none());
+    }
+}
+
+#[test]
+fn a_reader_waits_for_a_segment_that_cannot_be_read_and_is_told_of_no_loss() {
+    let (mut world, _, segment) = with_a_member_long_stopped();
+    world.unreadable = Some(segment);
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.members[stopped].may_lose = true;
+    world.run_ms(5000);
+    assert_eq!(world.members[stopped].lost_through, None);
+    assert!(!world.members[stopped].has_read("commit") && names(&world, "gaps").is_empty());
+    world.unreadable = None;
+    world.until("it is read", |world| world.members[stopped].has_read("commit"));
+}
+
+#[test]
+fn pruning_deletes_nothing_while_it_cannot_read_a_segment_or_its_marker_and_then_goes_on() {
+    for folder in ["segments", "pruned"] {
+        let (mut world, _, segment) = with_a_stopped_member();
+        let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+        let mut anchors = backups.clone();
+        anchors.remove(&MemberId(3));
+        let at = start_of_newest_segment(&world);
+        let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+        let victim = if folder == "segments" { segment } else { names(&world, folder).remove(0) };
+        let archived = |world: &World| ["segments", "pruned", "gaps"].map(|it| names(world, it));
+        let before = archived(&world);
+        let failure =
+            try_review_at(at, &mut world, pruning.clone(), Some(victim.clone()), u64::MAX);
+        assert_eq!(archived(&world), before);
+        assert!(failure.unwrap_err().contains(victim.as_ref()));
+
+        review_at(at, &mut world, pruning, u64::MAX);
+        assert!(pruned_through(&world) > at.minus(Duration::from_secs(1)));
+        assert_eq!(names(&world, "gaps"), []);
+        reads_from_the_beginning(&mut world, 3, "commit");
+    }
+}
+
+#[test]
+fn a_marker_or_a_registry_that_cannot_be_read_is_named_and_stops_no_upload() {
+    for folder in ["pruned", "registries"] {
+        let (mut world, active, _) = with_a_stopped_member();
+        let victim = names(&world, folder).pop().unwrap();
+        world.unreadable = Some(victim.clone());
+        trade(&mut world, active, 12);
+        let checkpoint = names(&world, "ends").pop();
+        trade(&mut world, active, 2);
+        assert!(names(&world, "ends").pop() > checkpoint);
+        assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains(victim.as_ref()));
+    }
+}
