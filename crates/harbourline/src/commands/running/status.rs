@@ -56,7 +56,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     };
 
     let (ready, all) = (statuses.iter().filter(|it| is_ready(it)).count(), statuses.len());
-    let mut text = format!("{}\n{ready} of {all} nodes are ready. {sentence}", rows(&statuses));
+    let protocol_version =
+        statuses.iter().filter_map(|it| it.health.as_ref()?.protocol_version).max();
+    let mut text = rows(&statuses).to_string();
+    text.extend(protocol_version.map(|it| format!("\n{}", format_in_force(it, &statuses))));
+    text += &format!("\n{ready} of {all} nodes are ready. {sentence}");
     // A cause that all nodes share is said once.
     let mut left = Vec::from_iter(&findings);
     while let Some(&Finding { code, message, .. }) = left.first() {
@@ -76,10 +80,24 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         })
     });
     let nodes = Vec::from_iter(nodes);
-    let json =
-        json!({ "verdict": verdict, "ready": ready == all, "findings": findings, "nodes": nodes });
+    let json = json!({
+        "verdict": verdict, "ready": ready == all, "protocol_version": protocol_version,
+        "findings": findings, "nodes": nodes,
+    });
     output.print(text, json)?;
     Ok(ExitCode::from(exit_code))
+}
+
+fn format_in_force(version: u32, statuses: &[NodeStatus]) -> String {
+    let builds = statuses.iter().flat_map(|it| &it.health).map(|it| it.format_version);
+    match builds.filter(|build| *build > version).count() {
+        0 => format!("Format version {version} is in force."),
+        newer => format!(
+            "Format version {version} is in force until `harbourline govern upgrade`, and {newer} of {} \
+             nodes run a newer build.",
+            statuses.len()
+        ),
+    }
 }
 
 fn is_ready(status: &NodeStatus) -> bool {
@@ -168,6 +186,7 @@ fn rows(statuses: &[NodeStatus]) -> comfy_table::Table {
         "free GiB",
         "cpu s",
         "MiB",
+        "format",
         "pid",
         "address",
     ]);
@@ -188,9 +207,10 @@ fn rows(statuses: &[NodeStatus]) -> comfy_table::Table {
             number(health.disk.map(|it| it.free_bytes >> 30)),
             number(health.usage.map(|it| it.cpu_ms / 1000)),
             number(health.usage.map(|it| it.rss_kib.div_ceil(1024))),
+            number(status.health.as_ref().map(|it| it.format_version.into())),
             number(pid.or(health.usage.map(|it| it.pid)).map(u64::from)),
             node.address.clone().unwrap_or_default(),
         ]);
     }
-    align_right(rows, 2..=8)
+    align_right(rows, 2..=9)
 }
