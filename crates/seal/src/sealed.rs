@@ -175,11 +175,8 @@ fn key_id(roster: &Roster, member: MemberId) -> Option<[u8; 8]> {
 }
 
 impl Sealed {
-    /// The format that last changed a sealed trade. Every node since then takes what this library seals.
-    const VERSION: Version = Version(4);
-
     pub fn encode(&self) -> Vec<u8> {
-        Self::VERSION.marked(&encode(self))
+        Version::OF_SEALED_TRADES.marked(&encode(self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {

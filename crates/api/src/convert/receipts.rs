@@ -14,9 +14,6 @@ use tree::Blinding;
 use super::registry::{key, member_id, read_directory, write_directory};
 use crate::v1;
 
-/// The format that last changed how a receipt is hashed and signed. Every build since then verifies it.
-const VERSION: Version = Version(4);
-
 impl From<Receipt> for v1::Receipt {
     fn from(Receipt { finality, host_signature }: Receipt) -> Self {
         let Finality { party, trade, root, requested_at, committed_at, mediator_signature } =
@@ -47,7 +44,7 @@ impl From<Receipt> for v1::Receipt {
             root: bytes(&root),
             mediator_signature: bytes(&mediator_signature),
             host_signature: bytes(&host_signature),
-            version: VERSION.0,
+            version: Version::OF_RECEIPTS.0,
             sides_hash: trade.sides.as_ref().map(bytes).unwrap_or_default(),
         }
     }
@@ -61,8 +58,12 @@ impl TryFrom<v1::Receipt> for Receipt {
         // Something with neither a version nor a root was never a receipt.
         if message.version > 0 || !message.root.is_empty() {
             let found = (message.version > 0).then_some(Version(message.version));
-            version::check_within(VERSION..=VERSION, found, "The receipt")
-                .map_err(seal::version_problem)?;
+            version::check_within(
+                Version::OF_RECEIPTS..=Version::OF_RECEIPTS,
+                found,
+                "The receipt",
+            )
+            .map_err(seal::version_problem)?;
         }
         let receipt = read(&message).filter(|it| v1::Receipt::from(it.clone()) == message);
         receipt.ok_or_else(|| Problem::new(Code::InvalidReceipt, "The receipt is not well formed"))

@@ -119,6 +119,12 @@ impl TestCluster {
         Self { nodes: Supervisor::new(binary(), cluster), dir }
     }
 
+    /// Takes over the files of a cluster, and starts nothing.
+    pub fn open(dir: TempDir) -> Self {
+        let cluster = Cluster::load(dir.path()).expect("the folder has a cluster");
+        Self { nodes: Supervisor::new(binary(), cluster), dir }
+    }
+
     pub fn cluster(&self) -> &Cluster {
         self.nodes.cluster()
     }

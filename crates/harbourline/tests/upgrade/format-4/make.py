@@ -1,0 +1,231 @@
+#!/usr/bin/env python3
+"""Has a release build do some business, and saves its cluster as cluster.tar.gz beside this file.
+
+    make.py BINARY CHECKOUT DATABASE
+
+CHECKOUT is that release's source, and DATABASE is the address of an empty PostgreSQL database. The
+script needs a C compiler and pg_dump. Every key in the result is a throwaway.
+
+| in the archive | what it is                                                    |
+| -------------- | ------------------------------------------------------------- |
+| cluster/       | the cluster's folder, after `harbourline down`                |
+| answers.json   | commands that only read, each with what the release answered  |
+| receipts/      | exported receipts, which keys.json verifies                   |
+| feed.sql       | the database of bank-a's feed                                 |
+| python/        | the release's Python client, and its example                  |
+"""
+
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+HOSTS = {
+    "central-bank": "central-bank",
+    "registrar": "registrar",
+    "bank-a": "bank-a",
+    "bank-b": "custodian",
+    "pension-fund": "custodian",
+}
+FAR_YEARS = 90
+FAR = f"{FAR_YEARS}years"
+# The ledger's time never goes back, so the cluster is made well before any clock that will open it.
+EARLIER_CLOCK = b"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE) time->tv_sec -= 3 * 365 * 86400;
+    return failed;
+}"""
+
+
+@dataclass
+class Release:
+    """The release's command line, on the cluster in `root`."""
+
+    binary: Path
+    root: Path
+    environment: dict[str, str]
+
+    def command(self, line: str) -> list[str]:
+        return [str(self.binary), "--json", *shlex.split(line)]
+
+    def text(self, line: str) -> str:
+        return subprocess.check_output(self.command(line), env=self.environment, text=True)
+
+    def run(self, line: str) -> list[Any]:
+        return [json.loads(it) for it in self.text(line).splitlines()]
+
+    def pay(self, prefix: str, count: int) -> None:
+        for number in range(count):
+            self.run(
+                f"submit --as bank-a --id {prefix}{number} "
+                f"'{number + 10} EUR from bank-a to bank-b memo Zahlung für {number}' "
+                "'1 XS0001 from bank-b to bank-a'"
+            )
+
+    def set_backup_interval(self, interval_ms: int) -> None:
+        for file in self.root.glob("cluster/nodes/*/node.toml"):
+            set_line(file, "interval_ms", str(interval_ms))
+
+
+def set_line(file: Path, key: str, value: str) -> None:
+    file.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value}", file.read_text()))
+
+
+def wait_until(what: str, is_so: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 300
+    while not is_so():
+        if time.monotonic() > deadline:
+            sys.exit(f"gave up waiting until {what}")
+        time.sleep(0.2)
+
+
+def found(release: Release) -> None:
+    release.run(f"init {HERE / 'consortium.toml'}")
+    for party, node in HOSTS.items():
+        file = release.root / f"cluster/nodes/{node}/node.toml"
+        [issued] = release.run(f"token {file} --act {party} --hours {FAR_YEARS * 365 * 24}")
+        set_line(release.root / f"cluster/clients/{party}.toml", "token", f'"{issued["token"]}"')
+    release.run("up")
+
+
+def trade_until_pruned(release: Release) -> None:
+    """In the end only the stores and their backups have the first of this business."""
+    for grantor, grantee, instruments in [
+        ("bank-a", "central-bank", "EUR"),
+        ("pension-fund", "central-bank", "EUR"),
+        ("bank-b", "registrar", "XS0001"),
+        ("bank-b", "bank-a", "EUR XS0001"),
+        ("pension-fund", "bank-a", "EUR"),
+    ]:
+        terms = f"--total-limit 2_000_000 --for {FAR}"
+        release.run(f"mandate grant {grantee} {instruments} {terms} --as {grantor}")
+    release.run("issue 1_000_000 EUR --to bank-a --contracts 20 --id cash --as central-bank")
+    release.run("issue 1_000 XS0001 --to bank-b --id bonds --as registrar")
+    release.run("issue 50 XS0001 --to bank-b --lot L1 --lot L2 --id lots --as registrar")
+    release.run("submit --as bank-a --id lot '50 XS0001 from bank-b to bank-a lot L1'")
+    overdraft = "submit --as bank-a --id short '1_500_000 EUR from bank-a to bank-b'"
+    if subprocess.call(release.command(overdraft), env=release.environment) == 0:
+        sys.exit("an overdraft has committed")
+    release.pay("early", 30)
+    release.run("govern rotate-keys bank-a")
+    release.run("govern rotate-keys mediator")
+    release.run("govern add-instrument USD --kind cash --issuer central-bank")
+    release.pay("rotated", 30)
+    wait_until("it prunes", lambda: any(release.root.glob("cluster/objects/archive/pruned/*")))
+
+
+def instruct(release: Release) -> None:
+    def give(trade_id: str, sides: list[str], given_by: list[str], legs: str) -> None:
+        terms = f"--id {trade_id} --settle-within {FAR}"
+        for side in given_by:
+            release.run(f"instruct --as {side} --coordinator bank-a {terms} {legs}")
+        release.run(f"coordinate --as bank-a {terms} {' '.join(sides)}")
+
+    banks, with_fund = ["bank-a", "bank-b"], ["bank-a", "pension-fund"]
+    bond = "'700 EUR from bank-a to bank-b' '7 XS0001 from bank-b to bank-a'"
+    give("settled", banks, banks, bond)
+    give("unmatched", banks, ["bank-a"], bond)
+    give("cancelled", banks, ["bank-b"], bond)
+    give("unfunded", with_fund, with_fund, "'300 EUR from pension-fund to bank-a'")
+    release.run("instructions cancel cancelled --coordinator bank-a --as bank-b")
+
+
+def trade_beyond_the_backups(release: Release) -> None:
+    """A restored node has to replay this business, first from the archive and then from the log."""
+    release.run("down")
+    release.set_backup_interval(2**32 - 1)
+    release.run("up")
+    release.pay("archived", 20)
+    segments = list(release.root.glob("cluster/nodes/sequencer-*/data/*.log"))
+    release.pay("late", 20)
+    wait_until("those segments leave the disks", lambda: not any(it.exists() for it in segments))
+    release.run("mandate revoke bank-a --as pension-fund")
+
+
+def save_answers(release: Release) -> int:
+    """Returns the offset of the last trade."""
+    [last] = release.run("submit --as bank-a --id last '1 EUR from bank-a to bank-b'")
+    offset = int(last["update"]["offset"])
+    [early] = release.run("trade early5 --as bank-a")
+    lines = [f"balances --as bank-a --at {early['update']['offset']}"]
+    for party in HOSTS:
+        holdings = f"--at {offset}" + " --as-issuer" * (party in ("central-bank", "registrar"))
+        reads = [f"balances {holdings}", f"contracts {holdings}", "mandate list"]
+        reads += ["instructions list --all", "updates --instructions"]
+        lines += [f"{read} --as {party}" for read in reads]
+    (release.root / "receipts").mkdir()
+    for trade_id in ["early0", "lot", "rotated0", "settled", "late0"]:
+        receipt = release.text(f"receipt {trade_id} --as bank-a")
+        (release.root / f"receipts/{trade_id}.json").write_text(receipt)
+    (release.root / "keys.json").write_text(release.text("public-keys --as registrar"))
+    answers = {line: release.run(line) for line in lines}
+    (release.root / "answers.json").write_text(json.dumps(answers, indent=1))
+    return offset
+
+
+def save_feed(release: Release, database: str, offset: int) -> None:
+    question = f"SELECT ledger_offset >= {offset} FROM harbourline.progress"
+    ask = ["psql", "-XAt", "-d", database, "-c", question]
+    command = [*release.command("feed --as bank-a --database"), database]
+    with subprocess.Popen(command, env=release.environment) as feed:
+        try:
+            wait_until(
+                "the feed catches up",
+                lambda: subprocess.run(ask, capture_output=True, check=False).stdout == b"t\n",
+            )
+        finally:
+            feed.terminate()
+    dump = subprocess.check_output(["pg_dump", "--no-owner", "--inserts", database], text=True)
+    # These lines are for psql, or name settings that only some servers have.
+    (release.root / "feed.sql").write_text(re.sub(r"(?m)^(\\|SET ).*\n", "", dump))
+
+
+def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    """It leaves out the nodes' own logs, and the noise with which they hold room on their disks."""
+    if Path(member.name).name in ("node.log", "node.pid", "reserve"):
+        return None
+    member.uid, member.gid, member.uname, member.gname, member.mtime = 0, 0, "", "", 1_700_000_000
+    return member
+
+
+def main(binary: Path, checkout: Path, database: str, scratch: Path) -> None:
+    root, clock = scratch / "saved", scratch / "clock.so"
+    compiler = ["cc", "-shared", "-fPIC", "-xc", "-o", str(clock), "-"]
+    subprocess.run(compiler, input=EARLIER_CLOCK, check=True)
+    settings = {"LD_PRELOAD": str(clock), "HARBOURLINE_DIR": str(root / "cluster")}
+    release = Release(binary, root, os.environ | settings)
+    shutil.copytree(checkout / "clients/python/harbourline", root / "python/harbourline")
+    shutil.copy(checkout / "examples/settle.py", root / "python")
+    try:
+        found(release)
+        trade_until_pruned(release)
+        instruct(release)
+        trade_beyond_the_backups(release)
+        save_feed(release, database, save_answers(release))
+    finally:
+        release.run("down")
+    with tarfile.open(HERE / "cluster.tar.gz", "w:gz") as archive:
+        for path in sorted(root.iterdir()):
+            archive.add(path, path.name, filter=anonymous)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 4:
+        sys.exit(__doc__)
+    with tempfile.TemporaryDirectory() as folder:
+        main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]), sys.argv[3], Path(folder))

@@ -1,0 +1,225 @@
+//! What the release of format 4 stored opens whole, before and after `govern upgrade`.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+use shell::Health;
+use shell::version::Version;
+
+use super::saved::Saved;
+use crate::postgres::Postgres;
+use crate::support::{PATIENCE, eventually, failure, success};
+
+const PARTICIPANTS: [&str; 5] =
+    ["central-bank", "central-bank-1", "bank-a", "custodian", "registrar"];
+
+impl Saved {
+    /// Commits a trade that every participant confirms, under a saved mandate, and returns its offset.
+    fn trade(&self) -> u64 {
+        let legs = ["5 EUR from bank-a to bank-b", "1 XS0001 from bank-b to bank-a"];
+        success(self.command("submit --as bank-a").args(legs))["update"]["offset"].as_u64().unwrap()
+    }
+
+    async fn wait_for(&self, node: &str, what: &str, is_so: impl Fn(&Health) -> bool) {
+        let address = &self.test.cluster().node(node).unwrap().health;
+        let probe = async || shell::health::probe(address).await.ok().filter(&is_so);
+        eventually(&format!("{node} {what}"), probe).await;
+    }
+
+    async fn wait_for_backups(&self, offset: u64) {
+        for node in PARTICIPANTS {
+            self.wait_for(node, "has a backup", |it| it.backed_up >= offset).await;
+        }
+    }
+
+    async fn wait_for_file(&self, folder: &str, ending: &str) {
+        let find = async || self.files(folder).into_iter().find(|it| it.ends_with(ending));
+        eventually(&format!("{folder} has a file that ends in {ending}"), find).await;
+    }
+
+    fn lose_disk(&self, node: &str) {
+        self.test.nodes.kill(node).unwrap();
+        fs::remove_dir_all(self.test.cluster().data_dir(node)).unwrap();
+    }
+
+    /// Kills whatever runs, and starts every node again without waiting for it.
+    fn crash(&self) {
+        self.test.nodes.kill_all();
+        for node in &self.test.cluster().nodes {
+            self.test.nodes.start_node(&node.name).unwrap();
+        }
+    }
+
+    /// The nodes' files and objects whose names or records have a version that format 4 refuses.
+    fn files_of_the_current_format(&self) -> Vec<String> {
+        let version = Version::CURRENT;
+        let (names, mark) =
+            ([format!(".v{version}."), format!("format-version-{version}")], version.mark());
+        let mut files = [self.files("nodes"), self.files("objects")].concat();
+        // A reserve is noise, which may hold any bytes.
+        files.retain(|file| !file.contains("/reserve"));
+        files.retain(|file| {
+            names.iter().any(|name| file.contains(name))
+                || memchr::memmem::find(&fs::read(file).unwrap(), &mark).is_some()
+        });
+        files
+    }
+
+    /// Trades until a new segment is archived and every participant has a new backup, and then stops.
+    async fn write_every_kind_of_file(&self) {
+        let start = self.trade();
+        let is_new = |file: &String| {
+            file.rsplit('/').next().unwrap().parse().is_ok_and(|it: u64| it > start)
+        };
+        let archived = async || {
+            let offset = self.trade();
+            self.files("objects/archive/segments").iter().any(is_new).then_some(offset)
+        };
+        self.wait_for_backups(eventually("a segment is archived", archived).await).await;
+        self.test.nodes.stop_all().await;
+    }
+}
+
+#[tokio::test]
+async fn everything_that_format_4_stored_is_there_and_its_open_instructions_settle() {
+    let saved = Saved::unpack();
+    saved.start().await;
+    saved.assert_answers_as_before();
+    let upgrade = saved.upgrade();
+    assert_eq!(upgrade["behind"], json!([]));
+    assert_eq!(saved.upgrade()["offset"], upgrade["offset"], "a repeat changes nothing");
+
+    // An id keeps its one outcome, so handing the trade in again moves nothing.
+    let repeat =
+        success(saved.command("submit --as bank-a --id last").arg("1 EUR from bank-a to bank-b"));
+    assert!(repeat["update"]["offset"].as_u64().unwrap() < upgrade["offset"].as_u64().unwrap());
+    let overdraft = "1_500_000 EUR from bank-a to bank-b";
+    let (code, _) = failure(saved.command("submit --as bank-a --id short").arg(overdraft));
+    assert_eq!(code, "INSUFFICIENT_FUNDS");
+    saved.assert_answers_as_before();
+    saved.settle_open_instructions().await;
+}
+
+#[tokio::test]
+async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
+    let saved = Saved::unpack();
+    // An empty disk does not say which format is in force.
+    ["sequencer-2", "registrar"].into_iter().for_each(|node| saved.lose_disk(node));
+    // The registrar then reads archived records that have been authenticated again.
+    success(saved.command("rekey-archive").arg(saved.test.cluster().node_file("sequencer-0")));
+    let key = |node| saved.test.cluster().node_dir(node).join("keys/archive.key");
+    for other in ["sequencer-1", "sequencer-2"] {
+        fs::copy(key("sequencer-0"), key(other)).unwrap();
+    }
+    saved.start().await;
+    saved.assert_answers_as_before();
+    success(&mut saved.command("govern set-timeout 30s"));
+    saved.write_every_kind_of_file().await;
+    assert_eq!(saved.files_of_the_current_format(), [""; 0]);
+
+    saved.start().await;
+    success(saved.command("govern upgrade --propose").arg(saved.path("proposal")));
+    success(saved.command("govern submit").arg(saved.path("proposal")));
+    saved.write_every_kind_of_file().await;
+    let upgraded = saved.files_of_the_current_format();
+    let nodes = ["sequencer-0", "sequencer-1", "sequencer-2"].into_iter().chain(PARTICIPANTS);
+    let folders = nodes.map(|node| format!("nodes/{node}/data/"));
+    for folder in folders.chain(["objects/archive/".into(), "objects/backups/".into()]) {
+        assert!(
+            upgraded.iter().any(|it| it.contains(&folder)),
+            "format 4 would still open {folder}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn members_that_come_late_with_only_their_format_4_backups_catch_up() {
+    let saved = Saved::unpack();
+    // The custodian is merely late, and keeps its disk. Only the registrar is on time.
+    let (diskless, late) = (&PARTICIPANTS[..3], &PARTICIPANTS[..4]);
+    diskless.iter().for_each(|node| saved.lose_disk(node));
+    let on_time = || saved.test.cluster().nodes.iter().filter(|it| !late.contains(&&*it.name));
+    on_time().for_each(|node| saved.test.nodes.start_node(&node.name).unwrap());
+    for node in on_time() {
+        saved.test.nodes.wait_ready(&node.name, PATIENCE).await.unwrap();
+    }
+    assert_eq!(saved.upgrade()["unanswered"], json!(late));
+
+    saved.start().await;
+    assert!(diskless.iter().all(|it| saved.test.log(it).contains("restored a backup")));
+    saved.assert_answers_as_before();
+    saved.settle_open_instructions().await;
+
+    // The backups of the new format build on the parts that format 4 stored.
+    let offset = saved.trade();
+    saved.wait_for_backups(offset).await;
+    let contracts = || success(&mut saved.command(&format!("contracts --as bank-a --at {offset}")));
+    let before = contracts();
+    saved.lose_disk("bank-a");
+    saved.test.bring_up("bank-a").await;
+    assert_eq!(contracts(), before);
+}
+
+#[tokio::test]
+async fn a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing() {
+    let (saved, version) = (Saved::unpack(), Version::CURRENT);
+    saved.lose_disk("custodian");
+    saved.crash();
+    saved.wait_for("bank-a", "has begun to open its store", |_| true).await;
+    saved.crash();
+    saved.wait_for_file("nodes/custodian/data/store", "").await;
+    saved.crash();
+    saved.start().await;
+
+    let mut govern = saved.command("govern upgrade").stdout(Stdio::null()).spawn().unwrap();
+    let is_in_force = |it: &Health| it.protocol_version == Some(version.0);
+    saved.wait_for("sequencer-0", "has the upgrade", is_in_force).await;
+    saved.crash();
+    govern.kill().and_then(|()| govern.wait()).unwrap();
+    saved.wait_for_file("nodes", &format!("format-version-{version}")).await;
+    saved.crash();
+    saved.wait_for_file("objects/backups", &format!(".v{version}.backup")).await;
+    saved.crash();
+
+    saved.start().await;
+    saved.wait_for("sequencer-1", "still has the upgrade", is_in_force).await;
+    saved.upgrade();
+    saved.assert_answers_as_before();
+    saved.settle_open_instructions().await;
+}
+
+#[tokio::test]
+async fn the_receipts_the_feed_and_the_python_client_of_format_4_go_on_working() {
+    let (saved, database) = (Saved::unpack(), Postgres::start().await);
+    saved.start().await;
+    saved.upgrade();
+
+    let keys = success(&mut saved.command("public-keys --as registrar"));
+    fs::write(saved.path("new-keys.json"), keys.to_string()).unwrap();
+    for id in ["early0", "lot", "rotated0", "settled", "late0"] {
+        let file = saved.path(&format!("receipts/{id}.json"));
+        for keys in ["keys.json", "new-keys.json"] {
+            success(saved.command("verify --keys").arg(saved.path(keys)).arg(&file));
+        }
+        let exported: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+        assert_eq!(success(&mut saved.command(&format!("receipt {id} --as bank-a"))), exported);
+    }
+
+    let mut python = Command::new("python3");
+    let settled =
+        python.arg(saved.path("python/settle.py")).arg(saved.test.dir()).output().unwrap();
+    assert!(settled.status.success(), "{}", String::from_utf8_lossy(&settled.stderr));
+    assert!(String::from_utf8_lossy(&settled.stdout).contains("bank-b holds 12901 EUR"));
+
+    database.query(&format!("\\i '{}'", saved.path("feed.sql").display()));
+    let cash = "SELECT amount FROM balances WHERE owner = 'bank-a' AND instrument = 'EUR'";
+    assert_eq!(database.query(cash), "997049");
+    let has_all = format!("SELECT ledger_offset >= {} FROM progress", saved.trade());
+    let mut feed = tokio::process::Command::from(saved.command("feed --as bank-a --database"));
+    feed.arg(database.address()).arg("--database-authority").arg(database.authority());
+    let _feed = feed.kill_on_drop(true).spawn().unwrap();
+    eventually("the feed goes on", async || database.try_query(&has_all).filter(|it| it == "t"))
+        .await;
+    assert_eq!(database.query(cash), "997044");
+}

@@ -1,0 +1,19 @@
+//! Upgrades on real processes: from a cluster that format 4 really wrote, and to the next format under load.
+
+// A helper that cannot go on fails its test, as the test itself would.
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code, reason = "the tests of recovery use the rest")]
+#[path = "../recovery/disks.rs"]
+mod disks;
+#[allow(dead_code, reason = "the feed's own tests use the rest")]
+#[path = "../feed/postgres.rs"]
+mod postgres;
+#[path = "../support/mod.rs"]
+mod support;
+
+mod from_format_4;
+// Only a debug build can act as the next release.
+#[cfg(debug_assertions)]
+mod rolling;
+mod saved;

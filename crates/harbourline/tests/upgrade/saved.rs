@@ -1,0 +1,151 @@
+//! A copy of the cluster that the release of format 4 saved. `format-4/make.py` says what it holds.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::Command;
+
+use cluster::{Role, RoleConfig};
+use serde_json::{Map, Value};
+use tempfile::TempDir;
+
+use crate::disks;
+use crate::support::{self, TestCluster, eventually, harbourline, success};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/format-4/cluster.tar.gz");
+const SAVED_HOST: &str = "127.4.4.4";
+/// These fields hold sentences for people, which a release may reword.
+const PROSE: [&str; 2] = ["message", "text"];
+
+pub struct Saved {
+    pub test: TestCluster,
+    /// This folder has everything that was saved beside the cluster.
+    beside: TempDir,
+}
+
+impl Saved {
+    /// Starts nothing. The copy has a loopback address of its own, and takes backups often.
+    pub fn unpack() -> Self {
+        let (beside, folder) = (support::scratch(), support::scratch());
+        let mut tar = Command::new("tar");
+        assert!(
+            tar.args(["-xzmf", ARCHIVE]).current_dir(beside.path()).status().unwrap().success()
+        );
+        fs::rename(beside.path().join("cluster"), folder.path()).unwrap();
+
+        let free = support::consortium(3).sequencers[0].address.listen.to_string();
+        let (host, _) = free.split_once(':').unwrap();
+        let files = disks::files(folder.path()).into_iter();
+        for file in files.filter(|it| it.extension().is_some_and(|it| it == "toml")) {
+            fs::write(&file, fs::read_to_string(&file).unwrap().replace(SAVED_HOST, host)).unwrap();
+        }
+        let test = TestCluster::open(folder);
+        for node in test.cluster().nodes_with(Role::Participant) {
+            let back_up_often = |file: &mut cluster::NodeFile| {
+                let RoleConfig::Participant(config) = &mut file.role else { unreachable!() };
+                config.backup.interval_ms = NonZero::new(200).unwrap();
+            };
+            test.cluster().configure(&node.name, back_up_often).unwrap();
+        }
+        Self { test, beside }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.beside.path().join(name)
+    }
+
+    /// The files under a `folder` of the cluster, but for any that a node removes meanwhile.
+    pub fn files(&self, folder: &str) -> Vec<String> {
+        let files = disks::files(&self.test.dir().join(folder));
+        files.iter().map(|it| it.to_str().unwrap().to_owned()).collect()
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", self.test.dir()).args(words.split(' '));
+        command
+    }
+
+    pub async fn start(&self) {
+        self.test.nodes.start_all().await.unwrap();
+    }
+
+    pub fn upgrade(&self) -> Value {
+        success(&mut self.command("govern upgrade"))
+    }
+
+    /// Holdings, contracts, mandates, instructions and history all read as they did under format 4.
+    pub fn assert_answers_as_before(&self) {
+        let answers: BTreeMap<String, Vec<Value>> =
+            serde_json::from_slice(&fs::read(self.path("answers.json")).unwrap()).unwrap();
+        assert!(!answers.is_empty());
+        for (words, before) in answers {
+            let output = self.command(&words).arg("--json").output().unwrap();
+            assert!(
+                output.status.success(),
+                "{words}: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+            let pages = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+            let mut before = joined(before);
+            if words.starts_with("instructions list") {
+                // Each line's offset says only how far the node had read when it answered.
+                for line in before["instructions"].as_array_mut().unwrap() {
+                    line.as_object_mut().unwrap().remove("offset");
+                }
+            }
+            assert_includes(&joined(pages.map(Result::unwrap)), &before, &words);
+        }
+    }
+
+    /// One instruction lacks its counterparty's, and the other lacks funds.
+    pub async fn settle_open_instructions(&self) {
+        let mut instruct = self
+            .command("instruct --as bank-b --coordinator bank-a --id unmatched --settle-within 1h");
+        success(instruct.args(["700 EUR from bank-a to bank-b", "7 XS0001 from bank-b to bank-a"]));
+        success(&mut self.command("issue 301 EUR --to pension-fund --as central-bank"));
+        for (id, side, cash) in
+            [("unmatched", "bank-b", 2_951 + 700), ("unfunded", "pension-fund", 1)]
+        {
+            let show = format!("instructions show {id} --coordinator bank-a --as {side}");
+            let has_settled =
+                async || (success(&mut self.command(&show))["state"] == "settled").then_some(());
+            eventually(&format!("{id} has settled"), has_settled).await;
+            let held = success(&mut self.command(&format!("balances EUR --as {side}")));
+            assert_eq!(held["balances"][0]["amount"], cash);
+        }
+    }
+}
+
+/// The lists of an answer, however they were split into pages.
+fn joined(pages: impl IntoIterator<Item = Value>) -> Value {
+    let mut lists = BTreeMap::<String, Vec<Value>>::new();
+    for page in pages {
+        for (name, value) in page.as_object().unwrap() {
+            lists
+                .entry(name.clone())
+                .or_default()
+                .extend(value.as_array().into_iter().flatten().cloned());
+        }
+    }
+    Map::from_iter(lists.into_iter().map(|(name, list)| (name, list.into()))).into()
+}
+
+/// A later release may add fields to an answer, and must keep all those that it had.
+fn assert_includes(now: &Value, before: &Value, place: &str) {
+    match before {
+        Value::Object(fields) => {
+            for (name, value) in fields.iter().filter(|(name, _)| !PROSE.contains(&name.as_str())) {
+                assert_includes(&now[name], value, &format!("{place}.{name}"));
+            }
+        }
+        Value::Array(items) => {
+            assert_eq!(now.as_array().map(Vec::len), Some(items.len()), "{place}");
+            for (index, item) in items.iter().enumerate() {
+                assert_includes(&now[index], item, &format!("{place}[{index}]"));
+            }
+        }
+        _ => assert_eq!(now, before, "{place}"),
+    }
+}
