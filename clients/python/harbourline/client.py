@@ -1,5 +1,6 @@
 """One party's calls to its participant."""
 
+import json
 import random
 import time
 import tomllib
@@ -87,7 +88,8 @@ class Client:
     @classmethod
     def from_profile(cls, file: str | PathLike[str]) -> Self:
         """From a party's profile, as `harbourline init` writes it."""
-        profile = tomllib.loads(Path(file).read_text())
+        saved = Path(file).read_bytes()
+        profile = tomllib.loads(saved.decode(json.detect_encoding(saved)))
         urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
         authority = Path(file).parent / profile["authority"]
         party, token = profile["party"], profile["token"]

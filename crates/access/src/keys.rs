@@ -1,12 +1,15 @@
 //! A provider's public keys, and what a token that one of them has signed allows.
 
-use api::token::{Claims, Parties, Signer};
+use std::fmt::Display;
+
+use api::token::{Claims, Parties, Signer, read_claims};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
 use ledger::{Code, Problem};
 use serde::Deserialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::{ProviderConfig, rejected};
 
@@ -28,13 +31,11 @@ struct Key {
 impl KeySet {
     /// Skips keys that are of an unknown kind or not for signing, as RFC 7517 asks.
     pub fn parse(jwks: &[u8]) -> Result<Self, String> {
-        #[derive(Deserialize)]
-        struct Document {
-            keys: Vec<Value>,
-        }
-        let document: Document =
-            serde_json::from_slice(jwks).map_err(|_| "it is not a JSON Web Key Set")?;
-        Ok(Self(document.keys.iter().filter_map(Key::parse).collect()))
+        let unfit = |why: &dyn Display| format!("it is not a JSON Web Key Set: {why}");
+        let text = input::decode(jwks).map_err(|error| unfit(&error))?;
+        let document = input::json::parse(&text).map_err(|error| unfit(&error))?;
+        let keys = document["keys"].as_array().ok_or_else(|| unfit(&"it has no list of `keys`"))?;
+        Ok(Self(keys.iter().filter_map(Key::parse).collect()))
     }
 
     /// Ends the streams and the waiting calls under each key that `older` had, and this does not.
@@ -61,11 +62,11 @@ impl KeySet {
         validation.set_audience(&[&config.audience]);
         validation.set_required_spec_claims(&["exp", "iss", "aud"]);
         (validation.validate_nbf, validation.leeway) = (true, CLOCK_SKEW_S);
-        let decoded = jsonwebtoken::decode::<Value>(token, &key.public, &validation);
+        let decoded = jsonwebtoken::decode::<Box<RawValue>>(token, &key.public, &validation);
         Some(
             decoded
                 .map_err(|error| explain(error.kind()))
-                .and_then(|it| allow(config, &it.claims, &key.signer)),
+                .and_then(|it| allow(config, &read_claims(&it.claims)?, &key.signer)),
         )
     }
 }
@@ -136,6 +137,31 @@ mod tests {
         assert_eq!(parties(&json!("bank-a")), only("bank-a"));
         assert_eq!(parties(&json!("all")), only("all"));
         assert_eq!(parties(&json!({ "sub": "bank-a" })), Parties::NONE);
+    }
+
+    /// A node takes no such keys from a provider, but they make for the shortest tokens.
+    const SECRETS: [&str; 2] =
+        ["aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", "bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb"];
+
+    fn verify(secret: &str, claims: &str) -> Option<Result<Claims, Problem>> {
+        let keys = ["YWFh", "YmJi"].map(|it| json!({ "kty": "oct", "k": it.repeat(11) }));
+        let keys = KeySet::parse(json!({ "keys": keys }).to_string().as_bytes()).unwrap();
+        let config = json!({ "issuer": "i", "audience": "a", "algorithms": [], "jwks": "" });
+        let claims = format!(r#"{{"iss": "i", "aud": "a", "exp": 9999999999, {claims}}}"#);
+        let (header, claims) = (Header::new(Algorithm::HS256), RawValue::from_string(claims));
+        let signer = jsonwebtoken::EncodingKey::from_secret(secret.as_bytes()).unwrap();
+        let token = jsonwebtoken::encode(&header, &claims.unwrap(), &signer).unwrap();
+        keys.verify(&ProviderConfig::deserialize(config).unwrap(), &token, &header)
+    }
+
+    #[test]
+    fn a_token_or_a_key_set_with_a_repeated_key_is_refused() {
+        verify(SECRETS[0], r#""act": "bank-a""#).unwrap().unwrap();
+        let twice = verify(SECRETS[0], r#""act": "bank-a", "act": "bank-b""#).unwrap();
+        assert_eq!(twice.unwrap_err().code, Code::Unauthenticated);
+        let why = KeySet::parse(br#"{"keys": [{"use": "enc", "use": "sig"}]}"#).err().unwrap();
+        assert!(why.contains("`use` is given twice"), "{why}");
+        assert!(KeySet::parse("\u{feff}{\"keys\": []}".as_bytes()).is_ok());
     }
 
     #[test]

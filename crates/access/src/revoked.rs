@@ -45,7 +45,7 @@ async fn read(file: &Path, revocations: &Revocations) -> Result<(), NodeError> {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(NodeError::bad_key_file(file, error)),
         Ok(list) => revocations
-            .add_listed(&String::from_utf8_lossy(&list))
+            .add_listed(&input::decode_lossy(&list))
             .map_err(|error| NodeError::bad_key_file(file, error)),
     }
 }

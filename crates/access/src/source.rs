@@ -38,8 +38,9 @@ impl Source {
         }
         if let Some(path) = &config.authority {
             let unusable = |error: &dyn Error| bad_config(format!("{}: {error}", path.display()));
-            let pem = std::fs::read(path).map_err(|error| unusable(&error))?;
-            let roots = Certificate::from_pem_bundle(&pem).map_err(|error| unusable(&error))?;
+            let pem = input::read_text(path).map_err(|error| unusable(&error))?;
+            let roots =
+                Certificate::from_pem_bundle(pem.as_bytes()).map_err(|error| unusable(&error))?;
             client = client.tls_certs_only(roots);
         }
         Ok(Self::Web(client.build().map_err(|error| bad_config(causes(&error)))?, url))

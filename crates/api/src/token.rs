@@ -16,6 +16,7 @@ use ledger::{Code, Party, Problem};
 use parking_lot::RwLock;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use shell::Fingerprint;
 
 const ISSUER: &str = "harbourline";
@@ -78,6 +79,12 @@ pub struct Revocations(Arc<RwLock<BTreeSet<Fingerprint>>>);
 /// Of what was signed, since whoever has a token may be able to make other signatures of it that hold.
 pub fn id_of(token: &str) -> Fingerprint {
     Fingerprint::of("harbourline token id", &token.rsplit_once('.').map_or(token, |it| it.0))
+}
+
+/// A claim that is given twice is refused, since the token's issuer may have vetted only the other.
+pub fn read_claims(payload: &RawValue) -> Result<serde_json::Value, Problem> {
+    input::json::parse(payload.get())
+        .map_err(|error| rejected(&format!("The token's claims cannot be read: {error}")))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -243,6 +250,7 @@ impl TokenKey {
     }
 
     fn decode(&self, token: &str) -> Result<Claims, Problem> {
+        const FOREIGN: &str = "The token is not one for this API";
         let mut validation = Validation::new(Algorithm::HS256);
         validation.set_issuer(&[ISSUER]);
         validation.set_audience(&[AUDIENCE]);
@@ -250,12 +258,14 @@ impl TokenKey {
         validation.validate_nbf = true;
         validation.leeway = 0;
         let key = DecodingKey::from_secret(&self.secret);
-        match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
-            Ok(decoded) => Ok(decoded.claims),
+        match key.and_then(|key| jsonwebtoken::decode::<Box<RawValue>>(token, &key, &validation)) {
+            Ok(decoded) => {
+                Claims::deserialize(read_claims(&decoded.claims)?).map_err(|_| rejected(FOREIGN))
+            }
             Err(error) => Err(rejected(match error.kind() {
                 ErrorKind::ExpiredSignature => "The token has expired",
                 ErrorKind::InvalidSignature => "The token was not signed with this node's key",
-                _ => "The token is not one for this API",
+                _ => FOREIGN,
             })),
         }
     }
@@ -367,6 +377,17 @@ mod tests {
         }
         for token in tokens {
             assert_eq!(key.verify(&token).unwrap_err().code, Code::Unauthenticated, "{token}");
+        }
+    }
+
+    #[test]
+    fn a_token_with_a_claim_given_twice_is_refused() {
+        let (key, sound) = (key(), payload().to_string());
+        let signer = EncodingKey::from_secret(&key.secret).unwrap();
+        for more in [r#""act": []"#, r#""exp": 1"#, r#""aud": "x""#, r#""jti": "a", "jti": "b""#] {
+            let payload = RawValue::from_string(format!("{{{more}, {}", &sound[1..])).unwrap();
+            let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &signer);
+            assert_eq!(key.verify(&token.unwrap()).unwrap_err().code, Code::Unauthenticated);
         }
     }
 

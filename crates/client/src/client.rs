@@ -83,9 +83,10 @@ impl Client {
     /// Checks the profile. It dials at the first call, and again whenever a connection breaks, so
     /// the node need not be up yet.
     pub async fn connect(profile: &Profile) -> Result<Self, Problem> {
-        let authority = tokio::fs::read(&profile.authority).await.map_err(|error| {
-            problems::bad_profile(format!("{}: {error}", profile.authority.display()))
-        })?;
+        let authority =
+            input::read_text(&profile.authority).map(String::into_bytes).map_err(|error| {
+                problems::bad_profile(format!("{}: {error}", profile.authority.display()))
+            })?;
         let patience = match profile.endpoints.len() {
             0 => return Err(problems::bad_profile("it names no endpoint")),
             1 => PATIENCE_ALONE,

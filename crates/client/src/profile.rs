@@ -1,7 +1,7 @@
 //! All that a client needs to reach its node.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs};
 
 use ledger::{Party, Problem};
 use seal::SealingKey;
@@ -38,7 +38,7 @@ impl Profile {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Problem> {
         let path = path.as_ref();
         let broken = |why: &dyn fmt::Display| bad_profile(format!("{}: {why}", path.display()));
-        let text = fs::read_to_string(path).map_err(|error| broken(&error))?;
+        let text = input::read_text(path).map_err(|error| broken(&error))?;
         // The whole error would quote the offending line, which may hold a secret.
         let mut profile: Self = toml::from_str(&text).map_err(|error| broken(&error.message()))?;
         profile.authority = path.with_file_name("").join(&profile.authority);
@@ -74,6 +74,8 @@ impl fmt::Debug for Profile {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use ledger::Code;
 
     use super::*;

@@ -144,7 +144,7 @@ impl Bundle {
 
     fn check_owner(&self, folder: &Path) -> Result<(), ClusterError> {
         let file = folder.join(OWNER_FILE);
-        if fs::read_to_string(&file).map_err(ClusterError::io("read", &file))? != self.0.id {
+        if input::read_text(&file).map_err(ClusterError::io("read", &file))? != self.0.id {
             return Err(ClusterError::config(format!(
                 "{} belongs to another `init` than this bundle. Name another folder.",
                 folder.display()

@@ -23,7 +23,7 @@ pub(crate) fn absolute(path: &Path) -> Result<PathBuf, ClusterError> {
 }
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
-    let text = fs::read_to_string(path).map_err(|error| {
+    let text = input::read_text(path).map_err(|error| {
         ClusterError::config(format!("cannot read {}: {error}. Check the path.", path.display()))
     })?;
     toml::from_str(&text).map_err(|error| {
@@ -159,7 +159,7 @@ pub(crate) fn copy_tree(from: &Path, to: &Path, existing: Existing) -> Result<()
             return Ok(());
         }
         let readers = if is_private { Readers::Owner } else { Readers::Anyone };
-        return replace(to, &fs::read_to_string(from).map_err(failed)?, readers);
+        return replace(to, &input::read_text(from).map_err(failed)?, readers);
     }
     if is_private { create_private_folder(to) } else { create_folder(to) }?;
     for entry in fs::read_dir(from).map_err(failed)? {

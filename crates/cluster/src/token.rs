@@ -47,7 +47,7 @@ pub fn revoke_token(node_file: &Path, token: &str) -> Result<Vec<PathBuf>, Clust
     let (_locks, id) = (files::lock_folders_of(&key_files)?, api::token::id_of(token).to_string());
     let add = |key_file: &PathBuf| {
         let path = key_file.with_file_name(participant::REVOKED_TOKENS_FILE);
-        let list = match std::fs::read_to_string(&path) {
+        let list = match input::read_text(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
             read => read.map_err(ClusterError::io("read", &path))?,
         };

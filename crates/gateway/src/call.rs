@@ -88,7 +88,6 @@ async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Probl
             let turn = if body.len() > SMALL_BYTES { Some(PARSING.lock().await) } else { None };
             let encode = move |body: &[u8]| {
                 let _until_it_is_done = turn;
-                json::check_size(body)?;
                 Ok(json::read(descriptor, body)?.encode_to_vec())
             };
             convert(body, encode).await?

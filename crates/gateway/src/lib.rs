@@ -26,7 +26,7 @@ use axum::routing::get;
 use ledger::{Code, Problem};
 use tower::Service;
 
-pub use crate::json::{from_json, from_query, to_json};
+pub use crate::json::{Mismatch, from_json, from_query, from_value, to_json};
 use crate::route::Route;
 use crate::upload::Upload;
 

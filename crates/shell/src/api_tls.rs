@@ -80,7 +80,9 @@ impl ApiTls {
         key: &Path,
         issue: impl Fn(&str) -> Option<Credentials> + Send + Sync + 'static,
     ) -> Result<Self, NodeError> {
-        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+        let pem = input::read_text(certificate);
+        let pem = pem.map_err(|error| NodeError::bad_key_file(certificate, error))?;
+        let chain: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
         let chain = chain.map_err(|error| NodeError::bad_key_file(certificate, error))?;
         let secret = PrivateKeyDer::from_pem_slice(Secret::read(key)?.text.as_bytes());
         let secret = secret.map_err(|error| NodeError::bad_key_file(key, error))?;

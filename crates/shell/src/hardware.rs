@@ -192,7 +192,7 @@ impl Pkcs11Token {
 
     fn pin(&self) -> Result<AuthPin, NodeError> {
         let pin = match &self.pin_file {
-            Some(path) => std::fs::read_to_string(path).ok(),
+            Some(path) => input::read_text(path).ok(),
             None => std::env::var(PIN_VARIABLE).ok(),
         };
         pin.map(|pin| pin.trim_end_matches(['\r', '\n']).into()).ok_or_else(|| {

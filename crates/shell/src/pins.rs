@@ -83,7 +83,8 @@ impl Pins {
 pub(crate) fn read_authority(
     file: &Path,
 ) -> Result<(CertificateDer<'static>, Vec<Pinned>), NodeError> {
-    let listed = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
+    let pem = input::read_text(file).map_err(unusable(file))?;
+    let listed: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     let mut listed = Vec::into_iter(listed.map_err(unusable(file))?);
     let root = listed.next().ok_or("it has no certificate").map_err(unusable(file))?;
     let pinned = listed

@@ -36,8 +36,8 @@ pub struct Secret {
 
 impl Secret {
     pub fn read(path: &Path) -> Result<Self, NodeError> {
-        let text = fs::read_to_string(path)
-            .map_err(|error| NodeError::unreadable_key_file(path, error))?;
+        let text =
+            input::read_text(path).map_err(|error| NodeError::unreadable_key_file(path, error))?;
         let Some(lines) = text.strip_prefix(HEADING) else { return Ok(Self { text, key: None }) };
         let damaged = || NodeError::bad_key_file(path, "it is wrapped, and damaged");
         let lines: Vec<_> = lines
@@ -115,7 +115,7 @@ impl DataKey {
 /// The token that a folder of secrets names.
 pub fn token_of(folder: &Path) -> Result<Pkcs11Token, NodeError> {
     let path = folder.join(HARDWARE_FILE);
-    let text = fs::read_to_string(&path).map_err(|error| NodeError::bad_key_file(&path, error))?;
+    let text = input::read_text(&path).map_err(|error| NodeError::bad_key_file(&path, error))?;
     toml::from_str(&text).map_err(|error| NodeError::bad_key_file(&path, error.message()))
 }
 

@@ -78,7 +78,8 @@ impl Tls {
         let (root, pinned) = read_authority(authority)?;
         roots.add(root).map_err(unusable(authority))?;
         let roots = Arc::new(roots);
-        let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
+        let own = input::read_text(certificate).map_err(unusable(certificate))?;
+        let own = CertificateDer::from_pem_slice(own.as_bytes()).map_err(unusable(certificate))?;
         let identity =
             identity_in(&own).ok_or("it names no node").map_err(unusable(certificate))?;
         let secret = crate::secret::read_or(key, unusable(key))?;

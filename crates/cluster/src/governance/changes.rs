@@ -89,7 +89,7 @@ pub(super) fn made_after(
     let mut paths = Vec::from_iter(lost.map(|(_, path)| path));
     let (mut changes, mut followed) = (Vec::new(), BTreeSet::new());
     while let Some(path) = paths.pop() {
-        let text = fs::read_to_string(&path).map_err(ClusterError::io("read", &path))?;
+        let text = input::read_text(&path).map_err(ClusterError::io("read", &path))?;
         let kept = hex::decode(text.trim()).ok().and_then(|it| decode::<Submission>(&it).ok());
         let Some((mut change, kept)) =
             kept.and_then(|it| Some((Amendment::decode(&it.common)?, it)))

@@ -142,7 +142,7 @@ impl Credentials {
                 folder.display()
             )));
         }
-        let id = fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
+        let id = input::read_text(folder.join(OWNER_FILE)).unwrap_or_default();
         if id.trim() != cluster.id {
             return Err(not_governance(format!(
                 "{} has no certificate from this cluster's `init`. Name this cluster's own.",

@@ -150,7 +150,7 @@ fn vouch_for_last_backup(node_file: &Path, seed: &Seed) -> Result<(), ClusterErr
     std::thread::spawn(move || found.send(participant::voucher_for_last_backup(&data_dir, &keys)));
     let Ok(Some(voucher)) = finding.recv_timeout(DISK_PATIENCE) else { return Ok(()) };
     let path = folder.join(config.seed).with_file_name(participant::VOUCHERS_FILE);
-    let earlier = fs::read_to_string(&path).unwrap_or_default();
+    let earlier = input::read_text(&path).unwrap_or_default();
     files::replace(&path, &format!("{earlier}{voucher}\n"), Readers::Anyone)
 }
 

@@ -1,11 +1,13 @@
 //! Legs, written as short sentences or as JSON.
 
-use std::io::Read;
+use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use api::v1;
 use ledger::{Code, Leg, Problem};
 use serde::Deserialize;
+use serde_json::Value;
 
 use super::{amount, memo};
 
@@ -56,68 +58,63 @@ fn sentence(text: &str) -> Result<Leg, Problem> {
     }
 }
 
-/// The same fields that `--json` prints for a leg.
+/// A leg may be written as `--json` prints it, or as the API does.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct JsonLeg {
-    #[serde(default)]
-    kind: JsonKind,
+    kind: Option<String>,
     sender: String,
     receiver: String,
     instrument: String,
-    amount: serde_json::Number,
+    amount: Value,
     lot: Option<String>,
     contracts: Option<u32>,
-    #[serde(default)]
-    memo: String,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum JsonKind {
-    #[default]
-    Transfer,
-    Issue,
-    Redeem,
+    memo: Option<String>,
 }
 
 fn from_json(text: &str) -> Result<Vec<Leg>, Problem> {
-    let legs: Vec<JsonLeg> = serde_json::from_str(text).map_err(|error| {
-        // The error itself may quote a value, and that may be a memo.
-        let (line, column) = (error.line(), error.column());
-        let what = format!(
-            "The file is not a JSON list of legs, at line {line}, column {column}. Each leg has \
-             sender, receiver, instrument and amount, and perhaps lot, memo, kind and contracts"
-        );
-        Problem::new(Code::InvalidRequest, what)
-    })?;
-    let convert = |leg: JsonLeg| {
-        let kind = match leg.kind {
-            JsonKind::Transfer => v1::leg::Kind::Transfer,
-            JsonKind::Issue => v1::leg::Kind::Issue,
-            JsonKind::Redeem => v1::leg::Kind::Redeem,
+    let json = input::json::parse(text).map_err(no_legs)?;
+    let Value::Array(legs) = json else { return Err(no_legs("it does not begin with `[`")) };
+    let convert = |(json, number): (Value, usize)| {
+        // The parser's own error may quote a value, and that may be a memo.
+        let unfit = || no_legs(format_args!("leg {number} lacks a field, or has a bad one"));
+        let leg = Some(json).filter(Value::is_object).and_then(|it| JsonLeg::deserialize(it).ok());
+        let leg = leg.ok_or_else(unfit)?;
+        let kind = match leg.kind.as_deref() {
+            None | Some("transfer") => v1::leg::Kind::Transfer,
+            Some("issue") => v1::leg::Kind::Issue,
+            Some("redeem") => v1::leg::Kind::Redeem,
+            Some(name) => v1::leg::Kind::from_str_name(name).ok_or_else(unfit)?,
         };
+        let units = leg.amount.as_str().map_or_else(|| leg.amount.to_string(), str::to_owned);
         Leg::try_from(v1::Leg {
             kind: kind.into(),
             sender: leg.sender,
             receiver: leg.receiver,
             instrument: leg.instrument,
-            amount: amount(&leg.amount.to_string())?.get(),
+            amount: amount(&units)?.get(),
             lot: leg.lot.unwrap_or_default(),
             contracts: leg.contracts.unwrap_or_default(),
-            memo: leg.memo,
+            memo: leg.memo.unwrap_or_default(),
         })
     };
-    legs.into_iter().map(convert).collect()
+    legs.into_iter().zip(1..).map(convert).collect()
+}
+
+fn no_legs(why: impl Display) -> Problem {
+    let what = format!(
+        "The file is not a JSON list of legs: {why}. Each leg has sender, receiver, instrument and \
+         amount, and perhaps lot, memo, kind and contracts"
+    );
+    Problem::new(Code::InvalidRequest, what)
 }
 
 fn read(file: &Path) -> Result<String, Problem> {
-    let mut text = String::new();
-    let read = match file.to_str() {
-        Some("-") => std::io::stdin().read_to_string(&mut text),
-        _ => std::fs::File::open(file).and_then(|mut file| file.read_to_string(&mut text)),
+    let text = match file.to_str() {
+        Some("-") => input::read_all(io::stdin()),
+        _ => input::read_text(file),
     };
-    read.map(|_| text).map_err(|error| {
+    text.map_err(|error| {
         Problem::new(Code::InvalidRequest, format!("Cannot read {}: {error}", file.display()))
     })
 }
@@ -133,6 +130,29 @@ mod tests {
         assert_eq!((leg.amount.get(), leg.sender.as_str()), (1000, "memo"));
         assert_eq!(leg.memo.as_str(), "two  words");
         assert_eq!(from_json(&format!("[{}]", render::leg_json(&leg))), Ok(vec![leg]));
+    }
+
+    #[test]
+    fn a_leg_that_the_api_has_written_reads_back_the_same() {
+        let transfer = sentence("9223372036854775807 EUR from a to b").unwrap();
+        let issue = Leg { kind: ledger::LegKind::Issue { contracts: 3 }, ..transfer.clone() };
+        for leg in [transfer, issue] {
+            let json = String::from_utf8(gateway::to_json(&v1::Leg::from(leg.clone()))).unwrap();
+            assert_eq!(from_json(&format!("[{json}]")), Ok(vec![leg]));
+        }
+    }
+
+    #[test]
+    fn an_amount_in_a_file_is_read_exactly_or_refused() {
+        let read = |amount: &str| {
+            let names = r#""sender": "a", "receiver": "b", "instrument": "EUR""#;
+            let legs = from_json(&format!(r#"[{{{names}, "amount": {amount}}}]"#));
+            legs.map(|legs| legs[0].amount.get()).map_err(|problem| problem.code)
+        };
+        assert_eq!(read("9000000000000001.00"), Ok(9_000_000_000_000_001));
+        assert_eq!(read("4503599627370497.5"), Err(Code::InvalidAmount));
+        assert_eq!(read(r#""1.000""#), Err(Code::InvalidAmount));
+        assert_eq!(read(r#"1, "amount": 2"#), Err(Code::InvalidRequest));
     }
 
     #[test]

@@ -212,3 +212,28 @@ async fn a_token_reaches_only_its_own_party_and_only_until_it_expires() {
     });
     assert_eq!(last.await["error"]["code"], "UNAUTHENTICATED");
 }
+
+#[tokio::test]
+async fn a_trade_commits_exactly_as_it_was_written_or_not_at_all() {
+    let test = TestCluster::start().await;
+    let curl = Curl::of(&test, "central-bank");
+    let submit = async |amount: &str, more: &str| {
+        let body = format!(
+            r#"{{"submitter": "central-bank", "trade_id": "t1", "wait": true, {more} "legs": [{{
+                "kind": "KIND_ISSUE", "sender": "central-bank", "receiver": "central-bank",
+                "instrument": "EUR", "amount": {amount}}}]}}"#
+        );
+        let streamed = ["--http1.1", "--header", "transfer-encoding: chunked", "--data", &body];
+        curl.call("/v1/submit", &streamed).await
+    };
+    for (amount, more) in [
+        ("4503599627370497.5", ""),
+        (r#"1, "amount": 2"#, ""),
+        ("1", r#""legs": [],"#),
+        ("1", r#""tradeId": "t2","#),
+    ] {
+        assert_eq!(submit(amount, more).await.error(), (400, "INVALID_REQUEST"), "{amount} {more}");
+    }
+    let answer = submit("9000000000000001.0", "").await.ok();
+    assert_eq!(answer["update"]["legs"][0]["amount"], "9000000000000001");
+}

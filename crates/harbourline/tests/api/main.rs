@@ -29,6 +29,7 @@ mod reads;
 mod receipts;
 mod reconciliation;
 mod replicas;
+mod saved_files;
 mod sides;
 mod silence;
 mod times;

@@ -1,5 +1,6 @@
 //! `harbourline verify`: checks a receipt against the consortium's public keys, and calls nobody.
 
+use std::error::Error;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
@@ -28,14 +29,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let keys = gateway::from_json::<v1::PublicKeys>(&read(&arguments.keys)?);
-    let keys = keys.and_then(|it| ConsortiumKeys::try_from(it).ok()).ok_or_else(|| {
-        let file = arguments.keys.display();
-        Failure::new("BAD_KEY_FILE", format!("{file} is not from `public-keys`. Export it again."))
-    })?;
-    let receipt: Receipt = gateway::from_json::<v1::Receipt>(&read(&arguments.receipt)?)
-        .ok_or_else(|| Problem::new(Code::InvalidReceipt, "The file is not a receipt"))?
-        .try_into()?;
+    let keys = read_keys(&arguments.keys)?;
+    let receipt = read_receipt(&arguments.receipt)?;
     let deadline = receipt.verify(&keys)?;
 
     let finality = &receipt.finality;
@@ -70,6 +65,38 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 
 fn time(offset: Offset) -> humantime::Rfc3339Timestamp {
     humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(offset.0))
+}
+
+fn read_keys(file: &Path) -> Result<ConsortiumKeys, Failure> {
+    let keys = parse(&read(file)?).and_then(|json| {
+        let keys = gateway::from_value::<v1::PublicKeys>(json)?;
+        let keys = ConsortiumKeys::try_from(keys).ok().filter(|it| !it.eras.is_empty());
+        Ok(keys.ok_or("its keys are missing or damaged")?)
+    });
+    keys.map_err(|why| {
+        let file = file.display();
+        let message = format!("{file} is not as `public-keys` wrote it: {why}. Export it again.");
+        Failure::new("BAD_KEY_FILE", message)
+    })
+}
+
+/// A file that was cut short or badly saved says nothing about the trade, so it is not called false.
+fn read_receipt(file: &Path) -> Result<Receipt, Failure> {
+    let json = parse(&read(file)?).map_err(|why| {
+        let advice = "Nothing has been verified. Get another copy of the file.";
+        Failure::new(
+            "RECEIPT_UNREADABLE",
+            format!("Cannot read {}: {why}. {advice}", file.display()),
+        )
+    })?;
+    let receipt = gateway::from_value::<v1::Receipt>(json).map_err(|why| {
+        Problem::new(Code::InvalidReceipt, format!("The file is not a receipt: {why}"))
+    })?;
+    Ok(receipt.try_into()?)
+}
+
+fn parse(bytes: &[u8]) -> Result<Value, Box<dyn Error>> {
+    Ok(input::json::parse(&input::decode(bytes)?)?)
 }
 
 fn read(file: &Path) -> Result<Vec<u8>, Failure> {
