@@ -67,7 +67,7 @@ fn grpc_code(code: Code) -> tonic::Code {
         Code::TooLarge | Code::HistoryPruned | Code::OffsetAbandoned => Grpc::OutOfRange,
         Code::UnknownParty | Code::UnknownInstrument | Code::UnknownInstruction => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
-        Code::PermissionDenied => Grpc::PermissionDenied,
+        Code::PermissionDenied | Code::NotIssuer => Grpc::PermissionDenied,
         Code::IdConflict => Grpc::AlreadyExists,
         _ if !code.retryable() => Grpc::FailedPrecondition,
         Code::Overloaded | Code::QuotaExceeded => Grpc::ResourceExhausted,

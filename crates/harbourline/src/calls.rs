@@ -96,14 +96,21 @@ pub struct Selection {
 }
 
 impl Selection {
-    pub fn of(self, party: &Party) -> Holdings {
+    pub async fn of_caller(self, connection: &Connection) -> Result<Holdings, Problem> {
+        let party = connection.party()?;
+        if self.as_issuer && self.instrument.is_none() {
+            let registry = connection.client.registry().await?;
+            if !registry.directory.instruments.values().any(|it| it.issuer == *party) {
+                return Err(Problem::new(Code::NotIssuer, format!("{party} issues nothing")));
+            }
+        }
         let at = match (self.at, self.min_offset) {
             (Some(offset), _) => ReadAt::Exactly(Offset(offset)),
             (None, Some(offset)) => ReadAt::AtLeast(Offset(offset)),
             (None, None) => ReadAt::Latest,
         };
         let Self { instrument, as_issuer, .. } = self;
-        Holdings { party: party.clone(), instrument, as_issuer, at }
+        Ok(Holdings { party: party.clone(), instrument, as_issuer, at })
     }
 }
 

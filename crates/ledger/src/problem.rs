@@ -47,6 +47,7 @@ codes! {
     UnknownInstrument "UNKNOWN_INSTRUMENT" false "Check the name against the registry.",
     Unauthenticated "UNAUTHENTICATED" false "Send a current token of this node, as `authorization: Bearer TOKEN`.",
     PermissionDenied "PERMISSION_DENIED" false "Use a token that names this party.",
+    NotIssuer "NOT_ISSUER" false "Only an instrument's issuer is told who holds it. Ask as the issuer, whom the registry names.",
     WrongNode "WRONG_NODE" false "Call the node that hosts this party.",
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet. Ask for its outcome before you take a new id.",
@@ -138,6 +139,13 @@ impl Problem {
     pub fn history_pruned(earliest: Offset) -> Self {
         let what = format!("This node's history now begins at offset {earliest}");
         Self { earliest_offset: Some(earliest), ..Self::new(Code::HistoryPruned, what) }
+    }
+
+    pub fn foreign_page_token() -> Self {
+        Self::new(
+            Code::InvalidRequest,
+            "The page token is not from an earlier page of this listing",
+        )
     }
 
     pub fn offset_abandoned(offset: Offset, lost_after: Offset) -> Self {

@@ -1,11 +1,15 @@
 //! A read at an offset reflects every commit up to there, and none after.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use client::{Holdings, ReadAt};
+use cluster::Consortium;
 use futures::TryStreamExt;
 
+use crate::curl::Curl;
 use crate::helpers::*;
+use crate::support::{consortium, failure, harbourline};
 
 #[tokio::test]
 async fn the_pages_of_one_listing_keep_their_offset_while_trades_consume_what_they_list() {
@@ -56,4 +60,61 @@ async fn balances_at_each_offset_are_the_same_at_owner_and_issuer() {
         assert!(all.value.contains(&own.value[0]));
         assert_eq!(all.value.iter().map(|balance| balance.amount).sum::<u64>(), 10_000);
     }
+}
+
+#[tokio::test]
+async fn a_party_that_cannot_know_who_holds_an_instrument_is_told_so() {
+    let test = market().await;
+    for name in ["bank-a", "registrar"] {
+        let register = Holdings::issued_by(&party(name)).only(&"EUR".parse().unwrap());
+        let client = test.client(name).await;
+        assert_eq!(failed(client.balances(&register).await), Code::NotIssuer);
+        assert_eq!(failed(client.contract_page(&register, 10, None).await), Code::NotIssuer);
+    }
+    for what in ["balances", "contracts"] {
+        let words = [what, "--as-issuer", "--as", "bank-a", "--dir"];
+        assert_eq!(failure(harbourline().args(words).arg(test.dir())).0, "NOT_ISSUER");
+    }
+    let unheld = Holdings::issued_by(&party("registrar")).only(&"LU0001".parse().unwrap());
+    assert_eq!(test.client("registrar").await.balances(&unheld).await.unwrap().value, []);
+}
+
+#[tokio::test]
+async fn a_page_token_of_another_listing_is_refused_and_never_passes_for_its_end() {
+    let test = market().await;
+    let bonds = vec![issue("registrar", "bank-b", "XS0001", 30, 3)];
+    let offset = commit(test.cluster(), trade("registrar", "bonds", bonds)).await.offset;
+    pass(&test.client("bank-b").await, offset).await;
+    for (first, asker, second) in [
+        (
+            "contracts?party=bank-b&instrument=XS0001",
+            "bank-b",
+            "contracts?party=bank-b&instrument=EUR",
+        ),
+        ("contracts?party=bank-b", "bank-a", "contracts?party=bank-a"),
+        ("updates?party=bank-b", "bank-a", "updates?party=bank-a"),
+    ] {
+        let page = Curl::of(&test, "bank-b").get(&format!("/v1/{first}&page_size=1")).await.ok();
+        let next = format!("/v1/{second}&page_token={}", page["next_page_token"].as_str().unwrap());
+        assert_eq!(Curl::of(&test, asker).get(&next).await.error(), (400, "INVALID_REQUEST"));
+    }
+}
+
+#[tokio::test]
+async fn a_listing_of_updates_tells_a_pruned_history_from_an_empty_one() {
+    let history_seconds = NonZero::new(1).unwrap();
+    let test = TestCluster::start_with(&Consortium { history_seconds, ..consortium(3) }).await;
+    let cash = vec![issue("central-bank", "central-bank", "EUR", 5, 1)];
+    let issued = committed(
+        settle(&test.client("central-bank").await, trade("central-bank", "t", cash)).await,
+    );
+    let curl = Curl::of(&test, "central-bank");
+    let page = eventually("the update is pruned", async || {
+        let page = curl.get("/v1/updates?party=central-bank").await.body;
+        page["updates"].as_array()?.is_empty().then_some(page)
+    });
+    let pruned_through = page.await["pruned_through"].as_str().unwrap().parse().unwrap();
+    assert!(Offset(pruned_through) >= issued.offset);
+    let quiet = Curl::of(&test, "bank-c").get("/v1/updates?party=bank-c").await.ok();
+    assert_eq!(quiet["pruned_through"], "0");
 }

@@ -62,9 +62,9 @@ async fn two_parties_on_one_node_do_not_see_or_act_for_each_other() {
     assert_eq!((update.legs, update.consumed), (vec![pension], Vec::new()));
     assert!(update.created.iter().all(|run| run.owner == party("pension-fund")));
     let as_issuer = Holdings::issued_by(&party("pension-fund")).only(&"EUR".parse().unwrap());
-    assert_eq!(contracts(&test, as_issuer, offset).await, []);
-
     let neighbour = test.client("pension-fund").await;
+    assert_eq!(failed(neighbour.contract_page(&as_issuer, 10, None).await), Code::NotIssuer);
+
     assert_eq!(reads(&neighbour).await, [Some(Code::PermissionDenied); 5]);
     assert_eq!(acts(&neighbour, &neighbour).await, [Some(Code::PermissionDenied); 5]);
 

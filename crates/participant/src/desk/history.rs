@@ -1,7 +1,7 @@
 //! What became of a party's trades.
 
 use ledger::{
-    InFlight, InstructionState, Leg, Offset, Outcome, Party, Term, TradeKey, TradeState,
+    InFlight, InstructionState, Leg, Offset, Outcome, Party, Problem, Term, TradeKey, TradeState,
     TradeStatus, Update,
 };
 use store::StoreError;
@@ -20,6 +20,13 @@ const MAX_LISTED_FLIGHTS: usize = 50;
 
 /// The offset of an update, and that of its request.
 type Bookmark = (Offset, Offset);
+
+pub struct UpdatePage {
+    pub updates: Vec<Update>,
+    pub next: Option<Bookmark>,
+    /// The last page has this if the party had older updates, which are gone up to this offset.
+    pub pruned_through: Option<Offset>,
+}
 
 impl Desk<'_> {
     /// Only the submitter's node can call a trade refused, as it alone has met every request that could
@@ -163,13 +170,13 @@ impl Desk<'_> {
         Ok((updates, through))
     }
 
-    /// A party's updates from `from` backwards, or from its newest, and where the next page starts.
+    /// A party's updates from `from` backwards, or from its newest.
     pub fn updates_backwards(
         &self,
         party: &Party,
         from: Option<Bookmark>,
         page_size: usize,
-    ) -> Answer<(Vec<Update>, Option<Bookmark>)> {
+    ) -> Answer<UpdatePage> {
         self.check_hosts(party)?;
         let (mut updates, mut bytes) = (Vec::new(), 0);
         let mut next = match from {
@@ -181,17 +188,18 @@ impl Desk<'_> {
             && updates.len() < page_size
             && bytes < 2 * BATCH_BYTES
         {
+            if place.offset <= pruned {
+                return Ok(UpdatePage { updates, next: None, pruned_through: Some(pruned) });
+            }
             let entry = UPDATES.get(self.db, &(party.clone(), place))?;
-            // It has been pruned with all before it, or else the client has made it up.
-            let Some(entry) = entry.filter(|_| pruned < place.offset) else {
-                return Ok((updates, None));
-            };
+            let entry = entry.ok_or_else(Problem::foreign_page_token)?;
             next = entry.previous(place);
             let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
             updates.push(update);
         }
-        Ok((updates, next.map(|it| (it.offset, it.requested_at))))
+        let next = next.map(|it| (it.offset, it.requested_at));
+        Ok(UpdatePage { updates, next, pruned_through: None })
     }
 
     /// Walks back from the newest. `None` if there are more than make one batch.

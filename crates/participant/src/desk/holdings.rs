@@ -109,7 +109,18 @@ impl Desk<'_> {
             return Err(self.context.history_pruned(earliest).into());
         }
         if let Some(instrument) = instrument {
-            self.context.directory.issuer(instrument)?;
+            let issuer = self.context.directory.issuer(instrument)?;
+            if *as_issuer && issuer != party {
+                let what = format!("{instrument} is issued by {issuer}, and not by {party}");
+                return Err(Problem::new(Code::NotIssuer, what).into());
+            }
+        }
+        let is_in_scope = |(owner, held): &Account| {
+            instrument.as_ref().is_none_or(|only| only == held)
+                && if *as_issuer { self.context.is_issuer(party, held) } else { owner == party }
+        };
+        if !first.is_none_or(is_in_scope) {
+            return Err(Problem::foreign_page_token().into());
         }
         if !as_issuer {
             return Ok(match instrument {

@@ -26,7 +26,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     arguments.caller.call(async |connection| {
-        let holdings = arguments.selection.of(connection.party()?);
+        let holdings = arguments.selection.of_caller(&connection).await?;
         let AsOf { offset, value: balances } = connection.client.balances(&holdings).await?;
         let mut rows = table(["owner", "instrument", "amount", "contracts", "in lots", "lots"]);
         for balance in &balances {

@@ -35,7 +35,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let limit = limit.unwrap_or(u32::MAX);
         // One more than the limit shows whether there are more.
         let page_size = limit.saturating_add(1).min(LARGEST_PAGE);
-        let mut pages = connection.client.contracts(&selection.of(connection.party()?), page_size);
+        let holdings = selection.of_caller(&connection).await?;
+        let mut pages = connection.client.contracts(&holdings, page_size);
         let (mut contracts, mut offset, limit) = (Vec::new(), Offset::ZERO, limit as usize);
         while contracts.len() <= limit
             && let Some(page) = pages.try_next().await?

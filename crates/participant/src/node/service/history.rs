@@ -91,12 +91,13 @@ pub async fn list_updates(
     }
     let page_size = PAGE_SIZES.choose(body.page_size);
     let read = move |desk: &Desk, _| desk.updates_backwards(&party, from, page_size);
-    let (offset, (updates, next)) = shared.read(&caller.account, ReadAt::Latest, read).await?;
+    let (offset, page) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     let offset = listed_at.unwrap_or(offset);
     Ok(v1::ListUpdatesResponse {
         offset: offset.0,
-        updates: convert_all(updates),
-        next_page_token: page_token(next.map(|next| (offset, next))).into(),
+        updates: convert_all(page.updates),
+        next_page_token: page_token(page.next.map(|next| (offset, next))).into(),
+        pruned_through: page.pruned_through.unwrap_or_default().0,
     })
 }
 

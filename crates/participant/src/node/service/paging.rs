@@ -1,7 +1,7 @@
 //! A page token is the place at which the next page starts, encoded. An empty one is none.
 
 use commit::codec::{decode, encode};
-use ledger::{Code, Problem};
+use ledger::Problem;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,9 +18,7 @@ impl PageSizes {
 
 pub fn page_start<T: DeserializeOwned>(token: &[u8]) -> Result<Option<T>, Problem> {
     let start = (!token.is_empty()).then(|| decode(token)).transpose();
-    start.map_err(|_| {
-        Problem::new(Code::InvalidRequest, "The page token is not from an earlier page")
-    })
+    start.map_err(|_| Problem::foreign_page_token())
 }
 
 pub fn page_token(next: Option<impl Serialize>) -> Vec<u8> {
