@@ -15,6 +15,7 @@ A call that fails raises `Problem`. A trade that aborts is no failure of the cal
 
 from .client import Client
 from .messages import (
+    Account,
     Allegement,
     Attempt,
     Balance,
@@ -29,12 +30,14 @@ from .messages import (
     MandateUsage,
     Obstacle,
     Problem,
+    ReconciliationReport,
     TradeStatus,
     Update,
     UpdateBatch,
 )
 
 __all__ = [
+    "Account",
     "Allegement",
     "Attempt",
     "Balance",
@@ -50,6 +53,7 @@ __all__ = [
     "MandateUsage",
     "Obstacle",
     "Problem",
+    "ReconciliationReport",
     "TradeStatus",
     "Update",
     "UpdateBatch",

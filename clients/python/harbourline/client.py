@@ -21,6 +21,7 @@ from .messages import (
     Leg,
     Mandate,
     Problem,
+    ReconciliationReport,
     Right,
     TradeStatus,
     UpdateBatch,
@@ -192,10 +193,13 @@ class Client:
         for page in self._pages("/v1/contracts", request):
             yield from parse(list[Contract], page["contracts"])
 
+    def reconciliation_report(self) -> ReconciliationReport:
+        """All that this party owns or issues: how it last compared, or that it has not been."""
+        return parse(ReconciliationReport, self.call("/v1/reconciliation", party=self.party))
+
     def reconciliation(self) -> list[Comparison]:
-        """The node's latest comparisons of what this party owns or issues."""
-        answer = self.call("/v1/reconciliation", party=self.party)
-        return parse(list[Comparison], answer["comparisons"])
+        """Only the comparisons of `reconciliation_report`, which may not cover every holding."""
+        return self.reconciliation_report().comparisons
 
     def grant(
         self,

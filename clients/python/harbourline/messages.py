@@ -230,6 +230,21 @@ class Comparison:
     agrees: bool
 
 
+@dataclass(frozen=True)
+class Account:
+    owner: str
+    instrument: str
+
+
+@dataclass(frozen=True)
+class ReconciliationReport:
+    """Nothing is known yet of the `uncompared`, and no other member stores the `unshared`."""
+
+    comparisons: list[Comparison]
+    uncompared: list[Account]
+    unshared: list[Account]
+
+
 def parse(kind: type[T], value: Any) -> T:
     """Reads JSON as `kind`. Fields that a newer node has added are ignored."""
     return cast(T, _parse(kind, value))

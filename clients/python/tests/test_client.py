@@ -258,6 +258,8 @@ class ClientTest(unittest.TestCase):
         offset = issue("dust", "registrar", "bank-c", "XS0001", 2_500, parts=2_500)
         contracts = list(client("bank-c").contracts("XS0001", at_least=offset))
         self.assertEqual(len({contract.id for contract in contracts}), 2_500)
+        report = client("bank-c").reconciliation_report()
+        self.assertIn("XS0001", [it.instrument for it in [*report.comparisons, *report.uncompared]])
         while not (comparisons := client("bank-c").reconciliation()):
             time.sleep(0.02)
         self.assertEqual({(it.owner, it.agrees) for it in comparisons}, {("bank-c", True)})
@@ -295,6 +297,12 @@ class ClientTest(unittest.TestCase):
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
 
+    def test_a_profile_is_read_with_a_byte_order_mark(self) -> None:
+        saved = CLUSTER / "clients/saved-on-windows.toml"
+        for encoding in "utf-8-sig", "utf-16":
+            saved.write_text((CLUSTER / "clients/bank-c.toml").read_text(), encoding=encoding)
+            self.assertGreater(Client.from_profile(saved).offset(), 0)
+
     def test_an_instruction_names_its_sides(self) -> None:
         sender, sides = client("bank-c"), ["bank-a", "bank-b", "bank-c"]
         legs = [Leg("bank-c", "bank-b", "EUR", 1)]
@@ -317,6 +325,7 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(link.close)
         link.request("GET", "/openapi.json")
         schemas = json.load(link.getresponse())["components"]["schemas"]
+        schemas["ReconciliationReport"] = schemas["GetReconciliationResponse"]
         for name in harbourline.__all__:
             kind = getattr(harbourline, name)
             for field in fields(kind) if is_dataclass(kind) else ():

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Balance, Comparison, Contract, Instrument, Offset, Party, Problem};
+use ledger::{
+    Balance, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
+};
 use seal::Registry;
 
 use crate::Client;
@@ -119,11 +121,19 @@ impl Client {
         })
     }
 
-    /// How what `party` owns or issues last compared with the other node that stores it. Each of a
-    /// participant's replicas answers for its own disk.
-    pub async fn reconciliation(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
+    /// Says of all that `party` owns or issues how it last compared with the other node that stores
+    /// it, or that it has not been compared. Each of a participant's replicas answers for its own disk.
+    pub async fn reconciliation_report(
+        &self,
+        party: &Party,
+    ) -> Result<ReconciliationReport, Problem> {
         let request = v1::GetReconciliationRequest { party: party.to_string() };
-        try_convert_all(self.call(request, rpc!(get_reconciliation)).await?.comparisons)
+        self.call(request, rpc!(get_reconciliation)).await?.try_into()
+    }
+
+    /// Returns only the comparisons of the [report](Self::reconciliation_report), which may not cover every holding.
+    pub async fn reconciliation(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
+        Ok(self.reconciliation_report(party).await?.comparisons)
     }
 
     /// The members, parties and instruments of the consortium, from a cache that renews itself.

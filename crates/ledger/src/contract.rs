@@ -110,3 +110,14 @@ pub struct Comparison {
     pub offset: Offset,
     pub agrees: bool,
 }
+
+/// Every account in which a party owns or has issued something is in one of these lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReconciliationReport {
+    /// An account has one for each of the peer's replicas that has been heard from.
+    pub comparisons: Vec<Comparison>,
+    /// Another node stores these too, and nothing is known yet of whether the two agree.
+    pub uncompared: Vec<(Party, Instrument)>,
+    /// One node hosts both the owner and the issuer of these, so they are never compared.
+    pub unshared: Vec<(Party, Instrument)>,
+}

@@ -14,7 +14,9 @@ mod timeline;
 mod trade;
 
 pub use amount::Amount;
-pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
+pub use contract::{
+    Balance, Comparison, Contract, ContractId, ContractRun, LotName, ReconciliationReport,
+};
 pub use instruction::{
     Allegement, Attempt, Coordination, Instruction, InstructionChange, InstructionState,
     InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,

@@ -341,7 +341,11 @@ impl Job {
 }
 
 /// The other node that stores an account, if `me` is one of two that do.
-fn peer_of((owner, instrument): &Account, me: MemberId, directory: &Directory) -> Option<MemberId> {
+pub(crate) fn peer_of(
+    (owner, instrument): &Account,
+    me: MemberId,
+    directory: &Directory,
+) -> Option<MemberId> {
     let issuer = directory.issuer(instrument).ok()?;
     let hosts = (directory.host(owner).ok()?, directory.host(issuer).ok()?);
     match hosts {

@@ -1,9 +1,12 @@
 //! Contracts, balances, and the moment that a read of them reflects.
 
-use ledger::{Amount, Balance, Comparison, Contract, ContractId, ContractRun, Offset, Problem};
+use ledger::{
+    Amount, Balance, Comparison, Contract, ContractId, ContractRun, Instrument, Offset, Party,
+    Problem, ReconciliationReport,
+};
 
 use super::registry::member_id;
-use super::{garbled, optional, or_empty};
+use super::{convert_all, garbled, optional, or_empty, try_convert_all};
 use crate::v1;
 use crate::v1::read_at::Moment;
 
@@ -134,6 +137,42 @@ impl TryFrom<v1::Comparison> for Comparison {
             peer_replica: comparison.peer_replica.try_into().map_err(|_| garbled("replica"))?,
             offset: Offset(comparison.offset),
             agrees: comparison.agrees,
+        })
+    }
+}
+
+impl From<(Party, Instrument)> for v1::Account {
+    fn from((owner, instrument): (Party, Instrument)) -> Self {
+        Self { owner: owner.into(), instrument: instrument.into() }
+    }
+}
+
+impl TryFrom<v1::Account> for (Party, Instrument) {
+    type Error = Problem;
+
+    fn try_from(account: v1::Account) -> Result<Self, Problem> {
+        Ok((account.owner.parse()?, account.instrument.parse()?))
+    }
+}
+
+impl From<ReconciliationReport> for v1::GetReconciliationResponse {
+    fn from(report: ReconciliationReport) -> Self {
+        Self {
+            comparisons: convert_all(report.comparisons),
+            uncompared: convert_all(report.uncompared),
+            unshared: convert_all(report.unshared),
+        }
+    }
+}
+
+impl TryFrom<v1::GetReconciliationResponse> for ReconciliationReport {
+    type Error = Problem;
+
+    fn try_from(report: v1::GetReconciliationResponse) -> Result<Self, Problem> {
+        Ok(Self {
+            comparisons: try_convert_all(report.comparisons)?,
+            uncompared: try_convert_all(report.uncompared)?,
+            unshared: try_convert_all(report.unshared)?,
         })
     }
 }

@@ -5,6 +5,7 @@ use std::num::NonZero;
 
 use cluster::{Consortium, NodeFile, RoleConfig};
 use ledger::Comparison;
+use serde_json::json;
 use store::Store;
 
 use crate::helpers::*;
@@ -74,7 +75,7 @@ async fn a_contract_altered_on_one_disk_raises_an_alarm_that_names_the_instrumen
     for of in ["bank-b", "registrar"] {
         assert!(differing(compared(&test, of, issued).await).is_empty());
     }
-    let shown = success(&mut command("registrar"));
+    let shown = success(command("registrar").arg("--require-compared"));
     assert_eq!(shown["comparisons"].as_array().unwrap().len(), 2);
     assert_eq!(shown["comparisons"][0]["peer"], "custodian");
     assert!(!is_alarmed(&test, "custodian").await);
@@ -165,4 +166,30 @@ async fn a_peer_that_sends_no_statements_raises_an_alarm_until_it_does() {
     eventually("the alarm is raised", async || alarm_is(true).await).await;
     test.bring_up("central-bank").await;
     eventually("the alarm is cleared", async || alarm_is(false).await).await;
+}
+
+/// The first round begins after half an hour at the earliest.
+#[tokio::test]
+async fn a_holding_that_has_not_been_compared_is_listed_as_such_and_counted() {
+    let test = market().await;
+    let own = vec![issue("central-bank", "central-bank", "EUR", 5, 1)];
+    commit(test.cluster(), trade("central-bank", "own", own)).await;
+    let offset = commit(test.cluster(), purchase("t1", 10_000)).await.offset;
+    let command = async |of: &str| {
+        pass(&test.client(of).await, offset).await;
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", test.dir()).args(["reconciliation", "--as", of]);
+        command
+    };
+    let expected = json!({
+        "comparisons": [],
+        "uncompared": [{ "owner": "bank-b", "instrument": "EUR" }],
+        "uncompared_count": 1,
+        "unshared": [{ "owner": "central-bank", "instrument": "EUR" }],
+    });
+    assert_eq!(success(&mut command("central-bank").await), expected);
+    let text = String::from_utf8(command("bank-b").await.output().unwrap().stdout).unwrap();
+    assert_eq!(text.matches("not compared yet").count(), 2, "{text}");
+    assert!(text.contains("Not compared yet: 2."), "{text}");
+    assert_eq!(failure(command("bank-b").await.arg("--require-compared")).0, "BOOKS_UNCOMPARED");
 }

@@ -3,14 +3,18 @@
 //! An account's past is in its queue ([`pool::holding_at`]). Only for lots does a read cost much
 //! more the further back it goes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Balance, Code, Contract, Instrument, LotName, Offset, Party, Problem};
+use ledger::{
+    Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party, Problem,
+    ReconciliationReport,
+};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::pool;
+use crate::reconcile::peer_of;
 use crate::schema::{Account, HOLDERS, HOLDINGS, Holding, LOTS};
 
 /// Which accounts a party asks about.
@@ -90,6 +94,33 @@ impl Desk<'_> {
             }
         }
         Ok(Page { contracts, next: None })
+    }
+
+    /// Adds to a party's `comparisons` each account that holds something and is not among them.
+    pub fn reconciliation_report(
+        &self,
+        party: &Party,
+        comparisons: Vec<Comparison>,
+    ) -> Answer<ReconciliationReport> {
+        let compared =
+            BTreeSet::from_iter(comparisons.iter().map(|it| (&it.owner, &it.instrument)));
+        let (mut uncompared, mut unshared) = (Vec::new(), Vec::new());
+        for as_issuer in [false, true] {
+            let holdings = Holdings { party: party.clone(), instrument: None, as_issuer };
+            for row in self.accounts(&holdings, None, self.offset)? {
+                let (account, holding) = row?;
+                let is_listed = compared.contains(&(&account.0, &account.1))
+                    || (as_issuer && account.0 == *party);
+                if is_listed || holding.pooled.contracts + holding.lots.contracts == 0 {
+                    continue;
+                }
+                match peer_of(&account, self.context.me(), &self.context.directory) {
+                    Some(_) => uncompared.push(account),
+                    None => unshared.push(account),
+                }
+            }
+        }
+        Ok(ReconciliationReport { comparisons, uncompared, unshared })
     }
 
     /// In order, from `first` on.

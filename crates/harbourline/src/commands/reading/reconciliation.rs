@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 
-use serde_json::json;
+use client::Registry;
+use ledger::{Comparison, Instrument, Party, ReconciliationReport};
+use serde_json::{Value, json};
 
 use crate::calls::Caller;
 use crate::failure::Failure;
@@ -11,58 +13,95 @@ use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It lists what the party owns or issues, as last compared, and exits with 1 if anything differs. A node
-that has just started has compared nothing yet.
+It lists all that the party owns or issues, and exits with 1 if anything differs. A holding that is
+new, or whose node has just started, is listed as not compared.
 
 Example:
   harbourline reconciliation --as central-bank")]
 pub struct Arguments {
+    /// Also exit with 1 if a holding has yet to be compared
+    #[arg(long)]
+    require_compared: bool,
     #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     arguments.caller.call(async |connection| {
-        let mut comparisons = connection.client.reconciliation(connection.party()?).await?;
-        // Differences last, where the eye ends up.
-        comparisons.sort_by_key(|it| !it.agrees);
-        let registry = connection.client.registry().await?;
-        let mut rows =
-            table(["instrument", "owner", "compared with", "replica", "as of", "result"]);
-        let mut lines = Vec::new();
-        for it in &comparisons {
-            let peer = registry.roster.members.get(&it.peer);
-            let peer = peer.map_or(it.peer.to_string(), |member| member.name.clone());
-            rows.add_row([
-                it.instrument.as_str(),
-                it.owner.as_str(),
-                &peer,
-                &it.peer_replica.to_string(),
-                &it.offset.to_string(),
-                if it.agrees { "agrees" } else { "DIFFERS" },
-            ]);
-            lines.push(json!({
-                "instrument": it.instrument,
-                "owner": it.owner,
-                "peer": peer,
-                "peer_replica": it.peer_replica,
-                "offset": it.offset,
-                "agrees": it.agrees,
-            }));
-        }
-        let text = if lines.is_empty() {
-            "Nothing has been compared yet.".to_owned()
-        } else {
-            rows.to_string()
-        };
-        output.print(text, json!({ "comparisons": lines }))?;
+        let report = connection.client.reconciliation_report(connection.party()?).await?;
+        print(&report, &*connection.client.registry().await?, output)?;
 
-        let differing = comparisons.iter().filter(|it| !it.agrees).map(|it| it.instrument.as_str());
-        let differing = Vec::from_iter(BTreeSet::from_iter(differing)).join(", ");
-        if differing.is_empty() {
-            return Ok(());
+        let differing = report.comparisons.iter().filter(|it| !it.agrees);
+        let differing = BTreeSet::from_iter(differing.map(|it| it.instrument.as_str()));
+        if !differing.is_empty() {
+            let differing = Vec::from_iter(differing).join(", ");
+            let advice = "Find out which disk has changed, and restore that node from a backup.";
+            let message = format!("The contracts of {differing} differ. {advice}");
+            return Err(Failure::new("BOOKS_DIFFER", message));
         }
-        let advice = "Find out which disk has changed, and restore that node from a backup.";
-        Err(Failure::new("BOOKS_DIFFER", format!("The contracts of {differing} differ. {advice}")))
+        if arguments.require_compared && !report.uncompared.is_empty() {
+            let count = report.uncompared.len();
+            let message = format!("Holdings not compared yet: {count}. Ask after the next round.");
+            return Err(Failure::new("BOOKS_UNCOMPARED", message).retryable(true));
+        }
+        Ok(())
     })
+}
+
+fn print(
+    report: &ReconciliationReport,
+    registry: &Registry,
+    output: Output,
+) -> Result<(), Failure> {
+    let ReconciliationReport { comparisons, uncompared, unshared } = report;
+    let peer = |it: &Comparison| {
+        registry.roster.members.get(&it.peer).map_or(it.peer.to_string(), |it| it.name.clone())
+    };
+    let compared = |it: &Comparison, result: &str| {
+        let (replica, offset) = (it.peer_replica.to_string(), it.offset.to_string());
+        [it.instrument.as_str(), it.owner.as_str(), &peer(it), &replica, &offset, result]
+            .map(String::from)
+    };
+    let left_out = |(owner, instrument): &(Party, Instrument), why: &str| {
+        [instrument.as_str(), owner.as_str(), "", "", "", why].map(String::from)
+    };
+    // The worst comes last, where the eye ends up.
+    let (agreeing, differing): (Vec<_>, Vec<_>) = comparisons.iter().partition(|it| it.agrees);
+    let mut rows = table(["instrument", "owner", "compared with", "replica", "as of", "result"]);
+    rows.add_rows(agreeing.iter().map(|it| compared(it, "agrees")))
+        .add_rows(unshared.iter().map(|it| left_out(it, "not compared: on this node only")))
+        .add_rows(uncompared.iter().map(|it| left_out(it, "not compared yet")))
+        .add_rows(differing.iter().map(|it| compared(it, "DIFFERS")));
+
+    let count = |all: &[&Comparison]| {
+        BTreeSet::from_iter(all.iter().map(|it| (&it.owner, &it.instrument))).len()
+    };
+    let comparisons = [&agreeing[..], &differing].concat();
+    let text = format!(
+        "{rows}\nCompared: {}, of which differing: {}. Not compared yet: {}. On this node only: {}.",
+        count(&comparisons),
+        count(&differing),
+        uncompared.len(),
+        unshared.len(),
+    );
+    let comparisons = comparisons.iter().map(|it| {
+        json!({
+            "instrument": it.instrument,
+            "owner": it.owner,
+            "peer": peer(it),
+            "peer_replica": it.peer_replica,
+            "offset": it.offset,
+            "agrees": it.agrees,
+        })
+    });
+    let accounts = |all: &[(Party, Instrument)]| {
+        Value::from_iter(all.iter().map(|it| json!({ "owner": it.0, "instrument": it.1 })))
+    };
+    let json = json!({
+        "comparisons": Value::from_iter(comparisons),
+        "uncompared": accounts(uncompared),
+        "uncompared_count": uncompared.len(),
+        "unshared": accounts(unshared),
+    });
+    output.print(text, json)
 }

@@ -50,8 +50,10 @@ pub async fn get_reconciliation(
     caller: Caller,
     body: v1::GetReconciliationRequest,
 ) -> Result<v1::GetReconciliationResponse, Problem> {
-    let comparisons = shared.comparisons(&caller.reading(&body.party)?)?;
-    Ok(v1::GetReconciliationResponse { comparisons: convert_all(comparisons) })
+    let (party, node) = (caller.reading(&body.party)?, shared.clone());
+    let read = move |desk: &Desk, _| desk.reconciliation_report(&party, node.comparisons(&party)?);
+    let (_, report) = caller.while_live(shared.read(&caller.account, ReadAt::Latest, read)).await?;
+    Ok(report.into())
 }
 
 fn checked(shared: &Shared, at: ReadAt) -> Result<ReadAt, Problem> {
