@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::problems::bad_profile;
 
 /// Kept as a TOML file. It holds two secrets, so only its owner should be able to read it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
     /// `HOST:PORT` of each replica of one participant, in order of preference.

@@ -6,11 +6,18 @@
 //! asks the database where it stands, so a crash, a second feed or a database that was restored from
 //! a backup all come to the same.
 
+mod connection;
+mod conninfo;
 mod database;
+mod passfile;
 mod patience;
 mod rows;
+mod tls;
+mod verifier;
 
 use std::convert::Infallible;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -19,8 +26,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Code, Offset, Outcome, Party, Problem, TradeKey, Update};
 use tokio::sync::mpsc;
 
+pub use crate::connection::DatabaseConfig;
 use crate::database::Database;
-pub use crate::database::DatabaseConfig;
 use crate::patience::Patience;
 use crate::rows::Rows;
 
@@ -43,8 +50,15 @@ pub enum FeedError {
     Refused(String),
 }
 
+impl FeedError {
+    fn bad_file(setting: &str, path: &Path, why: impl Display) -> Self {
+        Self::Refused(format!("{}, its `{setting}`, cannot be read: {why}", path.display()))
+    }
+}
+
 pub struct Feed {
-    pub profile: Profile,
+    /// It is read again after every failure, so that a renewed token needs no restart.
+    pub profile_file: PathBuf,
     pub party: Party,
     pub database: DatabaseConfig,
     /// Whether to go on from the node's balances if it has pruned history that the database lacks.
@@ -53,15 +67,22 @@ pub struct Feed {
 
 impl Feed {
     /// Outlasts any outage of the node or the database, and ends only with what no retry can cure.
-    pub async fn run(&self) -> FeedError {
+    pub async fn run(&self) -> Result<Infallible, FeedError> {
         let (mut last_complaint, mut patience) = (String::new(), Patience::default());
+        let mut first_host = 0;
+        let mut profile = Profile::load(&self.profile_file)?;
         loop {
-            let Err(error) = self.copy(&mut patience).await;
+            let Err(error) = self.copy(&profile, &mut first_host, &mut patience).await;
+            // A file that is being replaced may be unreadable for a moment.
+            let renewed = Profile::load(&self.profile_file).ok().filter(|it| *it != profile);
             let complaint = match error {
                 FeedError::Interrupted(why) => why,
-                FeedError::Node(problem) if problem.retryable() => problem.to_string(),
-                error => return error,
+                FeedError::Node(problem) if problem.retryable() || renewed.is_some() => {
+                    problem.to_string()
+                }
+                error => return Err(error),
             };
+            profile = renewed.unwrap_or(profile);
             if complaint != last_complaint {
                 tracing::warn!(why = complaint, "the feed is interrupted, and keeps trying");
                 last_complaint = complaint;
@@ -71,14 +92,17 @@ impl Feed {
     }
 
     /// Copies the party's stream for as long as one connection to the database lasts.
-    async fn copy(&self, patience: &mut Patience) -> Result<Infallible, FeedError> {
+    async fn copy(
+        &self,
+        profile: &Profile,
+        first_host: &mut usize,
+        patience: &mut Patience,
+    ) -> Result<Infallible, FeedError> {
         // A client remembers the offsets that it has seen, which the ledger may since have given up.
-        let client = Client::connect(&self.profile).await?;
+        let client = Client::connect(profile).await?;
         let source = Source { client, party: &self.party, is_delayed: AtomicBool::new(false) };
         let founded = source.client.public_keys().await?.eras.into_keys().next();
-        let (founded, first_host) = (founded.unwrap_or_default(), patience.times_run_out());
-        let opening = Database::open(&self.database, first_host, &self.party, founded);
-        let mut database = patience.wait_for(opening).await?;
+        let mut database = self.open(founded.unwrap_or_default(), first_host, patience).await?;
         loop {
             tracing::info!(party = %self.party, after = %database.offset(), "feeding");
             let Err(error) = source.follow(&mut database, patience).await;
@@ -98,6 +122,36 @@ impl Feed {
                 _ => return Err(error),
             }
         }
+    }
+
+    /// Opens the first server that can be used. It moves `first_host` past that one, so that a server
+    /// which lets the feed in and then fails does not keep it from the others.
+    async fn open(
+        &self,
+        founded: Offset,
+        first_host: &mut usize,
+        patience: &mut Patience,
+    ) -> Result<Database, FeedError> {
+        let (hosts, mut failures) = (self.database.hosts(), Vec::new());
+        for (index, host) in hosts.iter().enumerate().cycle().skip(*first_host).take(hosts.len()) {
+            let servers = host.resolve().await.map_err(|error| failures.push((host, error)));
+            for server in servers.unwrap_or_default() {
+                let opening = async {
+                    let connection = self.database.connect(&server).await?;
+                    patience.wait_for(Database::open(connection, &self.party, founded)).await
+                };
+                match opening.await {
+                    Ok(database) => {
+                        *first_host = index + 1;
+                        return Ok(database);
+                    }
+                    Err(error) => failures.push((host, error)),
+                }
+            }
+        }
+        let why = Vec::from_iter(failures.iter().map(|(host, why)| format!("at {host}, {why}")));
+        let is_hopeless = failures.iter().all(|it| matches!(it.1, FeedError::Refused(_)));
+        Err(if is_hopeless { FeedError::Refused } else { FeedError::Interrupted }(why.join("; ")))
     }
 }
 

@@ -12,12 +12,11 @@ const LONGEST: Duration = Duration::from_secs(3600);
 
 pub struct Patience {
     timeout: Duration,
-    times_run_out: usize,
 }
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { timeout: SHORTEST, times_run_out: 0 }
+        Self { timeout: SHORTEST }
     }
 }
 
@@ -30,13 +29,7 @@ impl Patience {
         tokio::time::timeout(self.timeout, work).await.unwrap_or_else(|_| {
             let why = format!("the database has not answered for {:?}", self.timeout);
             self.timeout = (2 * self.timeout).min(LONGEST);
-            self.times_run_out += 1;
             Err(FeedError::Interrupted(why))
         })
-    }
-
-    /// Since the feed last got further.
-    pub fn times_run_out(&self) -> usize {
-        self.times_run_out
     }
 }

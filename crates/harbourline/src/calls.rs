@@ -61,8 +61,12 @@ impl Caller {
     }
 
     pub fn load_profile(&self) -> Result<Profile, Failure> {
+        Ok(Profile::load(self.profile_file()?)?)
+    }
+
+    pub fn profile_file(&self) -> Result<PathBuf, Failure> {
         let party = match (&self.profile, &self.party) {
-            (Some(file), _) => return Ok(Profile::load(file)?),
+            (Some(file), _) => return Ok(file.clone()),
             (None, Some(party)) => party,
             (None, None) => {
                 let missing = "Say who is calling, with --as PARTY or --profile FILE";
@@ -75,7 +79,7 @@ impl Caller {
                 format!("The cluster in {} has no party {party}", self.cluster.dir.display());
             return Err(Problem::new(Code::UnknownParty, unknown).into());
         }
-        Ok(Profile::load(file)?)
+        Ok(file)
     }
 }
 

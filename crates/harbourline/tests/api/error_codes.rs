@@ -51,7 +51,7 @@ fn collect_codes(path: &Path, codes: &mut BTreeSet<String>) {
     for line in lines.filter(|line| !is_about_environment(line)) {
         let is_code = |text: &&str| {
             text.trim_matches('_').contains('_')
-                && !text.starts_with("HARBOURLINE_")
+                && !["HARBOURLINE_", "PG"].iter().any(|variable| text.starts_with(variable))
                 && text.starts_with(|first: char| first.is_ascii_uppercase())
                 && text.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'_'))
         };

@@ -1,6 +1,7 @@
 //! `harbourline feed`, against a cluster of real processes and a real PostgreSQL server.
 #![allow(clippy::unwrap_used)]
 
+mod connecting;
 mod postgres;
 #[path = "../support/mod.rs"]
 mod support;
@@ -45,10 +46,18 @@ impl BackOffice {
     }
 
     fn command(&self, name: &str) -> Command {
+        let mut command = self.bare_command(name);
+        command.arg("--database-authority").arg(self.database.authority());
+        command
+    }
+
+    /// It has none of libpq's variables and files from whoever runs the tests.
+    fn bare_command(&self, name: &str) -> Command {
         let mut command = harbourline();
+        command.env_clear().env("HOME", self.test.dir());
         command.env("HARBOURLINE_DIR", self.test.dir()).env("HARBOURLINE_LOG", "error");
         command.env("HARBOURLINE_DATABASE", self.database.address());
-        command.args(["feed", "--as", name, "--database-authority"]).arg(self.database.authority());
+        command.args(["feed", "--as", name]);
         command
     }
 

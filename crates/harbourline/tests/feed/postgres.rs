@@ -1,4 +1,4 @@
-//! A real PostgreSQL server of a test's own, which takes only TLS.
+//! A real PostgreSQL server of a test's own, which at first takes only TLS.
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -33,10 +33,11 @@ pub struct Relay {
 }
 
 impl Postgres {
-    pub async fn start() -> Self {
+    /// Makes a folder with a certificate, and starts nothing.
+    fn prepare() -> Self {
         let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250));
         let (dir, host) = (tempfile::tempdir().unwrap(), format!("127.{a}.{b}.{c}"));
-        let mut this = Self { dir, host, server: None };
+        let this = Self { dir, host, server: None };
         let certified = rcgen::generate_simple_self_signed([this.host.clone()]).unwrap();
         let key = this.dir.path().join("key.pem");
         fs::write(this.authority(), certified.cert.pem()).unwrap();
@@ -45,12 +46,58 @@ impl Postgres {
         if is_root() {
             [this.dir.path(), &key].iter().for_each(|it| chown(it, Some(NOBODY), None).unwrap());
         }
+        this
+    }
+
+    pub async fn start() -> Self {
+        let mut this = Self::prepare();
         let init = "-D data -U feed -E UTF8 --locale C --no-sync".split(' ');
         let made = this.program("initdb").args(init).output().expect("scripts/setup --database");
         assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
-        fs::write(this.dir.path().join("data/pg_hba.conf"), "hostssl all all all trust\n").unwrap();
-        this.resume().await;
+        let rules = "hostssl all,replication all all trust";
+        this.restart_with(&[
+            ("data/pg_hba.conf", rules),
+            ("data/postgresql.auto.conf", "ssl = on\n"),
+        ])
+        .await;
         this
+    }
+
+    /// Each of `files` is a path in the server's folder, and what it is to hold.
+    pub async fn restart_with(&mut self, files: &[(&str, &str)]) {
+        self.crash();
+        files.iter().for_each(|(path, text)| fs::write(self.dir.path().join(path), text).unwrap());
+        self.resume().await;
+    }
+
+    pub async fn standby(&self) -> Self {
+        let mut standby = Self::prepare();
+        let mut copy = standby.program("pg_basebackup");
+        copy.args("-D data -R -c fast --no-sync -d".split(' ')).arg(self.address());
+        assert!(copy.status().unwrap().success());
+        standby.resume().await;
+        standby
+    }
+
+    /// Starts a pgbouncer in front of this server, which resets a session after every transaction.
+    pub async fn pooler(&self) -> Self {
+        let mut pooler = Self::prepare();
+        let settings = format!(
+            "[databases]\npostgres = {}\n[pgbouncer]\nlisten_addr = {}\nlisten_port = 15432\n\
+             unix_socket_dir =\nauth_type = any\nserver_tls_sslmode = require\n\
+             pool_mode = transaction\nserver_reset_query_always = 1\n",
+            self.address(),
+            pooler.host
+        );
+        fs::write(pooler.dir.path().join("pool.ini"), settings).unwrap();
+        let server = pooler.program("pgbouncer").arg("pool.ini").stderr(Stdio::null()).spawn();
+        pooler.server = Some(server.expect("scripts/setup --database"));
+        eventually("pgbouncer answers", async || pooler.try_query("SELECT 1")).await;
+        pooler
+    }
+
+    pub fn host(&self) -> &str {
+        &self.host
     }
 
     pub fn address(&self) -> String {
@@ -91,7 +138,7 @@ impl Postgres {
     }
 
     pub async fn resume(&mut self) {
-        let options = "-D data -p 15432 --unix_socket_directories= --ssl=on \
+        let options = "-D data -p 15432 --unix_socket_directories= \
                        --ssl_cert_file=../certificate.pem --ssl_key_file=../key.pem";
         let mut server = self.program("postgres");
         server.args(options.split(' ')).args(["-h", &self.host]).stderr(Stdio::null());
@@ -106,8 +153,9 @@ impl Postgres {
 
     pub fn try_query(&self, sql: &str) -> Option<String> {
         let mut psql = self.program("psql");
-        psql.env("PGOPTIONS", "--search_path=harbourline").env("PGCLIENTENCODING", "UTF8");
-        let output = psql.args(["-XAt", "-d", &self.address(), "-c", sql]).output().unwrap();
+        psql.env("PGCLIENTENCODING", "UTF8").args(["-qXAt", "-d", &self.address()]);
+        let output =
+            psql.args(["-c", "SET search_path = harbourline", "-c", sql]).output().unwrap();
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
     }
 
@@ -115,7 +163,9 @@ impl Postgres {
     fn program(&self, name: &str) -> Command {
         let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
         let folders = versions.map(|version| version.path().join("bin"));
-        let folder = folders.filter(|it| it.join("initdb").exists()).max().unwrap_or_default();
+        let folder = folders.filter(|it| it.join("initdb").exists()).max();
+        let mut folders = folder.into_iter().chain(["/usr/sbin".into()]);
+        let folder = folders.find(|it| it.join(name).exists()).unwrap_or_default();
         let mut command = Command::new(Path::new(&folder).join(name));
         command.current_dir(self.dir.path()).env("HOME", self.dir.path());
         if is_root() {

@@ -18,7 +18,8 @@ the node and the database, and goes on where it left off, so that every row is w
 Example:
   harbourline feed --as bank-a --database postgresql://feed@localhost/books")]
 pub struct Arguments {
-    /// The database, as a URL or as keywords such as "host=db user=feed dbname=books"
+    /// The database, as a URL or as keywords such as "host=db user=feed dbname=books". As for psql,
+    /// PGHOST and the like give what it leaves out
     #[arg(long, env = "HARBOURLINE_DATABASE", hide_env_values = true, value_name = "ADDRESS")]
     database: String,
     /// Require TLS, to a database that one of the certificates in this PEM file has certified
@@ -38,11 +39,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode, Failure> {
     logging.start();
     let database =
         DatabaseConfig::new(&database, database_authority.as_deref()).map_err(failure)?;
-    let profile = caller.load_profile()?;
+    let profile_file = caller.profile_file()?;
     caller.call(async |connection| {
         let party = connection.party()?.clone();
-        let feed = Feed { profile, party, database, accepts_gaps: accept_gaps };
-        Err(failure(feed.run().await))
+        let feed = Feed { profile_file, party, database, accepts_gaps: accept_gaps };
+        let Err(error) = feed.run().await;
+        Err(failure(error))
     })
 }
 

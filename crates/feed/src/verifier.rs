@@ -1,0 +1,107 @@
+//! Judges a database server's certificate as libpq does.
+
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{VerifierBuilderError, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::{self, CryptoProvider, WebPkiSupportedAlgorithms};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime};
+use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc4519::COMMON_NAME;
+use x509_cert::ext::pkix::SubjectAltName;
+
+#[derive(Debug)]
+pub struct Verifier {
+    /// Without it any certificate passes, and the connection is only encrypted.
+    pub trust: Option<Trust>,
+    pub algorithms: WebPkiSupportedAlgorithms,
+}
+
+#[derive(Debug)]
+pub struct Trust {
+    roots: Vec<CertificateDer<'static>>,
+    standard: Arc<WebPkiServerVerifier>,
+    checks_name: bool,
+}
+
+impl Trust {
+    pub fn new(
+        roots: Vec<CertificateDer<'static>>,
+        revoked: Vec<CertificateRevocationListDer<'static>>,
+        checks_name: bool,
+        provider: &Arc<CryptoProvider>,
+    ) -> Result<Self, VerifierBuilderError> {
+        let mut store = RootCertStore::empty();
+        store.add_parsable_certificates(roots.iter().cloned());
+        let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider.clone());
+        let standard = standard.with_crls(revoked).enforce_revocation_expiration().build()?;
+        Ok(Self { roots, standard, checks_name })
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let Some(trust) = &self.trust else { return Ok(ServerCertVerified::assertion()) };
+        let verdict = match trust.standard.verify_server_cert(own, intermediates, name, ocsp, now) {
+            // OpenSSL marks a self-signed certificate as an authority's. Its dates have been checked.
+            Err(Error::InvalidCertificate(CertificateError::Other(why)))
+                if matches!(why.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
+                    && trust.roots.contains(own) =>
+            {
+                verify_server_name(&own.try_into()?, name)
+            }
+            verdict => verdict.map(drop),
+        };
+        match verdict {
+            // The name is checked last, so nothing else is wrong with it.
+            Err(Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }))
+                if !trust.checks_name || has_only_common_name(own, name) => {}
+            verdict => verdict?,
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        crypto::verify_tls12_signature(message, certificate, signed, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        crypto::verify_tls13_signature(message, certificate, signed, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+/// A certificate without alternative names is for the host that its subject names.
+fn has_only_common_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
+    let Ok(Certificate { tbs_certificate: content, .. }) = Certificate::from_der(certificate)
+    else {
+        return false;
+    };
+    let (name, mut parts) = (name.to_str(), content.subject.0.iter().flat_map(|it| it.0.iter()));
+    matches!(content.get::<SubjectAltName>(), Ok(None))
+        && parts.any(|it| {
+            it.oid == COMMON_NAME && it.value.value().eq_ignore_ascii_case(name.as_bytes())
+        })
+}
