@@ -157,6 +157,85 @@ fn small_bench(seconds: &str) -> Command {
 }
 
 #[test]
+fn a_counterpartys_deliveries_and_a_waves_value_are_worked_out_from_the_file_alone() {
+    let dir = scratch();
+    let waiting = |at_ms, id, legs: &[Value]| {
+        with(with(trade(at_ms, id, "broker", legs), "blind", true), "settle_by_ms", 15_000)
+    };
+    let in_wave = |id, amount, is_optimal: bool| {
+        with(trade(0, id, "a", &[pay("a", "b", "WAVE", amount)]), "optimal", is_optimal)
+    };
+    let events = [
+        holding("a", "BOND", 30, 1),
+        holding("a", "WAVE", 80, 1),
+        in_wave("payable", 80, true),
+        in_wave("unpayable", 100, false),
+        waiting(0, "delivery-1", &[pay("broker", "b", "BOND", 10)]),
+        waiting(0, "delivery-2", &[pay("broker", "mint", "BOND", 20)]),
+        waiting(600, "receipt", &[pay("a", "broker", "BOND", 30)]),
+    ];
+    let trace = write_trace(dir.path(), &[world(&["BOND", "WAVE"]), events.into()].concat());
+    let Results { report, .. } = Results::of(&mut replay(&trace, dir.path()), dir.path());
+
+    let (counterparty, wave) = (&report["counterparty"], &report["wave"]);
+    assert_eq!(report["wait_ms"]["trades"], 2);
+    assert_eq!(counterparty["party"], "broker");
+    assert_eq!(counterparty["delivery_wait_ms"]["trades"], 2);
+    assert!(counterparty["delivery_wait_ms"]["max"].as_f64() > Some(600.0), "{counterparty}");
+    assert_eq!(counterparty["meets_target"], false);
+    let values = ["offered_value", "best_value", "settled_value"].map(|it| wave[it].as_f64());
+    assert_eq!(values, [180.0, 80.0, 80.0].map(Some));
+}
+
+#[test]
+fn a_member_that_is_down_throughout_settles_nothing_and_still_has_its_books_checked() {
+    let dir = scratch();
+    let mut lines = world(&["EUR"]);
+    lines.iter_mut().find(|line| line["name"] == "p-b").unwrap()["down"] = true.into();
+    let needs_it = with(trade(0, "needs-it", "a", &[pay("a", "b", "EUR", 1)]), "blind", true);
+    lines.extend([
+        holding("a", "EUR", 10, 1),
+        holding("b", "EUR", 7, 1),
+        with(needs_it, "settle_by_ms", 10_000),
+        trade(0, "other", "a", &[pay("a", "broker", "EUR", 1)]),
+    ]);
+    let results =
+        Results::of(&mut replay(&write_trace(dir.path(), &lines), dir.path()), dir.path());
+    assert_eq!(results.fate("other"), "committed");
+    assert_eq!(results.outcomes["needs-it"]["status"], "refused");
+    assert_eq!(results.balance("b", "EUR"), [("p-b", 7), ("p-mint", 7)]);
+    assert_eq!(results.report["down"]["others_wait_ms"]["trades"], 1);
+}
+
+#[test]
+fn sites_are_a_round_trip_apart_and_a_lost_site_takes_all_of_its_nodes() {
+    let (dir, mut bench) = (scratch(), small_bench("3"));
+    bench.args(["--sites", "3", "--round-trip-ms", "60", "--replicas", "2"]);
+    bench.args(["--fault", "2900:pause:site/leader:300"]).arg("--dir").arg(dir.path());
+    let Results { report, .. } = Results::of(&mut bench, dir.path());
+    assert!(report["committed_wait_ms"]["p50"].as_f64() > Some(60.0));
+    let sites = [
+        json!([["sequencer-0", "mediator-0", "p001", "p004"], ["p004"]]),
+        json!([["sequencer-1", "mediator-1", "p001-1", "p002"], ["p002"]]),
+        json!([["sequencer-2", "p003"], ["p003"]]),
+    ];
+    let fault = &report["faults"][0];
+    assert!(sites.contains(&json!([fault["nodes"], fault["lost_with_site"]])), "{fault}");
+}
+
+#[test]
+fn a_trace_with_a_field_that_the_ledger_cannot_honour_is_refused_by_its_name() {
+    let dir = scratch();
+    let net = with(trade(0, "t1", "a", &[pay("a", "b", "EUR", 1)]), "net_funding", true);
+    let trace = write_trace(dir.path(), &[world(&["EUR"]), vec![net]].concat());
+    let out = dir.path().join("out");
+    let error = could_not_run(&mut replay(&trace, &out));
+    assert_eq!(error["code"], "TRACE_UNSUPPORTED");
+    assert!(error["message"].as_str().unwrap().contains("line 10: the trace uses `net_funding`"));
+    assert!(!out.exists());
+}
+
+#[test]
 fn a_small_bench_measures_all_that_it_promises() {
     let dir = scratch();
     let Results { report, last_line, .. } =

@@ -25,6 +25,7 @@ mod scribe;
 mod send;
 mod setup;
 mod share;
+mod sites;
 #[cfg(test)]
 mod soak;
 pub(crate) mod testbed;
@@ -49,12 +50,13 @@ use self::meters::{Disks, Meters};
 use self::play::Start;
 use self::scribe::{Note, Recording};
 use self::share::{AllTrades, Opening, Part, Played, Share, index_of_other};
+pub use self::sites::Sites;
 use self::testbed::Testbed;
 pub use self::testbed::consortium;
 use self::usage::Usage;
 use crate::audit::{self, Audit, Source};
 use crate::check::{Answer, Call, Canaries, Request, Said};
-use crate::faults::{Faults, Struck};
+use crate::faults::{Absentees, Faults, Struck};
 use crate::report::{Gathered, Report, Run, Timed};
 use crate::spill::{self, Scratch};
 use crate::trace::{Trace, Trade};
@@ -66,7 +68,12 @@ const LEAST_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub enum Venue {
     /// A new cluster in the replay's own folder, whose nodes are this program.
-    Own { binary: PathBuf, sequencers: usize, history_seconds: Option<NonZero<u32>> },
+    Own {
+        binary: PathBuf,
+        sequencers: usize,
+        history_seconds: Option<NonZero<u32>>,
+        sites: Option<Sites>,
+    },
     /// The running cluster that this file describes. Nobody else may use it meanwhile.
     Running { file: PathBuf },
 }
@@ -115,8 +122,8 @@ pub async fn replay(
     cluster::raise_open_files_limit();
     let starting = progress::spinner("starting");
     let mut testbed = match &venue {
-        Venue::Own { binary, sequencers, history_seconds } => {
-            Testbed::init(&trace.world, *sequencers, *history_seconds, &dir, binary)?
+        Venue::Own { binary, sequencers, history_seconds, sites } => {
+            Testbed::init(&trace.world, *sequencers, *history_seconds, *sites, &dir, binary)?
         }
         Venue::Running { file } => Testbed::borrow(&trace.world, file).await?,
     };
@@ -124,6 +131,7 @@ pub async fn replay(
     let audit =
         audit.then(|| (Audit::start(trace.clone(), scratch.clone()), venue.audited_sources()));
     testbed.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
+    let absentees = Absentees::of(&testbed, &trace.world)?;
     let mut faults = Faults::prepare(&testbed, &trace).await?;
     if let Some(supervisor) = testbed.supervisor() {
         supervisor.start_all().await?;
@@ -153,6 +161,7 @@ pub async fn replay(
     let caught_up = testbed.all_catch_up(opening.head.0).await;
     caught_up.map_err(|message| ReplayError::new("NOT_READY", message))?;
     tokio::try_join!(share.open(&opening), crew.open(parts, &opening, began))?;
+    absentees.kill().await?;
     let disks = Disks::read(&testbed).await;
     let (before, offset) = ((Meters::read(&testbed).await, disks), now(&context).await?);
     drop(settling);
@@ -174,8 +183,10 @@ pub async fn replay(
     let ended_at = Instant::now();
 
     let closing = progress::spinner("closing");
-    let offset = catch_up_to_close(&testbed, &context, closing_offset(&testbed, &played)).await;
-    let (mut failures, offset) = (Vec::from_iter(offset.clone().err()), offset.ok());
+    let least = closing_offset(&testbed, &played);
+    let mut failures = Vec::from_iter(absentees.revive_after(least.0).await?);
+    let offset = catch_up_to_close(&testbed, &context, least).await;
+    let offset = offset.map_err(|failure| failures.push(failure)).ok();
     let (mut closed, elsewhere) = tokio::join!(share.close(offset), crew.close(offset));
     let assistants = crew.merge(&context, elsewhere?, &mut closed).await?;
     let (recording, failed) = closed;
@@ -243,9 +254,11 @@ fn note_as_sent(context: &Context, earlier: &[Trade]) {
     }
 }
 
-/// Asks every node, which also leaves each with an open connection.
+/// Asks every node that stays up, which also leaves each with an open connection.
 async fn now(context: &Context) -> Result<Offset, ReplayError> {
-    let offsets = context.hosts.iter().map(|host| persist(|| host.any.client.offset()));
+    let world = &context.trace.world;
+    let up = world.participant_ids().zip(&context.hosts).filter(|(id, _)| !world.down.contains(id));
+    let offsets = up.map(|(_, host)| persist(|| host.any.client.offset()));
     let offsets = futures::future::try_join_all(offsets).await;
     let offsets = offsets.map_err(|problem| ReplayError::call("ask the time", &problem))?;
     Ok(offsets.into_iter().max().unwrap_or_default())

@@ -7,6 +7,7 @@
 //! The log survives one damaged disk at a time. So a fault that would damage a sequencer's disk
 //! waits until the last replica to lose one is ready again, and then lasts as long as it should.
 
+mod absentees;
 mod disk;
 mod probes;
 mod relay;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 use tokio::time::sleep_until;
 
+pub(crate) use self::absentees::Absentees;
 use self::probes::{Probes, count_freezes};
 use self::relay::{Cable, Relays};
 use self::roles::Roles;
@@ -33,7 +35,7 @@ use crate::audit::Wiretap;
 use crate::check::{Breach, Findings};
 use crate::driver::ReplayError;
 use crate::driver::testbed::{NodeIndex, Testbed};
-use crate::trace::{Action, Fault, Trace};
+use crate::trace::{Action, Fault, Target, Trace};
 
 const STUTTER_PERIOD: Duration = Duration::from_millis(100);
 
@@ -47,6 +49,9 @@ pub struct Struck {
     pub node: String,
     /// The processes that this stood for.
     pub nodes: Vec<String>,
+    /// If it struck a site, these participants had all of their replicas there.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_with_site: Vec<String>,
     pub for_ms: f64,
     /// When it really began: on the trace's clock, and on that of the nodes' logs.
     pub began_ms: f64,
@@ -134,7 +139,7 @@ pub(crate) struct Faults<'a> {
 }
 
 impl<'a> Faults<'a> {
-    /// Call this before the cluster starts, as a cut, a slow link or an audit changes where its nodes dial.
+    /// Call this before the cluster starts, as sites, a cut, a slow link or an audit change where its nodes dial.
     pub async fn prepare(testbed: &'a Testbed, trace: &Trace) -> Result<Self, ReplayError> {
         let plan = |&fault: &Fault| Plan {
             fault,
@@ -157,12 +162,30 @@ impl<'a> Faults<'a> {
         if testbed.supervisor().is_none() {
             faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
         }
+        faults.plans.iter().try_for_each(|plan| faults.require_site(plan))?;
         let is_tapped = testbed.auditor.is_some() && testbed.supervisor().is_some();
         let needs_relays = |fault: &Fault| matches!(fault.action, Action::Cut | Action::Slow);
-        if is_tapped || trace.faults.iter().any(needs_relays) {
-            faults.lay_relays().await?;
+        let is_everywhere = is_tapped || trace.faults.iter().any(needs_relays);
+        if is_everywhere || testbed.site_of(0).is_some() {
+            faults.lay_relays(is_everywhere).await?;
         }
         Ok(faults)
+    }
+
+    fn require_site(&self, plan: &Plan) -> Result<(), ReplayError> {
+        let site = match plan.fault.target {
+            Target::Site(site) => site,
+            Target::LeaderSite => 0,
+            _ => return Ok(()),
+        };
+        if self.testbed.at_site(site).is_empty() {
+            let message = format!(
+                "the cluster has no `{}`. Give --sites, and count them from site/0.",
+                plan.target_name
+            );
+            return Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message));
+        }
+        Ok(())
     }
 
     fn allow_on_borrowed(&self, plan: &Plan) -> Result<(), ReplayError> {
@@ -181,7 +204,8 @@ impl<'a> Faults<'a> {
     }
 
     /// Every connection between nodes is one to a sequencer, so these are all that there are.
-    async fn lay_relays(&mut self) -> Result<(), ReplayError> {
+    /// Unless they are needed everywhere, relays stand only between sites.
+    async fn lay_relays(&mut self, is_everywhere: bool) -> Result<(), ReplayError> {
         let cluster = &self.testbed.cluster;
         let sequencers = self.testbed.with_role(Role::Sequencer);
         let tap_all = |auditor| {
@@ -196,12 +220,18 @@ impl<'a> Faults<'a> {
         for (caller, node) in cluster.nodes.iter().enumerate() {
             let mut route = sequencer_addresses(self.testbed);
             for (&callee, address) in sequencers.iter().zip(&mut route) {
+                let latency = self.testbed.latency(caller, callee);
+                if latency.is_zero() && !is_everywhere {
+                    continue;
+                }
                 let ends = [&self.cables[caller], &self.cables[callee]];
                 let taps = taps.as_ref().map(|taps| [taps[caller].clone(), taps[callee].clone()]);
-                let relay = relays.add(address.clone(), ends, taps).await.map_err(|error| {
-                    let message = format!("cannot relay: {error}. Raise the limit on open files.");
-                    ReplayError::new("OUT_OF_RESOURCES", message)
-                })?;
+                let relay =
+                    relays.add(address.clone(), ends, latency, taps).await.map_err(|error| {
+                        let message =
+                            format!("cannot relay: {error}. Raise the limit on open files.");
+                        ReplayError::new("OUT_OF_RESOURCES", message)
+                    })?;
                 *address = relay.to_string();
             }
             cluster.route(&node.name, route)?;
@@ -269,11 +299,15 @@ impl<'a> Faults<'a> {
         let damages_log = fault.action.damages_disk() && plan.candidates.iter().any(is_sequencer);
         let _repair = if damages_log { Some(self.repair.lock().await) } else { None };
         let (is_away, ask) = (|node| self.is_away(node), async |it| self.testbed.health(it).await);
-        self.roles.confirm(fault.target, &plan.candidates, is_away, ask).await;
+        let takes_site = fault.target == Target::LeaderSite;
+        let target = if takes_site { Target::SequencerLeader } else { fault.target };
+        self.roles.confirm(target, &plan.candidates, is_away, ask).await;
 
         let (began_ms, began_at) = (start.elapsed().as_secs_f64() * 1e3, SystemTime::now());
         let is_struck = |node| self.is_struck(node);
-        let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
+        let nodes = self.roles.resolve(target, plan.candidates.clone(), is_struck);
+        let site = takes_site.then(|| self.testbed.site_of(nodes[0])).flatten();
+        let nodes = site.map_or(nodes, |site| self.testbed.at_site(site));
         let leader_changes = self.roles.leader_changes();
         let lost_bytes = self.strike(fault, &nodes).await?;
         let end = moment(began_ms + fault.for_ms);
@@ -294,6 +328,10 @@ impl<'a> Faults<'a> {
             action: fault.action.as_str(),
             node: plan.target_name.clone(),
             nodes: nodes.iter().map(|&node| self.testbed.name(node).to_owned()).collect(),
+            lost_with_site: match fault.target {
+                Target::Site(_) | Target::LeaderSite => self.testbed.participants_within(&nodes),
+                _ => Vec::new(),
+            },
             for_ms: fault.for_ms,
             began_ms: (began_ms * 1e3).round() / 1e3,
             began_at: humantime::format_rfc3339_micros(began_at).to_string(),

@@ -1,5 +1,7 @@
 //! What a replay leaves behind: its outcomes, its closing balances, its figures and its plots.
 
+mod bursts;
+mod counterparty;
 mod fates;
 mod figures;
 mod files;
@@ -7,12 +9,14 @@ mod footprint;
 mod gather;
 mod load;
 mod plots;
+mod profile;
 pub mod pulse;
 mod recovery;
 mod rows;
 mod summary;
 mod timeline;
 mod waits;
+mod wave;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -21,14 +25,17 @@ use std::time::{Instant, SystemTime};
 
 use serde::Serialize;
 
+pub use self::bursts::Burst;
+pub use self::counterparty::Counterparty;
 pub use self::footprint::Footprint;
 pub(crate) use self::footprint::Spent;
 pub(crate) use self::gather::{Gathered, LentRemarks, Remarks};
-pub use self::load::{Burst, Member, Second};
+pub use self::load::{Member, Second};
 pub use self::plots::curves::{Series, draw_wait_against_load};
 pub use self::recovery::{Coping, Dependants, Recovery, Restart, TurnedAway};
 pub use self::timeline::Bystanders;
 pub use self::waits::{Percentiles, Window};
+pub use self::wave::Wave;
 use crate::audit::{Count, Source};
 use crate::check::{Breach, Findings, Read, Violation};
 use crate::driver::ReplayError;
@@ -48,9 +55,13 @@ pub struct Report {
     pub trades: Counts,
     /// Over all fundable trades, those that never committed included. The benchmark's number.
     pub wait_ms: Percentiles,
+    /// The same without the trades that fell due in a burst, or while it drained.
+    pub wait_ms_outside_bursts: Percentiles,
     /// Over the trades that committed. It flatters a ledger that aborts.
     pub committed_wait_ms: Percentiles,
     pub wait_ms_by_class: Classes,
+    /// Over the trades that are not fundable from the start, and that receipts are sure to fund.
+    pub wait_ms_after_receipts: Percentiles,
     pub worst_window: Window,
     /// Of the unpayable trades that were not refused, until their submitters knew.
     pub unfundable_abort_wait_ms: Percentiles,
@@ -70,6 +81,9 @@ pub struct Report {
     pub turned_away_share: Option<f64>,
     pub hot: Option<Hot>,
     pub bursts: Vec<Burst>,
+    pub counterparty: Option<Counterparty>,
+    pub wave: Option<Wave>,
+    pub down: Option<Down>,
     /// Of all nodes and per trade *offered*, from the start of the clock until the last answer.
     pub cpu_ms_per_trade: Option<f64>,
     pub cpu_ms_per_committed_trade: Option<f64>,
@@ -137,6 +151,14 @@ pub struct Classes {
     pub blind: Percentiles,
     /// Eight or more.
     pub eight_party: Percentiles,
+}
+
+/// The members that were down throughout.
+#[derive(Clone, Debug, Serialize)]
+pub struct Down {
+    pub participants: Vec<String>,
+    /// The waits of the fundable trades that have no party there.
+    pub others_wait_ms: Percentiles,
 }
 
 /// The holding that most legs debit.

@@ -6,6 +6,7 @@
 //! Only the world and the faults are held in memory. The trades come in blocks whenever they are
 //! asked for: those of a file from a scratch file, and generated ones by drawing them again.
 
+mod controls;
 mod error;
 mod fault;
 mod funding;
@@ -20,6 +21,7 @@ mod write;
 
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
+pub use controls::{Controls, Priority};
 pub use error::{TraceCode, TraceError};
 pub use fault::{Action, Fault, Severity, Target};
 pub use funding::{Funding, Funds};
@@ -87,6 +89,8 @@ pub struct Trace {
     pub trade_count: usize,
     /// When the last trade line is due, or 0 if there is none.
     pub length_ms: f64,
+    /// The fields in use that the ledger has no feature for, each with its first line in the file.
+    unsupported: BTreeMap<&'static str, Option<u64>>,
     source: Arc<dyn Source>,
     /// The labels of the trades' lots, if those of the world have been changed.
     relabelled: BTreeMap<LotName, LotName>,
@@ -104,6 +108,19 @@ impl Trace {
 
     pub fn find(&self, id: &str) -> Option<TradeIndex> {
         self.source.find(id)
+    }
+
+    /// Refuses a trace that asks for a feature which the ledger lacks. A replay that dropped the
+    /// field would measure other business than the trace describes.
+    pub fn check_replayable(&self) -> Result<(), TraceError> {
+        let Some(&line) = self.unsupported.values().min() else { return Ok(()) };
+        let fields = Vec::from_iter(self.unsupported.keys().map(|field| format!("`{field}`")));
+        let message = format!(
+            "the trace uses {}, which this version of the ledger cannot honour. Replay a trace \
+             without that.",
+            fields.join(", ")
+        );
+        Err(TraceError { code: TraceCode::Unsupported, line, message })
     }
 
     /// Gives every lot a label that starts with `tag`.
@@ -158,17 +175,26 @@ pub struct Due {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trade {
     pub id: SmolStr,
-    /// When it is first due. Its wait is counted from here, whatever the retries.
+    /// When it is first due, whatever the retries.
     pub at_ms: f64,
     pub submitter: PartyId,
     /// Whether each side instructs its own node, while the submitter only coordinates.
     pub blind: bool,
     /// Until when a blind trade waits for funds, on the trace's clock. Without it, it fails at once.
     pub settle_by_ms: Option<f64>,
+    pub controls: Controls,
+    /// This is set for the trades of a wave, and says whether its best settlement includes this one.
+    /// Only the report reads it, and no node is told.
+    pub optimal: Option<bool>,
     pub legs: Box<[Leg]>,
 }
 
 impl Trade {
+    /// The earliest time at which the trade may settle. Its wait is counted from here.
+    pub fn earliest_ms(&self) -> f64 {
+        self.controls.settle_from_ms.map_or(self.at_ms, |from_ms| from_ms.max(self.at_ms))
+    }
+
     /// The submitter and every leg's stakeholders, sorted, each once.
     pub fn parties(&self, world: &World) -> Vec<PartyId> {
         let stakeholders = self.legs.iter().flat_map(|leg| leg.stakeholders(world));

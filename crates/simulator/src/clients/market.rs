@@ -190,6 +190,15 @@ impl Market {
     fn trade(&mut self, submitter: PartyId, blind: bool, legs: Vec<Leg>) -> Trade {
         self.trades_made += 1;
         let id = format!("t{}", self.trades_made).into();
-        Trade { id, at_ms: 0.0, submitter, blind, settle_by_ms: None, legs: legs.into() }
+        Trade {
+            id,
+            at_ms: 0.0,
+            submitter,
+            blind,
+            settle_by_ms: None,
+            controls: Default::default(),
+            optimal: None,
+            legs: legs.into(),
+        }
     }
 }

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use fixedbitset::FixedBitSet;
 use serde::Deserialize;
 
 use crate::trace::{Trace, TradeIndex, unzipped};
 
 #[derive(Default)]
-pub struct Committed(Vec<u64>);
+pub struct Committed(FixedBitSet);
 
 impl Committed {
     /// From the outcomes of a replay of this trace, which may be gzipped.
@@ -37,12 +38,10 @@ impl Committed {
     }
 
     pub(crate) fn insert(&mut self, trade: TradeIndex) {
-        let word = trade.index() / 64;
-        self.0.resize(self.0.len().max(word + 1), 0);
-        self.0[word] |= 1 << (trade.0 % 64);
+        self.0.grow_and_insert(trade.index());
     }
 
     pub(crate) fn contains(&self, trade: TradeIndex) -> bool {
-        self.0.get(trade.index() / 64).is_some_and(|word| word >> (trade.0 % 64) & 1 == 1)
+        self.0.contains(trade.index())
     }
 }

@@ -96,6 +96,8 @@ impl Earlier {
             submitter,
             blind: false,
             settle_by_ms: None,
+            controls: Default::default(),
+            optimal: None,
             legs: legs.into(),
         };
         Ok(Self { until, commits: whole.into_iter().map(trade).collect(), was_used })

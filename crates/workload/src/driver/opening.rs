@@ -99,7 +99,7 @@ pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
         let sides = [(leg.from, of_sender), (leg.to, Right::Receive)];
         for (side, right) in sides.into_iter().filter(|(side, _)| *side != submitter) {
             let pairs = &mut needed[side.index()];
-            if pairs.len() == pairs.capacity() {
+            if pairs.len() == pairs.capacity() && pairs.len() >= FIRST_MERGE_AT {
                 merge(pairs);
                 pairs.reserve_exact(FIRST_MERGE_AT.max(pairs.len() / 2));
             }

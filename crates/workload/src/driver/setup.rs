@@ -100,6 +100,8 @@ async fn issue(
                 submitter: issue.issuer,
                 blind: false,
                 settle_by_ms: None,
+                controls: Default::default(),
+                optimal: None,
                 legs: issue.legs.iter().map(|(leg, _)| leg.clone()).collect(),
             };
             let key = context.names.key(&trade);

@@ -9,9 +9,11 @@ use cluster::{
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use shell::{Health, health};
 
 use super::ReplayError;
+use super::sites::{self, Sites};
 use super::usage::Usage;
 use crate::audit::Auditor;
 use crate::trace::{InstrumentKind, World};
@@ -52,6 +54,9 @@ pub struct Testbed {
     pub cluster: Cluster,
     /// Is shown whatever the nodes show the driver.
     pub auditor: Option<Auditor>,
+    /// Each node's site. This is empty unless the driver has laid the cluster out in sites.
+    sites: Vec<u8>,
+    round_trip_between_sites: Duration,
     keeper: Keeper,
     usage: Mutex<Vec<Usage>>,
 }
@@ -68,13 +73,21 @@ impl Testbed {
         world: &World,
         sequencers: usize,
         history_seconds: Option<NonZero<u32>>,
+        sites: Option<Sites>,
         dir: &Path,
         binary: &Path,
     ) -> Result<Self, ReplayError> {
         let mut consortium = consortium(world, sequencers)?;
         consortium.history_seconds = history_seconds.unwrap_or(consortium.history_seconds);
         let cluster = cluster::init(&consortium, dir)?;
-        Ok(Self::new(cluster.clone(), Keeper::Driver(Box::new(Supervisor::new(binary, cluster)))))
+        let keeper = Keeper::Driver(Box::new(Supervisor::new(binary, cluster.clone())));
+        let mut testbed = Self::new(cluster, keeper);
+        if let Some(sites) = sites {
+            testbed.sites = sites.deal(&testbed.cluster);
+            testbed.round_trip_between_sites = sites.round_trip;
+            sites::prefer_near_sequencers(&testbed.cluster, &testbed.sites)?;
+        }
+        Ok(testbed)
     }
 
     /// Takes a cluster that is running already.
@@ -99,7 +112,8 @@ impl Testbed {
 
     fn new(cluster: Cluster, keeper: Keeper) -> Self {
         let usage = Mutex::new(vec![Usage::default(); cluster.nodes.len()]);
-        Self { cluster, auditor: None, keeper, usage }
+        let (sites, round_trip_between_sites) = Default::default();
+        Self { cluster, auditor: None, sites, round_trip_between_sites, keeper, usage }
     }
 
     /// `None` if the cluster is somebody else's.
@@ -125,6 +139,27 @@ impl Testbed {
 
     pub fn with_role(&self, role: Role) -> Vec<NodeIndex> {
         self.select(|node| node.role == role)
+    }
+
+    pub fn site_of(&self, node: NodeIndex) -> Option<u8> {
+        self.sites.get(node).copied()
+    }
+
+    pub fn at_site(&self, site: u8) -> Vec<NodeIndex> {
+        (0..self.sites.len()).filter(|&node| self.sites[node] == site).collect()
+    }
+
+    /// Names the participants that have no replica outside these nodes.
+    pub fn participants_within(&self, nodes: &[NodeIndex]) -> Vec<String> {
+        let is_within = |replica: &Node| nodes.iter().any(|&node| self.name(node) == replica.name);
+        let names = self.cluster.participants.iter().map(|participant| &participant.name);
+        names.filter(|name| self.cluster.replicas_of(name).all(is_within)).cloned().collect()
+    }
+
+    /// How long bytes are to take from one node to the other, for the distance between their sites.
+    pub fn latency(&self, from: NodeIndex, to: NodeIndex) -> Duration {
+        let is_near = self.site_of(from) == self.site_of(to);
+        if is_near { Duration::ZERO } else { self.round_trip_between_sites / 2 }
     }
 
     pub fn pid(&self, node: NodeIndex) -> Option<u32> {
@@ -227,14 +262,18 @@ fn lack(cluster: &Cluster, world: &World) -> Option<String> {
         (cluster.replicas_of(name).count() < replicas)
             .then(|| format!("participant `{name}` with {replicas} replica(s)"))
     });
+    let hosted: FxHashSet<_> = (cluster.participants.iter())
+        .flat_map(|host| host.parties.iter().map(move |party| (party, &host.name)))
+        .collect();
+    let listed: FxHashSet<_> =
+        cluster.instruments.iter().map(|it| (&it.name, &it.issuer)).collect();
     let parties = world.parties().iter().filter_map(|party| {
         let (name, host) = (&party.name, &world[party.participant].name);
-        (cluster.host_of(name).is_none_or(|found| found.name != *host))
-            .then(|| format!("party `{name}` at `{host}`"))
+        (!hosted.contains(&(name, host))).then(|| format!("party `{name}` at `{host}`"))
     });
     let instruments = world.instruments().iter().filter_map(|instrument| {
         let (name, issuer) = (&instrument.name, &world[instrument.issuer].name);
-        (!cluster.instruments.iter().any(|found| found.name == *name && found.issuer == *issuer))
+        (!listed.contains(&(name, issuer)))
             .then(|| format!("instrument `{name}` issued by `{issuer}`"))
     });
     participants.chain(parties).chain(instruments).next()

@@ -3,7 +3,8 @@
 //! A cut holds bytes back instead of closing connections, as a real partition does: neither end is
 //! told, each must find out by its own timeouts, and what was in flight may arrive after the heal.
 //!
-//! A slow link queues bytes for their turn on it, and then for its delay. It loses none.
+//! A slow link queues bytes for their turn on it, and then for its delay. It loses none. A link between
+//! two sites has a delay of its own, in both directions and throughout.
 //!
 //! For an audit, a relay also takes TLS off what passes, and puts it back on.
 
@@ -92,17 +93,20 @@ impl Cable {
     }
 }
 
-/// The cables at both ends of a route, with the one that bytes leave from first.
 #[derive(Clone)]
-struct Route([Cable; 2]);
+struct Route {
+    /// The cable that bytes leave from comes first.
+    ends: [Cable; 2],
+    latency: Duration,
+}
 
 impl Route {
     fn reversed(&self) -> Self {
-        Self([self.0[1].clone(), self.0[0].clone()])
+        Self { ends: [self.ends[1].clone(), self.ends[0].clone()], ..*self }
     }
 
     async fn until_open(&self) -> io::Result<()> {
-        while let Some(end) = self.0.iter().find(|end| !*end.is_plugged_in.borrow()) {
+        while let Some(end) = self.ends.iter().find(|end| !*end.is_plugged_in.borrow()) {
             let mut is_plugged_in = end.is_plugged_in.subscribe();
             is_plugged_in.wait_for(|&it| it).await.map_err(io::Error::other)?;
         }
@@ -121,11 +125,12 @@ impl Relays {
         &mut self,
         target: String,
         ends: [&Cable; 2],
+        latency: Duration,
         taps: Option<[Wiretap; 2]>,
     ) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
-        let route = Route(ends.map(Cable::clone));
+        let route = Route { ends: ends.map(Cable::clone), latency };
         self.0.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -179,7 +184,7 @@ async fn forward(
 ) -> io::Result<()> {
     let (send, mut in_flight) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let read = async {
-        let ([sender, receiver], mut buffer) = (&route.0, vec![0; BUFFER_BYTES]);
+        let ([sender, receiver], mut buffer) = (&route.ends, vec![0; BUFFER_BYTES]);
         loop {
             // An empty chunk is the end of the stream.
             let chunk = from.read(&mut buffer).await.map(|length| buffer[..length].to_vec());
@@ -187,8 +192,9 @@ async fn forward(
             route.until_open().await?;
             sender.carry(Direction::Out, length).await;
             receiver.carry(Direction::In, length).await;
-            let due_at =
-                Some(sender.delay()).filter(|it| !it.is_zero()).map(|it| Instant::now() + it);
+            let due_at = Some(sender.delay() + route.latency)
+                .filter(|it| !it.is_zero())
+                .map(|it| Instant::now() + it);
             if send.send((due_at, chunk)).await.is_err() || length == 0 {
                 return io::Result::Ok(());
             }
@@ -224,7 +230,7 @@ mod tests {
         let (slow, other, mut relays) =
             (Cable::plugged_in(), Cable::plugged_in(), Relays::default());
         let target = server.local_addr().unwrap().to_string();
-        let address = relays.add(target, [&slow, &other], None).await.unwrap();
+        let address = relays.add(target, [&slow, &other], Duration::ZERO, None).await.unwrap();
         let severity = Severity { delay_ms: Some(200.0), mbit_s: Some(8.0), runs_percent: None };
         slow.slow_down(severity);
         let send = async |bytes: usize| {
@@ -251,7 +257,8 @@ mod tests {
         let cables = [Cable::plugged_in(), Cable::plugged_in()];
         let mut relays = Relays::default();
         let target = server.local_addr().unwrap().to_string();
-        let address = relays.add(target, [&cables[0], &cables[1]], None).await.unwrap();
+        let address =
+            relays.add(target, [&cables[0], &cables[1]], Duration::ZERO, None).await.unwrap();
         let mut caller = TcpStream::connect(address).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();
 

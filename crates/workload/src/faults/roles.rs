@@ -17,7 +17,7 @@ const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// An election that takes longer may be waiting for another fault to end.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Every node that the target could turn out to be.
+/// Every node that the target could turn out to be. For the leader's site, that is only its leader.
 pub fn candidates(testbed: &Testbed, world: &World, target: Target) -> Vec<NodeIndex> {
     let belongs = |node: &cluster::Node, id: ParticipantId| {
         node.participant.as_ref() == Some(&world[id].name)
@@ -27,10 +27,12 @@ pub fn candidates(testbed: &Testbed, world: &World, target: Target) -> Vec<NodeI
         Target::Replica(id, replica) => {
             testbed.select(|node| belongs(node, id) && node.replica == usize::from(replica))
         }
-        Target::SequencerLeader | Target::SequencerFollower | Target::Sequencers => {
-            testbed.with_role(Role::Sequencer)
-        }
+        Target::SequencerLeader
+        | Target::SequencerFollower
+        | Target::Sequencers
+        | Target::LeaderSite => testbed.with_role(Role::Sequencer),
         Target::Mediator | Target::Mediators => testbed.with_role(Role::Mediator),
+        Target::Site(site) => testbed.at_site(site),
         Target::All => testbed.select(|_| true),
     }
 }

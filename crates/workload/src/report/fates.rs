@@ -112,9 +112,12 @@ fn told(answers: &[Answer]) -> Status {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Instant, SystemTime};
+
     use super::*;
     use crate::check::{Call, StreamId, Update};
-    use crate::trace::{Trade, TradeIndex};
+    use crate::report::{Timed, profile::Profile, rows::Row};
+    use crate::trace::{Trace, Trade, TradeIndex};
 
     fn fate(answers: &[(Request, Said)], shown_us: &[u64]) -> Fate<'static> {
         let (index, submitter, legs) = (TradeIndex(0), PartyId(0), Box::default());
@@ -124,6 +127,8 @@ mod tests {
             submitter,
             blind: false,
             settle_by_ms: None,
+            controls: Default::default(),
+            optimal: None,
             legs,
         };
         let answers = (0..).zip(answers).map(|(ended_us, &(request, said))| {
@@ -154,6 +159,29 @@ mod tests {
         let fate = fate(&[], &[10, 30, 20]);
         assert_eq!(fate.settled_us(&[0, 1, 2].map(PartyId)), Some(30));
         assert_eq!(fate.settled_us(&[0, 1, 2, 3].map(PartyId)), None);
+    }
+
+    #[test]
+    fn the_wait_of_a_dated_trade_counts_from_its_date() {
+        let mut fate = fate(&[], &[30_000]);
+        let mut dated = fate.case.trade.clone();
+        dated.controls.settle_from_ms = Some(20.0);
+        fate.case.trade = Box::leak(dated.into());
+        let world = br#"{"type":"participant","name":"p"}
+            {"type":"party","name":"a","participant":"p"}"#;
+        let trace = Trace::read(&world[..]).unwrap();
+        let timed = Timed {
+            setup_s: 0.0,
+            start_us: 0,
+            ended_at: Instant::now(),
+            started_at: SystemTime::now(),
+            driver_cpu_ms: None,
+            assistants: Vec::new(),
+            costs: Default::default(),
+            faults: Vec::new(),
+        };
+        let row = Row::of(&trace.world, &timed, &fate, &Profile::of(&trace, &Default::default()));
+        assert_eq!((row.wait_ms, row.committed_ms()), (10.0, 30.0));
     }
 
     #[test]

@@ -9,27 +9,31 @@ use super::recovery::{self, Coping, Dependants, Recovery, Restart};
 use super::rows::{Row, ratio};
 use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
-use super::{Classes, Counts, Driver, Hot, Impact, Report, Run, footprint, load};
+use super::{
+    Classes, Counterparty, Counts, Down, Driver, Hot, Impact, Report, Run, Wave, bursts, footprint,
+    load,
+};
 use crate::check::{Breach, Violation};
 use crate::faults::Struck;
-use crate::trace::{Fault, Funding, ParticipantId, Target};
+use crate::trace::{Fault, Funding, ParticipantId, Target, World};
 
 pub fn report(run: &Run) -> Report {
     let (trace, costs, timeline) = (run.trace, &run.timed.costs, &run.gathered.timeline);
     let rows = &timeline.rows;
     let count = |wanted: &(dyn Fn(&Row) -> bool + Sync)| rows.count(wanted);
-    let classes: [fn(&Row) -> bool; 6] = [
+    let classes: [fn(&Row) -> bool; 7] = [
         |row| row.is_fundable(),
         |row| row.status == Status::Committed,
         |row| row.is_fundable() && row.hot,
         |row| row.is_fundable() && !row.hot,
         |row| row.is_fundable() && row.blind,
         |row| row.is_fundable() && row.wide,
+        |row| row.funding == Funding::AfterReceipts,
     ];
     let waits = |class| timeline.percentiles(rows.iter().filter(class).map(|row| row.wait_ms));
     let waits: Vec<_> = classes.into_par_iter().map(waits).collect();
-    let [wait_ms, committed_wait_ms, hot, not_hot, blind, eight_party] =
-        waits.try_into().expect("there are six");
+    let [wait_ms, committed_wait_ms, hot, not_hot, blind, eight_party, wait_ms_after_receipts] =
+        waits.try_into().expect("there are seven");
     let with_status = |status| count(&|row| row.status == status);
     let trades = Counts {
         offered: rows.len(),
@@ -49,15 +53,19 @@ pub fn report(run: &Run) -> Report {
     let hot_trades = count(&|row| row.hot && row.is_fundable());
     let hot_aborts = count(&|row| row.hot && row.is_fundable() && row.status == Status::Aborted);
     let skews_us = run.timed.assistants.iter().map(|assistant| assistant.clock_skew_us.abs());
+    let (bursts, landmarks) = (bursts::find(timeline), run.gathered.landmarks);
+    let outside_bursts = bursts::outside(timeline, &bursts).filter(Row::is_fundable);
 
     Report {
         seed: run.seed,
         seconds,
         setup_s: run.timed.setup_s,
         wait_ms,
+        wait_ms_outside_bursts: timeline.percentiles(outside_bursts.map(|row| row.wait_ms)),
+        wait_ms_after_receipts,
         committed_wait_ms,
         wait_ms_by_class: Classes { hot, not_hot, blind, eight_party },
-        worst_window: Window::worst(last_fundable_ms, |time_ms| timeline.waits(&time_ms, None)),
+        worst_window: Window::worst(last_fundable_ms, |time_ms| timeline.waits(&time_ms, &[])),
         unfundable_abort_wait_ms: unfundable_abort_waits(timeline),
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&(0.0..f64::INFINITY)),
         fundable_within_1s_share: ratio(prompt as f64, trades.fundable),
@@ -70,8 +78,12 @@ pub fn report(run: &Run) -> Report {
         }),
         fundable_expired_sent_late: count(&|row| row.is_fundable() && row.expired_late),
         turned_away_share: ratio(turned_away as f64, trades.offered),
-        bursts: load::bursts(rows.iter()),
-        hot: run.gathered.hot.map(|(owner, instrument)| Hot {
+        counterparty: (landmarks.counterparty)
+            .and_then(|party| Counterparty::of(&trace.world[party].name, timeline, &bursts)),
+        bursts,
+        wave: Wave::of(timeline, landmarks.wave_funded_ms),
+        down: down(&trace.world, timeline),
+        hot: landmarks.hot.map(|(owner, instrument)| Hot {
             owner: trace.world[owner].name.clone(),
             instrument: trace.world[instrument].name.clone(),
             abort_share: ratio(hot_aborts as f64, hot_trades),
@@ -124,6 +136,15 @@ pub fn report(run: &Run) -> Report {
     }
 }
 
+fn down(world: &World, timeline: &Timeline) -> Option<Down> {
+    let can_settle = |row: &Row| row.is_fundable() && !world.down.iter().any(|&it| row.needs(it));
+    let waits_ms = timeline.rows.iter().filter(can_settle).map(|row| row.wait_ms);
+    (!world.down.is_empty()).then(|| Down {
+        participants: world.down.iter().map(|&id| world[id].name.clone()).collect(),
+        others_wait_ms: timeline.percentiles(waits_ms),
+    })
+}
+
 /// One that was refused never got as far as being judged. One with no outcome waits for ever.
 fn unfundable_abort_waits(timeline: &Timeline) -> Percentiles {
     let owed = timeline.rows.iter().filter(|row| {
@@ -139,7 +160,10 @@ fn impact(run: &Run, fault: &Fault, struck: &Struck, trades_in_flight: usize) ->
     let has_twin = |it: ParticipantId| {
         matches!(fault.target, Target::Replica(..)) && run.trace.world[it].replicas > 1
     };
-    let needed = participant.filter(|it| !has_twin(*it));
+    let world = &run.trace.world;
+    let at_site = struck.lost_with_site.iter().filter_map(|name| world.participant_id(name));
+    let lost = at_site.chain(participant.filter(|it| !has_twin(*it)));
+    let lost = Vec::from_iter(lost.chain(world.down.iter().copied()));
     let restart = || {
         let reads = run.gathered.current_reads.iter();
         Restart::of(timeline, struck, fault.target, reads, |at| run.timed.trace_time_ms(at))
@@ -148,7 +172,7 @@ fn impact(run: &Run, fault: &Fault, struck: &Struck, trades_in_flight: usize) ->
         struck: Struck { trades_in_flight, ..struck.clone() },
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&struck.until_ready_ms()),
         recovery: Recovery::of(timeline, &before_ms, lasted_ms.end),
-        coping: Coping::of(timeline, struck, &run.timed.faults, needed),
+        coping: Coping::of(timeline, struck, &run.timed.faults, &lost),
         bystanders: participant.map(|it| timeline.bystanders(&lasted_ms, it)),
         bystanders_before: participant.map(|it| timeline.bystanders(&before_ms, it)),
         dependants: participant.map(|it| Dependants::of(timeline, &lasted_ms, it)),

@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::fates::{Fate, Status};
-use super::rows::{self, Row};
+use super::profile::{Landmarks, Profile};
+use super::rows::Row;
 use super::timeline::Timeline;
 use super::waits::Percentiles;
 use super::{Timed, files};
@@ -18,7 +19,7 @@ use crate::audit::Committed;
 use crate::check::{Call, Case, Findings, Read, Recorder, Request};
 use crate::driver::ReplayError;
 use crate::spill::{Bucket, Buckets, Lent, Scratch, Table};
-use crate::trace::{Funds, Position, Trace, TradeIndex, Trades};
+use crate::trace::{Trace, TradeIndex, Trades};
 
 /// What the report needs to know, and the checker does not.
 pub(crate) struct Remarks {
@@ -87,7 +88,7 @@ pub(crate) struct Gathered {
     /// Of all the record's trades, and not only the trace's.
     pub committed: Committed,
     pub(super) timeline: Timeline,
-    pub(super) hot: Option<Position>,
+    pub(super) landmarks: Landmarks,
     /// For each fault, the calls that had handed in a trade when it began, and had no answer yet.
     pub(super) in_flight: Vec<usize>,
     pub(super) late_ms: Percentiles,
@@ -116,7 +117,8 @@ impl Gathered {
         outcomes: &Path,
         scratch: &Scratch,
     ) -> Result<(Self, Findings), ReplayError> {
-        let (funds, hot) = rayon::join(|| Funds::of(trace, scratch), || rows::hottest(trace));
+        let profile = Profile::of(trace, scratch);
+        let landmarks = profile.landmarks;
         let reasons = remarks.reasons.close();
         let began_us = timed.faults.iter().map(|it| timed.start_us + (it.began_ms * 1e3) as u64);
         let mut faults: Vec<(u64, usize)> = began_us.zip(0..).collect();
@@ -136,13 +138,7 @@ impl Gathered {
                 part.committed.extend((fate.status == Status::Committed).then_some(case.index));
                 if block < trace.block_count() {
                     files::outcome(&trace.world, timed, &fate, &mut part.outcomes);
-                    part.rows.push(Row::of(
-                        &trace.world,
-                        timed,
-                        &fate,
-                        funds.funding(case.trade),
-                        hot,
-                    ));
+                    part.rows.push(Row::of(&trace.world, timed, &fate, &profile));
                 }
                 for call in case.answers.iter().filter(|it| it.request == Request::Submit) {
                     let during =
@@ -176,7 +172,7 @@ impl Gathered {
         let gathered = Self {
             committed,
             timeline: Timeline::new(rows, scratch),
-            hot,
+            landmarks,
             in_flight,
             late_ms: Percentiles::of(late_us.map(|late_us| f64::from(late_us) / 1e3), scratch),
             closing: remarks.closing.close(),

@@ -1,17 +1,14 @@
-//! How the ledger took its load: second by second, in bursts, and member by member.
+//! How the ledger took its load: second by second, and member by member.
 
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::fates::Status;
-use super::rows::{Row, ratio, rounded};
+use super::rows::{ratio, rounded};
 use super::timeline::Timeline;
 use crate::trace::World;
 
-/// So many trades that are due at the same instant are no coincidence.
-const MIN_BURST_TRADES: usize = 100;
 /// Of fewer fundable trades, a member's share says little.
 const MIN_MEMBER_TRADES: usize = 100;
 
@@ -22,16 +19,6 @@ pub struct Second {
     pub fundable: usize,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Burst {
-    pub at_ms: f64,
-    pub trades: usize,
-    pub committed: usize,
-    pub aborted: usize,
-    /// Until the last of them had committed or aborted. Infinite if one did neither.
-    pub last_final_after_ms: f64,
 }
 
 /// The trades that one participant's parties submitted.
@@ -50,29 +37,12 @@ pub fn by_second(timeline: &Timeline) -> Vec<Second> {
     let seconds = timeline.rows.last().map_or(0, |last| (last.due_ms / 1e3 + 0.1) as u32);
     let second = |second| {
         let time_ms = f64::from(second) * 1e3..f64::from(second + 1) * 1e3;
-        let waits = timeline.waits(&time_ms, None);
+        let waits = timeline.waits(&time_ms, &[]);
         let [p50_ms, p99_ms] = [waits.p50, waits.p99].map(|it| it.is_finite().then_some(it));
         let offered = timeline.offered.per_second(&time_ms) as usize;
         Second { offered, fundable: waits.trades, p50_ms, p99_ms }
     };
     (0..seconds).into_par_iter().map(second).collect()
-}
-
-pub fn bursts(rows: impl Iterator<Item = Row>) -> Vec<Burst> {
-    let (mut rows, mut bursts) = (rows.peekable(), Vec::new());
-    while let Some(at_ms) = rows.peek().map(|row| row.due_ms) {
-        let mut burst =
-            Burst { at_ms, trades: 0, committed: 0, aborted: 0, last_final_after_ms: 0.0 };
-        while let Some(row) = rows.next_if(|row| row.due_ms == at_ms) {
-            burst.trades += 1;
-            burst.committed += usize::from(row.status == Status::Committed);
-            burst.aborted += usize::from(row.status == Status::Aborted);
-            let final_after_ms = row.wait_ms.min(row.abort_wait_ms);
-            burst.last_final_after_ms = burst.last_final_after_ms.max(final_after_ms);
-        }
-        bursts.extend((burst.trades >= MIN_BURST_TRADES).then_some(burst));
-    }
-    bursts
 }
 
 pub fn members(world: &World, timeline: &Timeline, seconds: f64) -> BTreeMap<String, Member> {
@@ -99,22 +69,4 @@ pub fn worst_served(members: &BTreeMap<String, Member>) -> Option<(&str, f64)> {
     let judged = members.iter().filter(|(_, member)| member.fundable >= MIN_MEMBER_TRADES);
     let shares = judged.filter_map(|(name, it)| Some((&**name, it.fundable_within_1s_share?)));
     shares.min_by(|a, b| a.1.total_cmp(&b.1))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_burst_is_final_with_its_last_commit_or_abort_and_never_if_one_trade_has_neither() {
-        let mut rows = vec![Row::waiting(1.0, 9_000.0)];
-        rows.extend((0..200).map(|wait_ms| Row::waiting(5.0, wait_ms.into())));
-        rows[7] = Row { abort_wait_ms: 700.0, ..Row::waiting(5.0, f64::INFINITY) };
-        let last_ms = |rows: &[Row]| {
-            Vec::from_iter(bursts(rows.iter().cloned()).iter().map(|it| it.last_final_after_ms))
-        };
-        assert_eq!(last_ms(&rows), [700.0]);
-        rows[8] = Row::waiting(5.0, f64::INFINITY);
-        assert_eq!(last_ms(&rows), [f64::INFINITY]);
-    }
 }

@@ -131,9 +131,9 @@ fn waits(
     window_ms: f64,
     struck: Option<ParticipantId>,
 ) -> Panel {
-    let percentiles = |without| -> Vec<_> {
+    let percentiles = |without: Option<ParticipantId>| -> Vec<_> {
         windows(time_ms, window_ms)
-            .map(|window| (timeline.waits(&window, without), window))
+            .map(|window| (timeline.waits(&window, without.as_slice()), window))
             .filter(|(waits, _)| waits.trades > 0)
             .collect()
     };

@@ -36,7 +36,7 @@ pub(super) fn write(
     let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
     let beat = |at_ms: u64| {
         let time_ms = at_ms as f64..(at_ms + BEAT_MS) as f64;
-        let waits_ms = Vec::from_iter(timeline.waits_ms(&time_ms, None));
+        let waits_ms = Vec::from_iter(timeline.waits_ms(&time_ms, &[]));
         let waits_ms = || waits_ms.iter().copied();
         Beat {
             unix_ms: start_ms as u64 + at_ms,

@@ -34,7 +34,7 @@ pub struct Recovery {
 }
 
 /// How the ledger coped while a fault lasted, once it had had time to. These are the fundable trades that
-/// could do without what was struck: all of them, unless that was the whole of a participant.
+/// could do without what was struck: all but those that need a participant with no replica left.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Coping {
     /// Of those due in the 20 s before it, but not during an earlier fault or just after one.
@@ -54,7 +54,7 @@ impl Coping {
         timeline: &Timeline,
         struck: &Struck,
         all: &[Struck],
-        without: Option<ParticipantId>,
+        without: &[ParticipantId],
     ) -> Option<Self> {
         let (lasted_ms, before_ms) = (struck.lasted_ms(), before_ms(struck));
         let earlier = all.iter().filter(|other| other.began_ms < struck.began_ms);
@@ -116,7 +116,7 @@ pub fn before_ms(struck: &Struck) -> Range<f64> {
 impl Recovery {
     pub(super) fn of(timeline: &Timeline, before_ms: &Range<f64>, end_ms: f64) -> Self {
         let p99_ms = |time_ms: &Range<f64>| {
-            let waits = timeline.waits(time_ms, None);
+            let waits = timeline.waits(time_ms, &[]);
             (waits.trades > 0).then_some(waits.p99)
         };
         let p99_before_ms = p99_ms(before_ms);
@@ -182,7 +182,7 @@ impl Restart {
             if row.due_ms > first_commit_ms {
                 break;
             } else if row.needs(participant) {
-                first_commit_ms = first_commit_ms.min(row.due_ms + row.wait_ms);
+                first_commit_ms = first_commit_ms.min(row.committed_ms());
             }
         }
         let is_current = |call: &Call| {
@@ -233,7 +233,7 @@ mod tests {
         let rows = (0..30_000).step_by(20).map(|due| Row::waiting(due.into(), wait_ms(due)));
         let faults =
             [0.0, 10e3].map(|began_ms| Struck { began_ms, for_ms: 5e3, ..Struck::default() });
-        let coping = Coping::of(&Timeline::of(rows), &faults[1], &faults, None).unwrap();
+        let coping = Coping::of(&Timeline::of(rows), &faults[1], &faults, &[]).unwrap();
         let Coping { p99_before_ms, p99_later_ms, worst_second_p99_ms, never_committed, .. } =
             coping;
         assert_eq!([p99_before_ms, p99_later_ms, worst_second_p99_ms], [10.0, 10.0, 90.0]);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Counts, Footprint, Impact, Percentiles, Report, load};
+use super::{Burst, Counterparty, Counts, Footprint, Impact, Percentiles, Report, Wave, load};
 use crate::audit::{self, Source};
 use crate::faults::Struck;
 
@@ -29,11 +29,7 @@ impl fmt::Display for Report {
             )?;
         }
         for (name, waits) in [("fundable", self.wait_ms), ("committed", self.committed_wait_ms)] {
-            let Percentiles { p50, p99, p999, max, .. } = waits;
-            writeln!(
-                f,
-                "waits of {name} trades: p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms"
-            )?;
+            writeln!(f, "waits of {name} trades: {waits}")?;
         }
         if let (Some(cpu_ms), Some(bytes)) = (self.cpu_ms_per_trade, self.sequenced_bytes_per_trade)
         {
@@ -64,12 +60,19 @@ impl fmt::Display for Report {
 
 impl Report {
     fn describe_load(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for burst in &self.bursts {
-            let (trades, at_ms, last_ms) = (burst.trades, burst.at_ms, burst.last_final_after_ms);
+        self.bursts.iter().try_for_each(|burst| write!(f, "{burst}"))?;
+        if !self.bursts.is_empty() && self.wait_ms_outside_bursts.trades > 0 {
             writeln!(
                 f,
-                "burst of {trades} at {at_ms:.0} ms: the last was final after {last_ms:.0} ms"
+                "waits outside the bursts and their drain: {}",
+                self.wait_ms_outside_bursts
             )?;
+        }
+        self.counterparty.iter().try_for_each(|counterparty| write!(f, "{counterparty}"))?;
+        self.wave.iter().try_for_each(|wave| write!(f, "{wave}"))?;
+        if let Some(down) = &self.down {
+            let (count, waits) = (down.participants.len(), down.others_wait_ms);
+            writeln!(f, "members down throughout: {count}, and the others' waits: {waits}")?;
         }
         if let Some(share) = self.turned_away_share.filter(|&share| share > 0.0) {
             writeln!(f, "turned away at least once: {}", percent(share))?;
@@ -105,6 +108,61 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+}
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max, .. } = self;
+        write!(f, "p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms")
+    }
+}
+
+impl fmt::Display for Burst {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { trades, at_ms, for_ms, committed, drained_after_ms, .. } = *self;
+        write!(f, "burst of {trades} at {at_ms:.0} ms")?;
+        if for_ms > 0.0 {
+            write!(f, " for {for_ms:.0} ms")?;
+        }
+        write!(f, ": the last was final after {:.0} ms", self.last_final_after_ms)?;
+        if self.last_final_after_ms.is_infinite() {
+            write!(f, ", and {committed} had committed after {drained_after_ms:.0} ms")?;
+        }
+        writeln!(f)
+    }
+}
+
+impl fmt::Display for Counterparty {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { party, target_ms, .. } = self;
+        let classes =
+            [("contingent", self.contingent_delivery_wait_ms), ("funded", self.delivery_wait_ms)];
+        for (class, waits) in classes.into_iter().filter(|(_, waits)| waits.trades > 0) {
+            writeln!(f, "waits of {party}'s {} {class} deliveries: {waits}", waits.trades)?;
+        }
+        let Some(is_met) = self.meets_target else { return Ok(()) };
+        let verdict = if is_met { "within" } else { "over" };
+        let p99 = self.delivery_wait_ms_outside_bursts.p99;
+        writeln!(
+            f,
+            "  outside any burst their p99 is {p99:.1} ms, {verdict} the {target_ms} ms allowed"
+        )
+    }
+}
+
+impl fmt::Display for Wave {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "wave of {}, funded at {:.0} ms: {} of the best possible value settled within 60 s, and {} \
+             in all, the last after {:.0} ms",
+            self.trades,
+            self.funded_at_ms,
+            percent(self.share_of_best_within_60s),
+            percent(self.share_of_best),
+            self.last_settled_after_ms.unwrap_or(f64::INFINITY),
+        )
     }
 }
 

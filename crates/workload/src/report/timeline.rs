@@ -46,8 +46,8 @@ impl Timeline {
     pub fn new(rows: Table<Row>, scratch: &Scratch) -> Self {
         let kinds: [fn(Row) -> f64; 4] = [
             |row| row.due_ms,
-            |row| row.due_ms + row.wait_ms,
-            |row| row.due_ms + row.abort_wait_ms,
+            |row| row.committed_ms(),
+            |row| row.aborted_ms(),
             |row| row.first_turned_away_ms,
         ];
         let moments: Vec<_> =
@@ -86,23 +86,23 @@ impl Timeline {
     }
 
     /// Of the fundable trades due in this time, leaving out those with a party at `without`.
-    pub fn waits_ms(
-        &self,
+    pub fn waits_ms<'a>(
+        &'a self,
         time_ms: &Range<f64>,
-        without: Option<ParticipantId>,
-    ) -> impl Iterator<Item = f64> + use<'_> {
-        let counts = move |row: &Row| row.is_fundable() && !without.is_some_and(|it| row.needs(it));
+        without: &'a [ParticipantId],
+    ) -> impl Iterator<Item = f64> + use<'a> {
+        let counts = move |row: &Row| row.is_fundable() && !without.iter().any(|&it| row.needs(it));
         self.due_in(time_ms).filter(counts).map(|row| row.wait_ms)
     }
 
     /// The percentiles of [those](Self::waits_ms).
-    pub fn waits(&self, time_ms: &Range<f64>, without: Option<ParticipantId>) -> Percentiles {
+    pub fn waits(&self, time_ms: &Range<f64>, without: &[ParticipantId]) -> Percentiles {
         self.percentiles(self.waits_ms(time_ms, without))
     }
 
     pub fn bystanders(&self, time_ms: &Range<f64>, struck: ParticipantId) -> Bystanders {
-        let committed = self.waits_ms(time_ms, Some(struck)).filter(|it| it.is_finite()).count();
-        let wait_ms = self.waits(time_ms, Some(struck));
+        let committed = self.waits_ms(time_ms, &[struck]).filter(|it| it.is_finite()).count();
+        let wait_ms = self.waits(time_ms, &[struck]);
         Bystanders { committed_share: ratio(committed as f64, wait_ms.trades), wait_ms }
     }
 

@@ -154,6 +154,10 @@ pub enum Target {
     Mediators,
     Sequencers,
     All,
+    /// Every node of the site with this number, counted from 0.
+    Site(u8),
+    /// Every node of the site where the sequencers' leader is.
+    LeaderSite,
 }
 
 impl Target {
@@ -167,7 +171,10 @@ impl Target {
     ];
 
     pub fn is_group(self) -> bool {
-        matches!(self, Self::Mediators | Self::Sequencers | Self::All)
+        matches!(
+            self,
+            Self::Mediators | Self::Sequencers | Self::All | Self::Site(_) | Self::LeaderSite
+        )
     }
 
     pub fn participant(self) -> Option<ParticipantId> {
@@ -188,6 +195,8 @@ impl Target {
             Self::Mediators => "mediators".into(),
             Self::Sequencers => "sequencers".into(),
             Self::All => "all".into(),
+            Self::Site(site) => format!("site/{site}"),
+            Self::LeaderSite => "site/leader".into(),
         }
     }
 
@@ -201,10 +210,14 @@ impl Target {
         }
         let (name, replica) = node.split_once('/').map_or((node, None), |(a, b)| (a, Some(b)));
         let Some(id) = world.participant_id(name) else {
-            return Err(bad_fault(format!(
-                "there is no node `{node}`. Name a participant, sequencer-leader, \
-                 sequencer-follower, mediator, mediators, sequencers or all."
-            )));
+            return match (name, replica, replica.map(str::parse)) {
+                ("site", Some("leader"), _) => Ok(Self::LeaderSite),
+                ("site", _, Some(Ok(site))) => Ok(Self::Site(site)),
+                _ => Err(bad_fault(format!(
+                    "there is no node `{node}`. Name a participant, sequencer-leader, \
+                     sequencer-follower, mediator, mediators, sequencers, site/0, site/leader or all."
+                ))),
+            };
         };
         match replica.map(str::parse) {
             None => Ok(Self::Participant(id)),

@@ -14,23 +14,34 @@
 //!    that is not negative for any position that a trade debits, and no other admitted trade wants
 //!    one of its lots, the trade is *fundable*.
 //!
+//! Trades that may be netted can fund each other in a circle, so the first bound counts their credits
+//! from the start. It is then worked out again without those that have turned out unpayable.
+//! Of the trades between the bounds, [`receipts`] finds those that only have to wait.
+//!
 //! Both bounds are kept by position, so memory follows the world and not the number of trades.
+
+mod receipts;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
+use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{LotName, PartyId, Position, Trace, Trade};
+use super::{Leg, LotName, PartyId, Position, Priority, Trace, Trade, TradeIndex};
 use crate::spill::{Scratch, Table, limit};
 
 /// This many trades wait in memory for a ceiling to rise. The rest wait for another round.
 const MAX_WAITING: usize = limit(100_000, 2);
+/// Each pass over netted trades gives sound bounds, and a further one only makes them tighter.
+const MAX_NETTING_PASSES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Funding {
     /// Funded under every ordering of the trace's trades.
     Fundable,
+    /// The trade needs what other trades bring, and they are sure to bring it before its deadline.
+    AfterReceipts,
     /// May depend on the ordering: it spends proceeds, or competes for a holding or a lot.
     Contingent,
     /// Funded under no ordering.
@@ -47,6 +58,12 @@ pub struct Funds {
     lots: FxHashMap<LotName, (PartyId, u32)>,
     /// Of the bids for one lot at most one commits, so only the highest weighs on a position.
     highest_bids: FxHashMap<(LotName, Position), u128>,
+    /// How many netted trades have their credits in the ceilings, and are not admitted.
+    presumed: usize,
+    /// Whether an admitted trade has a deadline, and so could wait for receipts.
+    has_deadlines: bool,
+    /// The indices of the trades that [`receipts`] has found.
+    after_receipts: FixedBitSet,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,6 +73,13 @@ struct Bounds {
     ceiling: u128,
     /// The most that admitted trades could take.
     demand: u128,
+}
+
+impl Bounds {
+    /// Whether the opening balance falls short of all that trades could take.
+    fn is_short(&self) -> bool {
+        self.demand > self.opening
+    }
 }
 
 /// The trades that need more than a position's ceiling.
@@ -74,6 +98,20 @@ enum Fit {
 
 impl Funds {
     pub fn of(trace: &Trace, scratch: &Scratch) -> Self {
+        let mut funds = Self::bound(trace, |_| true, scratch);
+        for _ in 1..MAX_NETTING_PASSES {
+            if funds.presumed > 0 {
+                funds = Self::bound(trace, |trade| funds.admits(trade), scratch);
+            }
+        }
+        if funds.has_deadlines && funds.positions.values().any(Bounds::is_short) {
+            funds.after_receipts = receipts::funded(trace, &funds);
+        }
+        funds
+    }
+
+    /// Works out both bounds. A netted trade for which `may_commit` is false is left out.
+    fn bound(trace: &Trace, may_commit: impl Fn(&Trade) -> bool, scratch: &Scratch) -> Self {
         let world = &trace.world;
         let mut funds = Self {
             supply: vec![0; world.instruments().len()],
@@ -86,10 +124,25 @@ impl Funds {
             bounds.ceiling = bounds.opening;
             funds.supply[holding.instrument.index()] += u128::from(holding.amount);
         }
-        let mut left = funds.round(trace.trades().map(|(_, trade)| trade), scratch);
+        let enter = |funds: &mut Self, trade: &Trade| {
+            if holds_up_others(trade) {
+                for (position, amount) in debits(trade) {
+                    funds.positions.entry(position).or_default().demand += amount;
+                }
+            }
+            let is_presumed = trade.controls.netting && may_commit(trade);
+            if is_presumed {
+                funds.presumed += 1;
+                for (position, amount) in net_credits(trade) {
+                    funds.positions.entry(position).or_default().ceiling += amount;
+                }
+            }
+            is_presumed || !trade.controls.netting
+        };
+        let mut left = funds.round(trace.trades().map(|(_, trade)| trade), enter, scratch);
         loop {
             let before = left.len();
-            left = funds.round(left.into_items(), scratch);
+            left = funds.round(left.into_items(), |_, _| true, scratch);
             if left.len() == before {
                 return funds;
             }
@@ -97,32 +150,47 @@ impl Funds {
     }
 
     /// For one of the trace's trades.
-    pub fn funding(&self, trade: &Trade) -> Funding {
-        let is_covered = || {
-            trade.legs.iter().all(|leg| match &leg.lot {
-                Some(lot) => self.lots[lot].1 == 1,
-                None => {
-                    let bounds = self.bounds((leg.from, leg.instrument));
-                    bounds.demand <= bounds.opening
-                }
-            })
-        };
-        match self.fit(trade) {
-            Fit::Admitted if is_covered() => Funding::Fundable,
-            Fit::Admitted => Funding::Contingent,
-            Fit::Short(..) | Fit::Never => Funding::Unpayable,
+    pub fn funding(&self, index: TradeIndex, trade: &Trade) -> Funding {
+        let is_covered = || debits(trade).iter().all(|debit| !self.bounds(debit.0).is_short());
+        if !self.admits(trade) {
+            Funding::Unpayable
+        } else if !self.competes_for_a_lot(trade) && is_covered() {
+            Funding::Fundable
+        } else if self.after_receipts.contains(index.index()) {
+            Funding::AfterReceipts
+        } else {
+            Funding::Contingent
         }
     }
 
-    /// Admits the trades that fit, and returns those that may yet do so.
-    fn round(&mut self, trades: impl Iterator<Item = Trade>, scratch: &Scratch) -> Table<Trade> {
+    /// Whether the party sends more of something in this trade than it held at the start.
+    pub fn needs_a_receipt(&self, party: PartyId, trade: &Trade) -> bool {
+        debits(trade).iter().any(|&(at, amount)| at.0 == party && amount > self.bounds(at).opening)
+    }
+
+    fn admits(&self, trade: &Trade) -> bool {
+        matches!(self.fit(trade), Fit::Admitted)
+    }
+
+    fn competes_for_a_lot(&self, trade: &Trade) -> bool {
+        lots(trade).any(|(lot, _)| self.lots[lot].1 > 1)
+    }
+
+    /// Admits the trades that fit, and returns those that may yet do so. `enter` sees each trade
+    /// first, and says whether to consider it.
+    fn round(
+        &mut self,
+        trades: impl Iterator<Item = Trade>,
+        enter: impl Fn(&mut Self, &Trade) -> bool,
+        scratch: &Scratch,
+    ) -> Table<Trade> {
         let (mut waiting, mut left) = (Waiting::default(), Table::new(scratch));
         let mut give_up = |waiting: Waiting| {
             waiting.trades.into_iter().flatten().for_each(|trade| left.push(trade));
         };
         let mut candidates = Vec::new();
         for trade in trades {
-            candidates.push(trade);
+            candidates.extend(enter(self, &trade).then_some(trade));
             while let Some(mut trade) = candidates.pop() {
                 match self.fit(&trade) {
                     Fit::Admitted => self.admit(&trade, &mut waiting, &mut candidates),
@@ -152,8 +220,11 @@ impl Funds {
         let lots_are_held = lots(trade).enumerate().all(|(place, (lot, sender))| {
             self.lots[lot].0 == sender && lots(trade).take(place).all(|other| other.0 != lot)
         });
-        let debits = debits(trade);
-        if !lots_are_held || debits.iter().any(|(at, need)| *need > self.supply[at.1.index()]) {
+        let netting = trade.controls.netting;
+        let debits = if netting { net_debits(trade) } else { debits(trade) };
+        // A netted ring can pass round more than exists.
+        let exceeds_supply = debits.iter().any(|(at, need)| *need > self.supply[at.1.index()]);
+        if !lots_are_held || (exceeds_supply && !netting) {
             return Fit::Never;
         }
         let short = debits.into_iter().find(|&(at, need)| self.bounds(at).ceiling < need);
@@ -165,7 +236,9 @@ impl Funds {
         for (lot, _) in lots(trade) {
             self.lots.entry(lot.clone()).and_modify(|(_, bids)| *bids += 1);
         }
-        for (position, amount) in debits(trade) {
+        self.has_deadlines |= trade.settle_by_ms.is_some();
+        // The debits of a trade that holds up others were counted when it was entered.
+        for (position, amount) in debits(trade).into_iter().filter(|_| !holds_up_others(trade)) {
             let added = lots(trade).next().map_or(amount, |(lot, _)| {
                 let highest = self.highest_bids.entry((lot.clone(), position)).or_default();
                 let raise = amount.saturating_sub(*highest);
@@ -173,6 +246,10 @@ impl Funds {
                 raise
             });
             self.positions.entry(position).or_default().demand += added;
+        }
+        if trade.controls.netting {
+            self.presumed -= 1;
+            return;
         }
         for leg in trade.legs.iter().filter(|leg| leg.lot.is_none()) {
             let bounds = self.positions.entry((leg.to, leg.instrument)).or_default();
@@ -188,18 +265,52 @@ impl Funds {
     }
 }
 
-/// What a trade takes from each position. Its own credits do not offset this: a sender must hold
-/// what it sends before the trade.
-fn debits(trade: &Trade) -> Vec<(Position, u128)> {
-    let mut debits: Vec<(Position, u128)> = Vec::with_capacity(trade.legs.len());
+/// A trade of high priority keeps funds from others even if it can never be paid for.
+fn holds_up_others(trade: &Trade) -> bool {
+    trade.controls.priority == Some(Priority::High)
+}
+
+/// An amount for each of a few positions. Lots are in none of them.
+type Amounts = Vec<(Position, u128)>;
+
+/// What a trade needs of each position to settle alone. Without net funding its own credits do not
+/// offset this: a sender must hold what it sends before the trade.
+fn debits(trade: &Trade) -> Amounts {
+    if trade.controls.net_funding { net_debits(trade) } else { totals(trade, |leg| leg.from) }
+}
+
+/// What a trade gives to each position, once its [`debits`] have been taken.
+fn credits(trade: &Trade) -> Amounts {
+    if trade.controls.net_funding { net_credits(trade) } else { totals(trade, |leg| leg.to) }
+}
+
+fn net_debits(trade: &Trade) -> Amounts {
+    excess(totals(trade, |leg| leg.from), &totals(trade, |leg| leg.to))
+}
+
+fn net_credits(trade: &Trade) -> Amounts {
+    excess(totals(trade, |leg| leg.to), &totals(trade, |leg| leg.from))
+}
+
+fn totals(trade: &Trade, side: impl Fn(&Leg) -> PartyId) -> Amounts {
+    let mut totals = Amounts::with_capacity(trade.legs.len());
     for leg in trade.legs.iter().filter(|leg| leg.lot.is_none()) {
-        let position = (leg.from, leg.instrument);
-        match debits.iter_mut().find(|debit| debit.0 == position) {
-            Some(debit) => debit.1 += u128::from(leg.amount),
-            None => debits.push((position, leg.amount.into())),
+        let position = (side(leg), leg.instrument);
+        match totals.iter_mut().find(|total| total.0 == position) {
+            Some(total) => total.1 += u128::from(leg.amount),
+            None => totals.push((position, leg.amount.into())),
         }
     }
-    debits
+    totals
+}
+
+fn excess(mut amounts: Amounts, over: &Amounts) -> Amounts {
+    amounts.retain_mut(|(position, amount)| {
+        let offset = over.iter().find(|other| other.0 == *position).map_or(0, |other| other.1);
+        *amount = amount.saturating_sub(offset);
+        *amount > 0
+    });
+    amounts
 }
 
 fn lots(trade: &Trade) -> impl Iterator<Item = (&LotName, PartyId)> {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use super::{InstrumentKind, TraceCode, TraceError};
+use super::{InstrumentKind, Priority, TraceCode, TraceError};
 
 /// A year. Any time up to it converts to a `Duration`, and to microseconds without loss.
 pub(super) const MAX_MS: f64 = 365.0 * 24.0 * 3600.0 * 1000.0;
@@ -37,6 +37,8 @@ pub(super) struct Line<'a> {
     #[serde(borrow)]
     pub name: Option<Text<'a>>,
     pub replicas: Option<u8>,
+    pub netting_agent: Option<bool>,
+    pub down: Option<bool>,
     pub participant: Option<Text<'a>>,
     pub kind: Option<InstrumentKind>,
     pub issuer: Option<Text<'a>>,
@@ -50,6 +52,11 @@ pub(super) struct Line<'a> {
     pub submitter: Option<Text<'a>>,
     pub blind: Option<bool>,
     pub settle_by_ms: Option<f64>,
+    pub net_funding: Option<bool>,
+    pub settle_from_ms: Option<f64>,
+    pub priority: Option<Priority>,
+    pub netting: Option<bool>,
+    pub optimal: Option<bool>,
     pub legs: Option<Vec<LegLine<'a>>>,
     pub r#do: Option<Text<'a>>,
     pub node: Option<Text<'a>>,

@@ -14,7 +14,9 @@ mod market;
 #[cfg(test)]
 mod tests;
 mod trades;
+mod wave;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use indicatif::ProgressBar;
@@ -22,7 +24,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use self::checkpoints::{Checkpoint, Generated, Retries};
-use self::{arrivals::Arrivals, holdings::Positions, market::Market, trades::Dealer};
+use self::{arrivals::Arrivals, holdings::Positions, market::Market, trades::Dealer, wave::Wave};
 use super::{BLOCK_TRADES, Trace, TraceCode, TraceError};
 
 const PARTICIPANTS: f64 = 150.0;
@@ -34,6 +36,10 @@ const RETRIED_SHARE: f64 = 0.01;
 const RETRY_DELAY_MS: (f64, f64) = (1.0, 2_000.0);
 /// More than a whole day at the peak. The saved states take a third of a byte a trade.
 const MAX_TRADES: f64 = 500_000_000.0;
+const MAX_PARTIES: u32 = 1_000_000;
+const SECURITIES: RangeInclusive<u32> = 10..=10_000_000;
+/// A central counterparty's deliveries must be able to wait, for longer than a burst may take.
+const COUNTERPARTY_DEADLINE_MS: f64 = 30_000.0;
 
 /// The options of the workload `peak`.
 #[derive(Clone, Debug, PartialEq, clap::Args)]
@@ -45,6 +51,12 @@ pub struct Peak {
     /// Participant nodes, with four parties each [default: 150 times the scale, at least 3]
     #[arg(long)]
     pub participants: Option<u16>,
+    /// Parties, dealt out evenly to the participants [default: four for each, at least 12]
+    #[arg(long)]
+    pub parties: Option<u32>,
+    /// Bonds and funds, beside the three currencies
+    #[arg(long, default_value_t = Self::default().instruments)]
+    pub instruments: u32,
     /// Live contracts when the clock starts [default: 50 million times the scale]
     #[arg(long)]
     pub contracts: Option<u64>,
@@ -57,7 +69,7 @@ pub struct Peak {
     /// The share of trades that each side instructs at its own node
     #[arg(long, default_value_t = Self::default().blind, value_name = "SHARE")]
     pub blind: f64,
-    /// Gives those a deadline, so long after they are due [default: they fail at once]
+    /// Gives those a deadline, so long after they are due [default: they fail at once, or 30,000 with --counterparty]
     #[arg(long, value_name = "MS")]
     pub settle_within_ms: Option<f64>,
     /// How long trades keep falling due
@@ -75,9 +87,24 @@ pub struct Peak {
     /// Adds a fault every few seconds, of every kind and on every role
     #[arg(long)]
     pub random_faults: bool,
-    /// Adds that many trades, all due at one instant, such as 30000:20000. May be repeated
-    #[arg(long = "burst", value_name = "AT_MS:TRADES")]
+    /// Adds trades at one instant, such as 30000:20000, or at a rate, such as 30000:40000/s:10000. May be repeated
+    #[arg(long = "burst", value_name = "AT_MS:TRADES|AT_MS:RATE/s:FOR_MS")]
     pub bursts: Vec<String>,
+    /// Has every trade instructed through a central counterparty that owns nothing
+    #[arg(long, conflicts_with_all = ["hot", "blind"])]
+    pub counterparty: bool,
+    /// Gives the counterparty cash of its own, so that the central bank does not pay for it
+    #[arg(long, requires = "counterparty")]
+    pub counterparty_cash: bool,
+    /// Adds that many instructions, which wait for scarce cash that comes at AT_MS, such as 50000:200000
+    #[arg(long, value_name = "AT_MS:TRADES[:FOR_MS]")]
+    pub wave: Option<String>,
+    /// Lets the wave's trades be netted, with p002 as the netting agent
+    #[arg(long, requires = "wave")]
+    pub netting: bool,
+    /// Adds that many members that are down throughout
+    #[arg(long, default_value_t = 0, value_name = "MEMBERS")]
+    pub down: u16,
 }
 
 impl Default for Peak {
@@ -85,6 +112,8 @@ impl Default for Peak {
         Self {
             scale: 1.0,
             participants: None,
+            parties: None,
+            instruments: market::STEADY_SECURITIES,
             contracts: None,
             rate: None,
             hot: 0.3,
@@ -96,6 +125,11 @@ impl Default for Peak {
             faults: Vec::new(),
             random_faults: false,
             bursts: Vec::new(),
+            counterparty: false,
+            counterparty_cash: false,
+            wave: None,
+            netting: false,
+            down: 0,
         }
     }
 }
@@ -108,6 +142,7 @@ enum Part {
     Retries,
     Holdings,
     Faults,
+    Wave,
 }
 
 impl Peak {
@@ -132,24 +167,28 @@ impl Peak {
         };
         let length_ms = self.seconds * 1000.0;
 
-        let market = Arc::new(Market::new(participants, self.replicas));
-        let mut positions = Positions::new(&market, contracts)?;
+        let mut market = Market::new(participants, self);
+        let (wave, wave_holdings) = Wave::plan(self, &mut market, length_ms, rng(Part::Wave))?;
+        let market = Arc::new(market);
+        let mut positions = Positions::new(&market, contracts, wave_holdings.len() as u64)?;
         let arrivals = Arrivals::new(rate, length_ms, &self.bursts, rng(Part::Arrivals))?;
-        progress.set_length(arrivals.expected() as u64);
+        progress.set_length(arrivals.expected() as u64 + wave.len() as u64);
         let dealer = Dealer::new(market.clone(), self, rng(Part::Trades));
         let retries = Retries::new(length_ms, rng(Part::Retries));
         let mut generated = Generated::new(retries.clone());
-        let (mut state, mut retries, mut last_ms) = (Checkpoint { arrivals, dealer }, retries, 0.0);
+        let mut state = Checkpoint { arrivals: arrivals.peekable(), dealer, wave };
+        let (mut retries, mut last_ms) = (retries, 0.0);
         loop {
             let number = generated.trade_count;
             let checkpoint = number.is_multiple_of(BLOCK_TRADES).then(|| state.clone());
-            let Some(at_ms) = state.arrivals.next() else { break };
-            generated.checkpoints.extend(checkpoint);
             if generated.stock.is_none() {
                 generated.stock = positions.final_stock().map(|stock| (number, stock));
             }
-            let (trade, _) = state.dealer.deal(at_ms, generated.stock_for(number));
-            trade.legs.iter().for_each(|leg| positions.debit(leg));
+            let Some((trade, _)) = state.draw(number, generated.stock_for(number)) else { break };
+            generated.checkpoints.extend(checkpoint);
+            let prefunded = trade.legs.iter().filter(|leg| market.is_prefunded(leg));
+            prefunded.for_each(|leg| positions.debit(leg));
+            let at_ms = trade.at_ms;
             last_ms = retries.of(at_ms).into_iter().fold(at_ms.max(last_ms), f64::max);
             generated.trade_count += 1;
             progress.inc(1);
@@ -157,15 +196,18 @@ impl Peak {
 
         let mut world = market.world.clone();
         world.holdings = positions.into_holdings(&market, rng(Part::Holdings))?;
+        world.holdings.extend(wave_holdings);
         generated.supply = vec![0; world.instruments().len()];
         for holding in &world.holdings {
             generated.supply[holding.instrument.index()] += holding.amount;
         }
+        let unsupported = ["netting", "netting_agent"].into_iter().filter(|_| self.netting);
         Ok(Trace {
             faults: faults::schedule(self, &world, &generated, length_ms, rng(Part::Faults))?,
             world,
             trade_count: generated.trade_count as usize,
             length_ms: last_ms,
+            unsupported: unsupported.map(|field| (field, None)).collect(),
             source: Arc::new(generated),
             relabelled: Default::default(),
         })
@@ -175,6 +217,15 @@ impl Peak {
         let rules = [
             (self.scale > 0.0 && self.scale.is_finite(), "give a --scale above 0."),
             ((1..=9_999).contains(&participants), "give from 1 to 9,999 --participants."),
+            (
+                self.parties.is_none_or(|it| {
+                    (market::MIN_PARTIES.max(participants.into())..=MAX_PARTIES).contains(&it)
+                }),
+                "give from 12 to a million --parties, and at least one for each participant.",
+            ),
+            (SECURITIES.contains(&self.instruments), "give from 10 to 10 million --instruments."),
+            (self.down <= 999, "give at most 999 for --down."),
+            (participants > 1 || !self.netting, "give at least 2 --participants for --netting."),
             (rate > 0.0, "give a --rate above 0."),
             ((0.0..=1.0).contains(&self.hot), "give --hot as a share, from 0 to 1."),
             ((0.0..=1.0).contains(&self.blind), "give --blind as a share, from 0 to 1."),

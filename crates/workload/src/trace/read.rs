@@ -1,6 +1,7 @@
 //! Reads a trace file, and refuses a broken one before anything is started on its behalf.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -12,7 +13,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Fault, Holding, Instrument, InstrumentId, Leg, LegKind, Lot, MAX_AMOUNT, MAX_LEGS,
+    Controls, Fault, Holding, Instrument, InstrumentId, Leg, LegKind, Lot, MAX_AMOUNT, MAX_LEGS,
     MAX_MEMO_BYTES, Participant, Party, PartyId, Severity, Target, Trace, TraceCode, TraceError,
     Trade, World,
     line::{LegLine, Line, LineType, MAX_MS, required, required_text},
@@ -110,6 +111,9 @@ fn read_lines(source: impl BufRead, scratch: &Scratch) -> Result<Trace, TraceErr
     for (_, number, bytes) in world_lines {
         let declared = Line::parse(&bytes).and_then(|line| reader.declare(&line));
         declared.map_err(|error| error.on_line(number))?;
+        if reader.world.netting_agent.is_some() {
+            reader.unsupported.entry("netting_agent").or_insert(Some(number));
+        }
     }
     if reader.world.participants().is_empty() {
         let message = "no participant comes before the first event. Start with the world.";
@@ -134,9 +138,17 @@ fn read_lines(source: impl BufRead, scratch: &Scratch) -> Result<Trace, TraceErr
     }
     let spool = spooler.finish();
     scratch.check().map_err(|message| TraceError::new(TraceCode::Unreadable, message))?;
-    let (spool, Reader { world, faults, length_ms, .. }) = (spool?, reader);
+    let (spool, Reader { world, faults, length_ms, unsupported, .. }) = (spool?, reader);
     let (trade_count, source) = (spool.trade_count(), Arc::new(spool));
-    Ok(Trace { world, faults, trade_count, length_ms, source, relabelled: Default::default() })
+    Ok(Trace {
+        world,
+        faults,
+        trade_count,
+        length_ms,
+        unsupported,
+        source,
+        relabelled: Default::default(),
+    })
 }
 
 enum Event {
@@ -150,6 +162,7 @@ struct Reader {
     faults: Vec<Fault>,
     lots: FxHashMap<String, usize>,
     opening: FxHashMap<(PartyId, InstrumentId), u64>,
+    unsupported: BTreeMap<&'static str, Option<u64>>,
     latest_ms: f64,
     length_ms: f64,
 }
@@ -166,7 +179,15 @@ impl Reader {
                 if replicas == 0 {
                     return Err(bad_amount("`replicas` is 0. Give at least 1."));
                 }
-                world.add_participant(Participant { name: name.into(), replicas });
+                let id = world.add_participant(Participant { name: name.into(), replicas });
+                if line.netting_agent == Some(true) && world.netting_agent.replace(id).is_some() {
+                    let message =
+                        "another participant has `netting_agent` too. Give it to only one.";
+                    return Err(TraceError::new(TraceCode::Malformed, message));
+                }
+                if line.down == Some(true) {
+                    world.down.insert(id);
+                }
             }
             LineType::Party => {
                 let name = member_name(required_text(&line.name, "name")?)?;
@@ -244,6 +265,8 @@ impl Reader {
             submitter: party(&self.world, required_text(&line.submitter, "submitter")?)?,
             blind,
             settle_by_ms: line.settle_by_ms,
+            controls: Controls::parse(line)?,
+            optimal: line.optimal,
             legs: legs.iter().map(|leg| self.leg(leg)).collect::<Result<_, _>>()?,
         })
     }
@@ -282,6 +305,9 @@ impl Reader {
             Event::Fault(fault) => self.faults.push(fault),
             Event::Trade(trade) => {
                 self.length_ms = at_ms;
+                for field in trade.controls.fields() {
+                    self.unsupported.entry(field).or_insert(Some(line));
+                }
                 spooler.push(line, trade);
             }
         }

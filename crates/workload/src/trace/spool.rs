@@ -38,8 +38,9 @@ impl Spooler {
 
     pub fn push(&mut self, line: u64, trade: Trade) {
         let index = TradeIndex(self.blocks.len() as u32 * BLOCK_TRADES + self.lines.len() as u32);
-        let terms =
-            postcard::to_stdvec(&(trade.submitter, trade.blind, trade.settle_by_ms, &trade.legs));
+        let Trade { id: _, at_ms: _, submitter, blind, settle_by_ms, controls, optimal, legs } =
+            &trade;
+        let terms = postcard::to_stdvec(&(submitter, blind, settle_by_ms, controls, optimal, legs));
         let (terms, at_ms) = (terms.expect("a trade is plain data"), trade.at_ms);
         self.mentions.push((
             digest(trade.id.as_bytes()),

@@ -1,3 +1,5 @@
+mod controls;
+
 use std::io::Write;
 
 use flate2::{Compression, write::GzEncoder};
@@ -49,7 +51,7 @@ impl Whole {
 
     pub fn funding(&self) -> Vec<Funding> {
         let funds = Funds::of(self, &Scratch::default());
-        self.trades.iter().map(|trade| funds.funding(trade)).collect()
+        self.trace.trades().map(|(index, trade)| funds.funding(index, &trade)).collect()
     }
 }
 

@@ -1,5 +1,6 @@
 //! Who exists and what they hold before the clock starts.
 
+use std::collections::BTreeSet;
 use std::ops::Index;
 
 use rustc_hash::FxHashMap;
@@ -69,6 +70,10 @@ pub struct World {
     /// A position may have several, which add up.
     pub holdings: Vec<Holding>,
     pub lots: Vec<Lot>,
+    /// The participant that puts waiting trades together in batches.
+    pub netting_agent: Option<ParticipantId>,
+    /// These participants are down from before the clock starts until the books are closed.
+    pub down: BTreeSet<ParticipantId>,
 }
 
 named!(

@@ -6,7 +6,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 
 use super::{
-    Due, Fault, InstrumentKind, Leg, Severity, Trace,
+    Due, Fault, InstrumentKind, Leg, Priority, Severity, Trace,
     line::{LegLine, Text},
 };
 use crate::spill;
@@ -21,6 +21,10 @@ enum Line<'a> {
         name: &'a str,
         #[serde(skip_serializing_if = "Option::is_none")]
         replicas: Option<u8>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        netting_agent: bool,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        down: bool,
     },
     Party {
         name: &'a str,
@@ -51,6 +55,16 @@ enum Line<'a> {
         blind: bool,
         #[serde(skip_serializing_if = "Option::is_none")]
         settle_by_ms: Option<f64>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        net_funding: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        settle_from_ms: Option<f64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        priority: Option<Priority>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        netting: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        optimal: Option<bool>,
         legs: Vec<LegLine<'a>>,
     },
     Fault {
@@ -101,9 +115,11 @@ impl Trace {
 
     fn world_lines(&self) -> impl Iterator<Item = Line<'_>> {
         let world = &self.world;
-        let participants = world.participants().iter().map(|participant| Line::Participant {
-            name: &participant.name,
-            replicas: Some(participant.replicas).filter(|&replicas| replicas > 1),
+        let participants = world.participant_ids().map(|id| Line::Participant {
+            name: &world[id].name,
+            replicas: Some(world[id].replicas).filter(|&replicas| replicas > 1),
+            netting_agent: world.netting_agent == Some(id),
+            down: world.down.contains(&id),
         });
         let parties = world.parties().iter().map(|party| Line::Party {
             name: &party.name,
@@ -137,6 +153,11 @@ impl Trace {
             submitter: &self.world[trade.submitter].name,
             blind: trade.blind,
             settle_by_ms: trade.settle_by_ms,
+            net_funding: trade.controls.net_funding,
+            settle_from_ms: trade.controls.settle_from_ms,
+            priority: trade.controls.priority,
+            netting: trade.controls.netting,
+            optimal: trade.optimal,
             legs: trade.legs.iter().map(|leg| self.leg_line(leg)).collect(),
         }
     }

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use workload::driver::{self, Assistants, ReplayError, Venue};
+use workload::driver::{self, Assistants, ReplayError, Sites, Venue};
 use workload::spill::Scratch;
 use workload::trace::Trace;
 
@@ -38,6 +39,12 @@ pub struct Setting {
     /// Sequencer replicas of the new cluster: 3 or 5
     #[arg(long, default_value_t = SEQUENCERS, conflicts_with = "cluster")]
     sequencers: usize,
+    /// Lay the new cluster's nodes out in this many sites, with a delay between them
+    #[arg(long, value_name = "COUNT", conflicts_with = "cluster")]
+    sites: Option<NonZero<u8>>,
+    /// The round trip between two sites
+    #[arg(long, default_value_t = 20, value_name = "MS", requires = "sites")]
+    round_trip_ms: u16,
     /// Have the new cluster's participants prune history that is older than this [default: a week]
     #[arg(long, value_name = "SECONDS", conflicts_with = "cluster")]
     history: Option<NonZero<u32>>,
@@ -72,8 +79,19 @@ pub fn replay(
     setting: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
-    let Setting { cluster, sequencers, history, audit, gzip_outcomes, drivers, listen, join } =
-        setting;
+    trace.check_replayable()?;
+    let Setting {
+        cluster,
+        sequencers,
+        sites,
+        round_trip_ms,
+        history,
+        audit,
+        gzip_outcomes,
+        drivers,
+        listen,
+        join,
+    } = setting;
     let assistants = drivers
         .zip(listen)
         .map(|(drivers, listen)| Assistants { count: usize::from(drivers.get()) - 1, listen });
@@ -84,6 +102,10 @@ pub fn replay(
                 binary: crate::process::this_binary()?,
                 sequencers,
                 history_seconds: history,
+                sites: sites.map(|count| Sites {
+                    count,
+                    round_trip: Duration::from_millis(round_trip_ms.into()),
+                }),
             },
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);

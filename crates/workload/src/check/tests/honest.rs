@@ -257,6 +257,8 @@ pub fn opening_trades(world: &World) -> Vec<Trade> {
             submitter: from,
             blind: false,
             settle_by_ms: None,
+            controls: Default::default(),
+            optimal: None,
             legs: [leg].into(),
         }
     };

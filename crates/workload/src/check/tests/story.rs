@@ -78,6 +78,8 @@ pub static TRADES: LazyLock<Vec<Trade>> = LazyLock::new(|| {
         submitter,
         blind: false,
         settle_by_ms: None,
+        controls: Default::default(),
+        optimal: None,
         legs: legs.into(),
     };
     trades.into_iter().enumerate().map(trade).collect()

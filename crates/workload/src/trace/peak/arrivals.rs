@@ -21,8 +21,16 @@ pub(super) struct Arrivals {
     rng: ChaCha8Rng,
     /// Of the last arrival that was drawn. It has not been yielded yet.
     now_ms: f64,
-    /// Each with the trades that it has left, the latest first.
-    bursts: Vec<(f64, u32)>,
+    bursts: Vec<Burst>,
+}
+
+/// Further trades, which are spread evenly over a time that may be nothing.
+#[derive(Clone)]
+struct Burst {
+    at_ms: f64,
+    for_ms: f64,
+    trades: u32,
+    yielded: u32,
 }
 
 impl Arrivals {
@@ -32,10 +40,8 @@ impl Arrivals {
         bursts: &[String],
         rng: ChaCha8Rng,
     ) -> Result<Self, TraceError> {
-        let bursts = bursts.iter().map(|burst| parse_burst(burst, length_ms));
-        let mut bursts = bursts.collect::<Result<Vec<_>, _>>()?;
-        bursts.retain(|&(_, trades)| trades > 0);
-        bursts.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let bursts = bursts.iter().map(|burst| Burst::parse(burst, length_ms));
+        let bursts = bursts.collect::<Result<Vec<_>, _>>()?;
         let mut arrivals = Self { mean_per_second, length_ms, rng, now_ms: 0.0, bursts };
         if arrivals.expected() > MAX_TRADES {
             return Err(bad_options("keep all trades, bursts included, within 500 million."));
@@ -46,7 +52,7 @@ impl Arrivals {
 
     /// About how many there are in all. Ask before the first is taken.
     pub fn expected(&self) -> f64 {
-        let in_bursts: f64 = self.bursts.iter().map(|burst| f64::from(burst.1)).sum();
+        let in_bursts: f64 = self.bursts.iter().map(|burst| f64::from(burst.trades)).sum();
         self.mean_per_second * self.length_ms / 1000.0 + in_bursts
     }
 
@@ -70,28 +76,51 @@ impl Iterator for Arrivals {
 
     fn next(&mut self) -> Option<f64> {
         let drawn_ms = (self.now_ms < self.length_ms).then(|| to_microsecond(self.now_ms));
-        if let Some((at_ms, left)) = self.bursts.pop_if(|it| drawn_ms.is_none_or(|at| it.0 < at)) {
-            self.bursts.extend((left > 1).then_some((at_ms, left - 1)));
+        let bursts = self.bursts.iter_mut().filter_map(|burst| Some((burst.next_ms()?, burst)));
+        if let Some((at_ms, burst)) = bursts.min_by(|a, b| a.0.total_cmp(&b.0))
+            && drawn_ms.is_none_or(|drawn_ms| at_ms < drawn_ms)
+        {
+            burst.yielded += 1;
             return Some(at_ms);
         }
         drawn_ms.inspect(|_| self.draw())
     }
 }
 
-/// `burst` is `AT_MS:TRADES`.
-fn parse_burst(burst: &str, length_ms: f64) -> Result<(f64, u32), TraceError> {
-    let parse = |(at_ms, trades): (&str, &str)| at_ms.parse().ok().zip(trades.parse::<u32>().ok());
-    let Some((at_ms, trades)) = burst.split_once(':').and_then(parse) else {
-        return Err(bad_options(format!(
-            "`{burst}` is no burst. Write AT_MS:TRADES, such as 30000:20000."
-        )));
-    };
-    if !(0.0..length_ms).contains(&at_ms) {
-        return Err(bad_options(format!(
-            "the burst `{burst}` is outside the run. Give an AT_MS from 0 to below {length_ms}."
-        )));
+impl Burst {
+    fn parse(text: &str, length_ms: f64) -> Result<Self, TraceError> {
+        let Some(burst) = Self::spelled(text) else {
+            return Err(bad_options(format!(
+                "`{text}` is no burst. Write AT_MS:TRADES, such as 30000:20000, or \
+                 AT_MS:RATE/s:FOR_MS, such as 30000:40000/s:10000."
+            )));
+        };
+        if !(0.0..length_ms).contains(&burst.at_ms) || burst.at_ms + burst.for_ms > length_ms {
+            return Err(bad_options(format!(
+                "the burst `{text}` is outside the run. Keep it from 0 to below {length_ms} ms."
+            )));
+        }
+        Ok(burst)
     }
-    Ok((to_microsecond(at_ms), trades))
+
+    fn spelled(text: &str) -> Option<Self> {
+        let (at_ms, size) = text.split_once(':')?;
+        let (trades, for_ms) = match size.split_once("/s:") {
+            None => (size.parse().ok()?, 0.0),
+            Some((rate, for_ms)) => {
+                let (rate, for_ms) = (rate.parse::<u32>().ok()?, for_ms.parse::<u32>().ok()?);
+                ((u64::from(rate) * u64::from(for_ms) / 1000).try_into().ok()?, for_ms.into())
+            }
+        };
+        Some(Self { at_ms: at_ms.parse().ok()?, for_ms, trades, yielded: 0 })
+    }
+
+    fn next_ms(&self) -> Option<f64> {
+        (self.yielded < self.trades).then(|| {
+            let share = f64::from(self.yielded) / f64::from(self.trades);
+            to_microsecond(self.at_ms + self.for_ms * share)
+        })
+    }
 }
 
 /// Keeps the file short, and lets every JSON reader get the very same number back.

@@ -1,19 +1,40 @@
 //! Checkpoints of the generator, from which any block of its trades can be drawn again.
 
 use std::collections::BTreeMap;
+use std::iter::Peekable;
 
 use rand_chacha::ChaCha8Rng;
 
 use super::arrivals::{Arrivals, to_microsecond};
 use super::holdings::Stock;
 use super::trades::{Dealer, id_of};
+use super::wave::Wave;
 use super::{RETRIED_SHARE, RETRY_DELAY_MS, Share, log_uniform};
-use crate::trace::{BLOCK_TRADES, Due, Indexed, Source, TradeIndex, Trades};
+use crate::trace::{BLOCK_TRADES, Due, Indexed, Source, Trade, TradeIndex, Trades};
 
 #[derive(Clone)]
 pub(super) struct Checkpoint {
-    pub arrivals: Arrivals,
+    pub arrivals: Peekable<Arrivals>,
     pub dealer: Dealer,
+    pub wave: Wave,
+}
+
+impl Checkpoint {
+    /// Draws the next trade, and gives it the id for `index`. If the trade is to be unpayable, this
+    /// also returns the leg that must be raised beyond the supply.
+    pub fn draw(&mut self, index: u32, stock: Option<&Stock>) -> Option<(Trade, Option<usize>)> {
+        let next_ms = self.arrivals.peek().copied().unwrap_or(f64::INFINITY);
+        let (trade, doomed) = if let Some(delivery) = self.dealer.onward_delivery() {
+            // The delivery is due with its receipt, and uses up an arrival so that the rate holds.
+            self.arrivals.next();
+            delivery
+        } else if let Some(trade) = self.wave.next_before(next_ms) {
+            (trade, None)
+        } else {
+            self.dealer.deal(self.arrivals.next()?, stock)
+        };
+        Some((Trade { id: id_of(index), ..trade }, doomed))
+    }
 }
 
 pub(super) struct Generated {
@@ -43,16 +64,16 @@ impl Trades for Generated {
     }
 
     fn block(&self, number: u32) -> Vec<Indexed> {
-        let Checkpoint { arrivals, mut dealer } = self.checkpoints[number as usize].clone();
-        let deal = |(index, at_ms)| {
-            let (mut trade, doomed) = dealer.deal(at_ms, self.stock_for(index));
+        let mut state = self.checkpoints[number as usize].clone();
+        let deal = |index| {
+            let (mut trade, doomed) = state.draw(index, self.stock_for(index))?;
             // More than exists, so that no ordering and no proceeds can ever pay for it.
             if let Some(leg) = doomed.map(|leg| &mut trade.legs[leg]) {
                 leg.amount += self.supply[leg.instrument.index()];
             }
-            (TradeIndex(index), trade)
+            Some((TradeIndex(index), trade))
         };
-        (number * BLOCK_TRADES..(number + 1) * BLOCK_TRADES).zip(arrivals).map(deal).collect()
+        (number * BLOCK_TRADES..(number + 1) * BLOCK_TRADES).map_while(deal).collect()
     }
 }
 

@@ -56,9 +56,10 @@ impl Stock {
 }
 
 impl Positions {
-    pub fn new(market: &Market, contracts: u64) -> Result<Self, TraceError> {
+    /// Of all the `contracts`, a wave has taken `in_wave`.
+    pub fn new(market: &Market, contracts: u64, in_wave: u64) -> Result<Self, TraceError> {
         let mut positions = Self {
-            contracts,
+            contracts: contracts.saturating_sub(in_wave),
             opened: Vec::new(),
             places: FxHashMap::default(),
             securities_by_owner: vec![Vec::new(); market.world.parties().len()],
@@ -70,7 +71,13 @@ impl Positions {
                 positions.open(trader, instrument);
             }
         }
-        let fewest = positions.opened.len() as u64;
+        for &absentee in &market.absentees {
+            positions.open(absentee, MAIN_CURRENCY);
+        }
+        if let Some(counterparty) = market.counterparty {
+            positions.open(counterparty.cash_agent, MAIN_CURRENCY);
+        }
+        let fewest = positions.opened.len() as u64 + in_wave;
         if contracts < fewest {
             return Err(bad_options(format!(
                 "every party needs cash and something to sell. Give at least {fewest} --contracts."
@@ -89,10 +96,13 @@ impl Positions {
         })
     }
 
+    fn is_full(&self) -> bool {
+        self.opened.len() as u64 >= self.contracts / 2
+    }
+
     /// Once there are too few contracts for another position, sellers must sell what they have.
     pub fn final_stock(&self) -> Option<Stock> {
-        let is_full = self.opened.len() as u64 >= self.contracts / 2;
-        is_full.then(|| Stock {
+        self.is_full().then(|| Stock {
             positions: self.places.keys().copied().collect(),
             by_owner: self.securities_by_owner.clone(),
         })
@@ -110,10 +120,16 @@ impl Positions {
         market: &Market,
         mut rng: ChaCha8Rng,
     ) -> Result<Vec<Holding>, TraceError> {
+        // Somebody holds each security of a long tail, as far as the contracts go.
+        for security in market.tail() {
+            if !self.is_full() {
+                self.open(market.trader(0.0, &mut rng), security);
+            }
+        }
         // Drawing by popularity would take very long to find the last unused positions.
         let findable = (market.traders().len() * market.world.instruments().len() / 4) as u64;
         while (self.opened.len() as u64) < findable.min(self.contracts / MAX_MEAN_CONTRACTS) {
-            self.open(market.trader(&mut rng), market.security(&mut rng));
+            self.open(market.trader(0.0, &mut rng), market.security(0.0, &mut rng));
         }
         let counts = contract_counts(self.opened.len(), self.contracts, &mut rng)?;
         for (holding, contracts) in self.opened.iter_mut().zip(counts) {

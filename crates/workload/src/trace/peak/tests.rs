@@ -238,12 +238,23 @@ fn a_seed_fixes_the_trace_and_each_run_takes_a_new_one() {
 fn a_seed_gives_the_trace_that_it_always_has() {
     let bursts = vec!["7000:300".into(), "0:50".into()];
     let odd = Peak { contracts: Some(500), replicas: 2, bursts, ..small() };
-    let digests = [small(), odd].map(|options| {
+    let instructed =
+        Peak { blind: 1.0, settle_within_ms: Some(3_000.0), random_faults: true, ..small() };
+    let full = Peak { seconds: 2.0, ..Peak::default() };
+    let digests = [small(), odd, instructed, full].map(|options| {
         let mut bytes = Vec::new();
         generate(options).write(&mut bytes, &ProgressBar::hidden()).unwrap();
         format!("{:032x}", u128::from_be_bytes(digest(&bytes)))
     });
-    assert_eq!(digests, ["ccc159b66fe5a335d3aac612796691c1", "acd6a1552bd9801c156dce53a05b3401"]);
+    assert_eq!(
+        digests,
+        [
+            "ccc159b66fe5a335d3aac612796691c1",
+            "acd6a1552bd9801c156dce53a05b3401",
+            "f8c72e6982d64a15cf0f976131619c10",
+            "460eed0951accbc01a76c76897f38976"
+        ]
+    );
 }
 
 #[test]
@@ -276,6 +287,66 @@ fn a_burst_adds_funded_trades_of_the_same_mix_at_one_instant() {
     let mut bytes = Vec::new();
     trace.write(&mut bytes, &ProgressBar::hidden()).unwrap();
     assert!(Whole::read(&bytes[..]).unwrap() == trace);
+}
+
+#[test]
+fn a_counterparty_owns_nothing_and_each_of_its_deliveries_waits_for_a_receipt() {
+    for counterparty_cash in [false, true] {
+        let (rate, bursts) = (Some(1_000.0), vec!["2000:3000/s:1000".into(), "7000:1000".into()]);
+        let trace =
+            generate(Peak { counterparty: true, counterparty_cash, rate, bursts, ..small() });
+        let ccp = trace.world.party_id("ccp").unwrap();
+        let held = trace.world.holdings.iter().filter(|it| it.owner == ccp).map(|it| it.instrument);
+        assert!(held.eq(counterparty_cash.then_some(MAIN_CURRENCY)));
+        assert_near(trace.trades.len() as f64, 14_000.0, 0.03);
+
+        let (mut classes, sides) = (BTreeMap::new(), if counterparty_cash { 2 } else { 3 });
+        for (trade, funding) in trace.trades.iter().zip(trace.funding()) {
+            assert!(trade.blind && trade.settle_by_ms.is_some());
+            assert!(trade.sides().contains(&ccp) && trade.sides().len() == sides);
+            let is_delivery = trade.legs[0].from == ccp;
+            let funded = if is_delivery { Funding::AfterReceipts } else { Funding::Fundable };
+            assert!([funded, Funding::Unpayable].contains(&funding));
+            *classes.entry((is_delivery, funding == funded)).or_insert(0) += 1;
+        }
+        assert_eq!(classes[&(true, true)], classes[&(false, true)]);
+        assert_near(f64::from(classes[&(true, false)]), 0.01 * trace.trades.len() as f64, 0.02);
+    }
+}
+
+#[test]
+fn a_wide_market_has_a_steady_head_and_a_long_tail_that_moves() {
+    let (parties, instruments, rate) = (Some(20_000), 200_000, Some(100.0));
+    let trace = generate(Peak { parties, instruments, rate, seconds: 300.0, ..small() });
+    let world = &trace.world;
+    assert_eq!((world.parties().len(), world.instruments().len()), (20_000, 200_003));
+    assert_eq!(contracts(&trace).sum::<u64>(), 1_000_000);
+    assert!(world.holdings.iter().map(|it| it.instrument).collect::<HashSet<_>>().len() > 199_000);
+
+    let (early, late) = (&trace.trades[..2_000], &trace.trades[trace.trades.len() - 2_000..]);
+    type Place = fn(&Trade) -> u32;
+    let tails: [(Place, u32, u32); 2] =
+        [(|it| it.legs[0].instrument.0, 2_503, 200_000), (|it| it.submitter.0, 12, 20_000)];
+    for (place, head, count) in tails {
+        let [early, late] = [early, late].map(|trades| {
+            let mut in_tail = Vec::from_iter(trades.iter().map(place).filter(|&it| it >= head));
+            in_tail.sort_unstable();
+            in_tail
+        });
+        assert!(early.len() > 500);
+        assert_near(late.len() as f64, early.len() as f64, 0.15);
+        assert!(late[late.len() / 2] > early[early.len() / 2] + count / 3);
+    }
+}
+
+#[test]
+fn members_that_are_down_hold_cash_and_are_in_no_trade() {
+    let trace = generate(Peak { down: 2, ..small() });
+    let (world, down) = (&trace.world, &trace.world.down);
+    assert_eq!((world.participants().len(), down.len()), (5, 2));
+    let holders = world.holdings.iter().map(|it| world[it.owner].participant);
+    assert!(down.is_subset(&holders.collect()));
+    assert!(down.is_disjoint(&trace.trades.iter().flat_map(|it| it.hosts(world)).collect()));
 }
 
 #[test]
@@ -317,6 +388,20 @@ fn impossible_options_are_refused() {
         Peak { bursts: vec!["NaN:1".into()], ..small() },
         Peak { bursts: vec!["0:4000000000".into()], ..small() },
         Peak { faults: vec!["0:pause:busiest:1".into()], participants: Some(3), ..small() },
+        Peak { bursts: vec!["9000:100/s:1001".into()], ..small() },
+        Peak { bursts: vec!["0:100:1000".into()], ..small() },
+        Peak { bursts: vec!["0:4000000000/s:9000".into()], ..small() },
+        Peak { parties: Some(11), ..small() },
+        Peak { parties: Some(20), participants: Some(21), ..small() },
+        Peak { parties: Some(u32::MAX), ..small() },
+        Peak { instruments: 0, ..small() },
+        Peak { instruments: u32::MAX, ..small() },
+        Peak { wave: Some("5000".into()), ..small() },
+        Peak { wave: Some("10000:500".into()), ..small() },
+        Peak { wave: Some("5000:199".into()), ..small() },
+        Peak { wave: Some("5000:500:0".into()), ..small() },
+        Peak { wave: Some("5000:500".into()), contracts: Some(100), ..small() },
+        Peak { down: 1_000, ..small() },
         Peak { faults: vec!["soon:pause:p001".into()], ..small() },
     ];
     for mut options in cases {

@@ -2,7 +2,11 @@
 //!
 //! The submitter is a dealer who settles one to four deals at once. In each, a security goes one
 //! way and its price the other. A trade with an odd number of legs also pays a fee to an agent.
+//!
+//! A central counterparty splits each deal in two trades that are due together: its receipt from the
+//! seller, and its delivery to the buyer.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::{RngExt, distr::Alphanumeric, seq::SliceRandom};
@@ -10,10 +14,10 @@ use rand_chacha::ChaCha8Rng;
 use smol_str::SmolStr;
 
 use super::{
-    Peak, Share, UNPAYABLE_SHARE,
+    COUNTERPARTY_DEADLINE_MS, Peak, Share, UNPAYABLE_SHARE,
     arrivals::to_microsecond,
     holdings::Stock,
-    market::{CENTRAL_BANK, MAIN_CURRENCY, Market, log_normal},
+    market::{CENTRAL_BANK, Counterparty, MAIN_CURRENCY, Market, log_normal},
 };
 use crate::trace::{InstrumentId, Leg, LegKind, PartyId, Trade};
 
@@ -42,7 +46,8 @@ pub(super) struct Dealer {
     leg_counts: Vec<u8>,
     /// The rows of `LEGS_FOR_PARTIES` whose number of parties no trade has had yet.
     missing_sizes: Vec<(usize, usize)>,
-    dealt: u32,
+    /// The counterparty's delivery of what the last trade brought it.
+    delivery: Option<(Trade, Option<usize>)>,
 }
 
 impl Dealer {
@@ -56,26 +61,61 @@ impl Dealer {
             unpayable: Share::new(UNPAYABLE_SHARE),
             leg_counts: Vec::new(),
             missing_sizes: LEGS_FOR_PARTIES.to_vec(),
-            dealt: 0,
+            delivery: None,
         }
     }
 
     /// If the trade is to be unpayable, also returns the leg that must be raised beyond the supply.
     pub fn deal(&mut self, at_ms: f64, stock: Option<&Stock>) -> (Trade, Option<usize>) {
+        if let Some(counterparty) = self.market.counterparty {
+            return self.novate(counterparty, at_ms, stock);
+        }
         let (legs, hot) = (self.leg_count(), self.hot.next(&mut self.rng));
-        let mut trade = self.draw_within_bounds(legs, hot, stock);
-        (trade.id, trade.at_ms) = (id_of(self.dealt), at_ms);
-        self.dealt += 1;
+        let mut trade = self.draw_within_bounds(at_ms, legs, hot, stock);
         trade.blind = self.blind.next(&mut self.rng);
         trade.settle_by_ms =
             self.settle_within_ms.filter(|_| trade.blind).map(|it| to_microsecond(at_ms + it));
-        trade.legs.iter_mut().for_each(|leg| leg.memo = self.canary());
+        trade.legs.iter_mut().for_each(|leg| leg.memo = canary(&mut self.rng));
         let doomed = self.unpayable.next(&mut self.rng).then(|| {
             let candidates: Vec<_> =
                 (0..legs).filter(|&leg| trade.legs[leg].from != CENTRAL_BANK).collect();
             candidates[self.rng.random_range(0..candidates.len())]
         });
         (trade, doomed)
+    }
+
+    /// Takes the trade that must follow the last one, if there is such a trade.
+    pub fn onward_delivery(&mut self) -> Option<(Trade, Option<usize>)> {
+        self.delivery.take()
+    }
+
+    /// Returns the counterparty's receipt, and keeps its delivery. Either both are unpayable or neither.
+    fn novate(
+        &mut self,
+        Counterparty { party, cash_agent }: Counterparty,
+        at_ms: f64,
+        stock: Option<&Stock>,
+    ) -> (Trade, Option<usize>) {
+        let seller = self.market.trader(at_ms, &mut self.rng);
+        let buyer = self.trader_other_than(seller, at_ms);
+        let security = self.security_of(seller, at_ms, stock);
+        let quantity = quantity(&mut self.rng);
+        let cost = cost(quantity, &mut self.rng);
+        let doomed = self.unpayable.next(&mut self.rng).then_some(0);
+        let by_ms = at_ms + self.settle_within_ms.unwrap_or(COUNTERPARTY_DEADLINE_MS);
+        let [receipt, delivery] = [
+            [
+                transfer(seller, party, security, quantity),
+                transfer(cash_agent, seller, MAIN_CURRENCY, cost),
+            ],
+            [
+                transfer(party, buyer, security, quantity),
+                transfer(buyer, cash_agent, MAIN_CURRENCY, cost),
+            ],
+        ]
+        .map(|legs| (instructed(at_ms..by_ms, party, legs, &mut self.rng), doomed));
+        self.delivery = Some(delivery);
+        receipt
     }
 
     fn leg_count(&mut self) -> usize {
@@ -90,13 +130,19 @@ impl Dealer {
 
     /// Draws again until the trade has 3 to 8 parties. Early on it holds out for a number of
     /// parties that has not come up yet, so that even a short trace has every size.
-    fn draw_within_bounds(&mut self, legs: usize, hot: bool, stock: Option<&Stock>) -> Trade {
+    fn draw_within_bounds(
+        &mut self,
+        at_ms: f64,
+        legs: usize,
+        hot: bool,
+        stock: Option<&Stock>,
+    ) -> Trade {
         let wanted = self.missing_sizes.iter().find(|size| size.0 == legs).map(|size| size.1);
         // The central bank is both payer and issuer, so a hot trade has one party fewer.
         let wanted = wanted.filter(|&parties| !hot || parties == *PARTIES.start());
         let mut draws = 0;
         loop {
-            let trade = self.draw(legs, hot, stock);
+            let trade = self.draw(at_ms, legs, hot, stock);
             let parties = trade.parties(&self.market.world).len();
             draws += 1;
             let holding_out = wanted.is_some_and(|wanted| wanted != parties);
@@ -107,66 +153,88 @@ impl Dealer {
         }
     }
 
-    fn draw(&mut self, leg_count: usize, hot: bool, stock: Option<&Stock>) -> Trade {
-        let submitter = self.market.trader(&mut self.rng);
+    fn draw(&mut self, at_ms: f64, leg_count: usize, hot: bool, stock: Option<&Stock>) -> Trade {
+        let submitter = self.market.trader(at_ms, &mut self.rng);
         let currency = if hot { MAIN_CURRENCY } else { self.market.currency(&mut self.rng) };
         let mut legs = Vec::with_capacity(leg_count);
-        let mut counterparty = self.trader_other_than(submitter);
+        let mut counterparty = self.trader_other_than(submitter, at_ms);
         let mut turnover = 0.0;
         for deal in 0..leg_count / 2 {
             // Half of the further deals fill a basket with the same counterparty.
             if deal > 0 && self.rng.random() {
-                counterparty = self.trader_other_than(submitter);
+                counterparty = self.trader_other_than(submitter, at_ms);
             }
             let (seller, buyer) = match (hot && deal == 0, self.rng.random()) {
                 (true, _) => (submitter, CENTRAL_BANK),
                 (false, true) => (submitter, counterparty),
                 (false, false) => (counterparty, submitter),
             };
-            let drawn = self.market.security(&mut self.rng);
-            let security = stock.map_or(drawn, |stock| stock.to_sell(seller, drawn, &mut self.rng));
-            let quantity = log_normal(MEDIAN_QUANTITY, QUANTITY_SIGMA, &mut self.rng);
-            let cost = quantity * log_normal(MEDIAN_PRICE, PRICE_SIGMA, &mut self.rng);
+            let security = self.security_of(seller, at_ms, stock);
+            let quantity = quantity(&mut self.rng);
+            let cost = cost(quantity, &mut self.rng);
             legs.push(transfer(seller, buyer, security, quantity));
             legs.push(transfer(buyer, seller, currency, cost));
             turnover += cost;
         }
         if legs.len() < leg_count {
-            let agent = self.trader_other_than(submitter);
+            let agent = self.trader_other_than(submitter, at_ms);
             legs.push(transfer(submitter, agent, currency, turnover * FEE_SHARE));
         }
-        Trade {
-            id: "".into(),
-            at_ms: 0.0,
-            submitter,
-            blind: false,
-            settle_by_ms: None,
-            legs: legs.into(),
-        }
+        submitted(at_ms, submitter, legs.into())
     }
 
-    fn trader_other_than(&mut self, party: PartyId) -> PartyId {
+    fn security_of(&mut self, seller: PartyId, at_ms: f64, stock: Option<&Stock>) -> InstrumentId {
+        let drawn = self.market.security(at_ms, &mut self.rng);
+        stock.map_or(drawn, |stock| stock.to_sell(seller, drawn, &mut self.rng))
+    }
+
+    fn trader_other_than(&mut self, party: PartyId, at_ms: f64) -> PartyId {
         loop {
-            let trader = self.market.trader(&mut self.rng);
+            let trader = self.market.trader(at_ms, &mut self.rng);
             if trader != party {
                 return trader;
             }
         }
     }
+}
 
-    /// 190 random bits, so unique. There is no common prefix, which a store's compression would
-    /// replace with a back-reference, and so hide the canary from a search of the disk.
-    fn canary(&mut self) -> Box<str> {
-        let characters = (0..CANARY_CHARACTERS).map(|_| char::from(self.rng.sample(Alphanumeric)));
-        characters.collect()
-    }
+pub(super) fn quantity(rng: &mut ChaCha8Rng) -> f64 {
+    log_normal(MEDIAN_QUANTITY, QUANTITY_SIGMA, rng)
+}
+
+pub(super) fn cost(quantity: f64, rng: &mut ChaCha8Rng) -> f64 {
+    quantity * log_normal(MEDIAN_PRICE, PRICE_SIGMA, rng)
+}
+
+/// 190 random bits, so unique. There is no common prefix, which a store's compression would
+/// replace with a back-reference, and so hide the canary from a search of the disk.
+pub(super) fn canary(rng: &mut ChaCha8Rng) -> Box<str> {
+    (0..CANARY_CHARACTERS).map(|_| char::from(rng.sample(Alphanumeric))).collect()
+}
+
+/// Makes a trade that its submitter hands in whole. It has no id yet.
+pub(super) fn submitted(at_ms: f64, submitter: PartyId, legs: Box<[Leg]>) -> Trade {
+    let (id, controls) = Default::default();
+    Trade { id, at_ms, submitter, blind: false, settle_by_ms: None, controls, optimal: None, legs }
+}
+
+/// Makes a trade that its sides instruct at the start of `open_ms`, and that waits until its end.
+pub(super) fn instructed(
+    open_ms: Range<f64>,
+    coordinator: PartyId,
+    legs: [Leg; 2],
+    rng: &mut ChaCha8Rng,
+) -> Trade {
+    let legs = legs.map(|leg| Leg { memo: canary(rng), ..leg });
+    let settle_by_ms = Some(to_microsecond(open_ms.end));
+    Trade { blind: true, settle_by_ms, ..submitted(open_ms.start, coordinator, legs.into()) }
 }
 
 pub(super) fn id_of(index: u32) -> SmolStr {
     smol_str::format_smolstr!("t{}", index + 1)
 }
 
-fn transfer(from: PartyId, to: PartyId, instrument: InstrumentId, amount: f64) -> Leg {
+pub(super) fn transfer(from: PartyId, to: PartyId, instrument: InstrumentId, amount: f64) -> Leg {
     let amount = amount.ceil() as u64;
     Leg { kind: LegKind::Transfer, from, to, instrument, amount, lot: None, memo: "".into() }
 }
