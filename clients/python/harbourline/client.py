@@ -1,6 +1,7 @@
 """One party's calls to its participant."""
 
 import json
+import logging
 import random
 import time
 import tomllib
@@ -248,7 +249,7 @@ class Client:
 
         With `instructions`, batches also have each change of state of this party's instructions.
         """
-        backoff = Backoff()
+        backoff, has_warned = Backoff(), False
         while True:
             request = {"party": self.party, "after": after, "allegements": True}
             request["instructions"] = instructions
@@ -269,6 +270,9 @@ class Client:
                 # A stream ends with its token, and the next request may get a fresh one.
                 if not (problem.retryable or has_begun and problem.code == "UNAUTHENTICATED"):
                     raise
+                if not (has_begun or has_warned):
+                    logging.getLogger("harbourline").warning("No updates are coming: %s", problem)
+                has_warned = not has_begun
                 backoff.wait(problem)
 
     def call(self, path: str, /, **request: Any) -> Json:

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, Stream, StreamExt};
@@ -21,6 +21,9 @@ use tower::{Service, ServiceExt};
 use crate::route::Route;
 use crate::upload::Upload;
 use crate::{JSON, JSON_LINES, json, problem};
+
+/// Unless this header says otherwise, nginx holds a quiet stream back until it has filled a buffer.
+const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 
 /// A stream that fails this soon, and before its first line, fails with an HTTP status.
 const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
@@ -69,7 +72,8 @@ where
     }
     let last_line = |problem| [problem::to_json(problem), b"\n".into()].concat();
     let lines = lines.map(move |line| Ok::<_, Infallible>(line.unwrap_or_else(last_line)));
-    Ok(([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(lines)).into_response())
+    let headers = [(CONTENT_TYPE, JSON_LINES), (PROXY_BUFFERING, "no")];
+    Ok((headers, Body::from_stream(lines)).into_response())
 }
 
 /// The request as gRPC frames it: a byte that says it is not compressed, its length, and itself.

@@ -23,6 +23,7 @@ mod instructions;
 mod instruments;
 mod lagging;
 mod mandates;
+mod proxy;
 mod python;
 mod quotas;
 mod reads;
