@@ -49,25 +49,31 @@ impl KeySet {
         self
     }
 
-    /// `None` if the token names a key that is not in the set.
+    /// `None` if the token's key is not in the set. A token that names no key is tried with each.
     pub fn verify(
         &self,
         config: &ProviderConfig,
         token: &str,
         header: &Header,
     ) -> Option<Result<Claims, Problem>> {
-        let key = self.0.iter().find(|key| key.suits(header))?;
         let mut validation = Validation::new(header.alg);
         validation.set_issuer(&[&config.issuer]);
         validation.set_audience(&[&config.audience]);
         validation.set_required_spec_claims(&["exp", "iss", "aud"]);
         (validation.validate_nbf, validation.leeway) = (true, CLOCK_SKEW_S);
-        let decoded = jsonwebtoken::decode::<Box<RawValue>>(token, &key.public, &validation);
-        Some(
-            decoded
-                .map_err(|error| explain(error.kind()))
-                .and_then(|it| allow(config, &read_claims(&it.claims)?, &key.signer)),
-        )
+        self.0.iter().filter(|key| key.suits(header)).find_map(|key| {
+            match jsonwebtoken::decode::<Box<RawValue>>(token, &key.public, &validation) {
+                Err(error)
+                    if header.kid.is_none() && *error.kind() == ErrorKind::InvalidSignature =>
+                {
+                    None
+                }
+                Err(error) => Some(Err(explain(error.kind()))),
+                Ok(it) => {
+                    Some(read_claims(&it.claims).and_then(|it| allow(config, &it, &key.signer)))
+                }
+            }
+        })
     }
 }
 
@@ -82,7 +88,6 @@ impl Key {
         Some(Self { algorithm, public, id: jwk.common.key_id, material: jwk.algorithm, signer })
     }
 
-    /// A provider that has only one key need not name it in its tokens.
     fn suits(&self, header: &Header) -> bool {
         (header.kid.is_none() || header.kid == self.id)
             && self.public.family() == header.alg.family()
@@ -92,8 +97,8 @@ impl Key {
 
 fn allow(config: &ProviderConfig, payload: &Value, signer: &Signer) -> Result<Claims, Problem> {
     let claims = Claims {
-        read: parties(&payload[&config.read_claim]),
-        act: parties(&payload[&config.act_claim]),
+        read: granted(payload, &config.read_claim).unwrap_or(Parties::NONE),
+        act: granted(payload, &config.act_claim).unwrap_or(Parties::NONE),
         expires_at_s: payload["exp"].as_f64().unwrap_or_default() as u64,
         signer: signer.clone(),
     };
@@ -104,6 +109,19 @@ fn allow(config: &ProviderConfig, payload: &Value, signer: &Signer) -> Result<Cl
         return Err(Problem::new(Code::PermissionDenied, what));
     }
     Ok(claims)
+}
+
+/// Finds the claim at `path`, in which a dot is either part of a name or a step into an object.
+fn granted(object: &Value, path: &str) -> Option<Parties> {
+    match object.get(path) {
+        // Only scopes are split, or a group named "former bank-a staff" would grant that party.
+        Some(Value::String(scopes)) if ["scope", "scp"].contains(&path) => {
+            Some(parties(&scopes.split(' ').collect()))
+        }
+        Some(claim) => Some(parties(claim)),
+        None => (path.match_indices('.'))
+            .find_map(|(dot, _)| granted(object.get(&path[..dot])?, &path[dot + 1..])),
+    }
 }
 
 /// Providers write a list of one as a plain string, so here `"all"` is a name like any other.
@@ -162,6 +180,36 @@ mod tests {
         let why = KeySet::parse(br#"{"keys": [{"use": "enc", "use": "sig"}]}"#).err().unwrap();
         assert!(why.contains("`use` is given twice"), "{why}");
         assert!(KeySet::parse("\u{feff}{\"keys\": []}".as_bytes()).is_ok());
+    }
+
+    #[test]
+    fn a_token_that_names_no_key_holds_under_any_key_of_the_set_and_no_other() {
+        for secret in SECRETS {
+            verify(secret, r#""act": "bank-a""#).unwrap().unwrap();
+        }
+        assert_eq!(verify(&"c".repeat(33), r#""act": "bank-a""#), None);
+    }
+
+    #[test]
+    fn parties_are_found_in_scopes_and_in_nested_claims() {
+        let payload = json!({
+            "scp": "User.Read bank-a",
+            "realm_access": { "roles": ["bank-a"] },
+            "resource_access": { "ledger.api": { "roles": "bank-a" } },
+            "https://bank.example/parties": ["bank-a"],
+            "groups": "Former bank-a Staff",
+        });
+        let expected = Some(Parties::from_iter(["bank-a".parse().unwrap()]));
+        for path in [
+            "scp",
+            "realm_access.roles",
+            "resource_access.ledger.api.roles",
+            "https://bank.example/parties",
+        ] {
+            assert_eq!(granted(&payload, path), expected, "{path}");
+        }
+        assert_eq!(granted(&payload, "groups"), Some(Parties::NONE));
+        assert_eq!(granted(&payload, "roles"), None);
     }
 
     #[test]
