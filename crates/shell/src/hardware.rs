@@ -51,7 +51,7 @@ impl Pkcs11Token {
     pub(crate) fn wrap(
         &self,
         secret: &[u8],
-        mut nonce: [u8; NONCE_BYTES],
+        nonce: [u8; NONCE_BYTES],
     ) -> Result<Vec<u8>, NodeError> {
         self.with_session(|session| {
             let key = match find(session, ObjectClass::SECRET_KEY, Attribute::Label(self.label()))?
@@ -69,9 +69,7 @@ impl Pkcs11Token {
                     )?
                 }
             };
-            let ciphertext = session.encrypt(&gcm(&mut nonce)?, key, secret)?;
-            // Some modules choose the nonce themselves, and write it over ours.
-            Ok(Ok([&nonce[..], &ciphertext].concat()))
+            under_nonce(nonce, |nonce| session.encrypt(&gcm(nonce)?, key, secret)).map(Ok)
         })
     }
 
@@ -252,4 +250,39 @@ fn find(
 
 fn gcm(nonce: &mut [u8; NONCE_BYTES]) -> Result<Mechanism<'_>, Error> {
     GcmParams::new(nonce, &[], u64::from(TAG_BITS).into()).map(Mechanism::AesGcm)
+}
+
+/// Returns the nonce that was used, followed by the ciphertext.
+///
+/// Some modules choose the nonce themselves and write it over ours, and some of those refuse any
+/// buffer but one of zeros. A module that left the zeros there would repeat its nonce.
+fn under_nonce(
+    mut nonce: [u8; NONCE_BYTES],
+    encrypt: impl Fn(&mut [u8; NONCE_BYTES]) -> Result<Vec<u8>, Error>,
+) -> Result<Vec<u8>, Error> {
+    let ciphertext = encrypt(&mut nonce).or_else(|refusal| {
+        nonce = [0; NONCE_BYTES];
+        encrypt(&mut nonce).ok().filter(|_| nonce != [0; NONCE_BYTES]).ok_or(refusal)
+    })?;
+    Ok([&nonce[..], &ciphertext].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_module_may_demand_a_zeroed_nonce_only_if_it_fills_that_in() {
+        let strict = |chosen: u8| {
+            move |nonce: &mut [u8; NONCE_BYTES]| match std::mem::replace(
+                nonce,
+                [chosen; NONCE_BYTES],
+            ) {
+                given if given == [0; NONCE_BYTES] => Ok(vec![chosen]),
+                _ => Err(Error::InvalidValue),
+            }
+        };
+        assert_eq!(under_nonce([1; NONCE_BYTES], strict(7)).unwrap(), [7; NONCE_BYTES + 1]);
+        under_nonce([1; NONCE_BYTES], strict(0)).unwrap_err();
+    }
 }
