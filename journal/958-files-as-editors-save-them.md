@@ -12,3 +12,6 @@ A mark at the start of `revoked-tokens` hid its first line from a running node. 
 receipt that was read and does not hold. An empty `keys.json`, which is what a failed export leaves, used to be read as `{}`, and the receipt got the blame.
 
 **Tests.** `tests/api/saved_files.rs` saves every file of a new cluster again, with a mark and CRLF, in UTF-8 and in UTF-16, and then runs the cluster from them. That needs no list of readers.
+
+A receipt, public keys, legs, a profile and a consortium's file were also rewritten in 158 ways in which people save or mistype them. None was misread. A receipt whose memo an editor has
+normalised to NFD fails, and must: the memo's bytes are what was signed.

@@ -60,7 +60,7 @@ pub(crate) struct Shared {
     /// Whether that may be an offset which another node reported.
     has_resumed: AtomicBool,
     pub patience: Duration,
-    pub sealing_key: SealingKey,
+    pub sealing_key: Option<SealingKey>,
     /// The profile names no party, so each submitter's key derives from that one.
     pub is_participants: bool,
     pub channels: Channels,

@@ -28,7 +28,9 @@ pub struct Profile {
     pub token: String,
     /// A retry must be sealed with the same key as the first send. The node must never have it.
     /// Without a `party`, each submitter's key derives from it, and is the one in that party's profile.
-    pub sealing_key: SealingKey,
+    /// A client that seals no trade needs none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sealing_key: Option<SealingKey>,
     /// The party that the command line speaks for, unless told otherwise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub party: Option<Party>,
@@ -90,7 +92,7 @@ mod tests {
             participant: None,
             server_name: None,
             token: "secret".into(),
-            sealing_key: SealingKey::random(&mut rand::rng()),
+            sealing_key: Some(SealingKey::random(&mut rand::rng())),
             party: None,
         };
         let text = profile.to_toml().unwrap();

@@ -229,7 +229,10 @@ impl Client {
 
     /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
     pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
-        let (own, channels) = (&self.shared.sealing_key, &self.shared.channels);
+        let keyless =
+            || crate::problems::bad_profile("it has no `sealing_key` to seal a trade with");
+        let (own, channels) =
+            (self.shared.sealing_key.as_ref().ok_or_else(keyless)?, &self.shared.channels);
         let derived = seal::sealing_key_of(&trade.key.submitter, own);
         let key = if self.shared.is_participants { &derived } else { own };
         let seal = |registry: &Registry| {

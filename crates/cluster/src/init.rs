@@ -4,6 +4,7 @@ mod founders;
 mod provision;
 pub(crate) mod secrets;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -58,6 +59,19 @@ fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
     fs::remove_file(&file).map_err(ClusterError::io("delete", &file))
 }
 
+/// Only a new ledger is held to this, since an existing one cannot rename an instrument.
+fn check_no_lookalikes(consortium: &Consortium) -> Result<(), ClusterError> {
+    let mut seen = BTreeMap::new();
+    for name in consortium.instruments.iter().map(|it| &it.name) {
+        if let Some(alike) = seen.insert(name.to_ascii_uppercase(), name) {
+            let message =
+                format!("the instruments `{alike}` and `{name}` differ only in case. Rename one.");
+            return Err(ClusterError::config(message));
+        }
+    }
+    Ok(())
+}
+
 fn create(
     consortium: &Consortium,
     founders: Founders,
@@ -65,6 +79,7 @@ fn create(
     disposable: bool,
 ) -> Result<Cluster, ClusterError> {
     let consortium = &consortium.clone().checked()?;
+    check_no_lookalikes(consortium)?;
     let dir = files::absolute(dir)?;
     let cluster_file = dir.join(CLUSTER_FILE);
     let folders = FOLDERS.map(|name| dir.join(name));

@@ -97,7 +97,7 @@ pub(crate) fn add_profile(
     let token = issue_token(&node_file, &Claims::new(parties.clone(), parties, TOKEN_LIFETIME))?;
     let hosts = Profile::load(hosts)?;
     let authority = hosts.authority.file_name().unwrap_or_default().into();
-    let sealing_key = seal::sealing_key_of(&party, &hosts.sealing_key);
+    let sealing_key = hosts.sealing_key.as_ref().map(|it| seal::sealing_key_of(&party, it));
     let profile = Profile { authority, token, sealing_key, party: Some(party), ..hosts };
     files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| Some(path))
 }

@@ -56,7 +56,7 @@ fn a_secret_is_private_to_its_owner_and_on_no_other_members_node() {
         secrets += 1;
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
         let secret = match is_profile {
-            true => Profile::load(&path).unwrap().sealing_key.to_hex().into_bytes(),
+            true => Profile::load(&path).unwrap().sealing_key.unwrap().to_hex().into_bytes(),
             false => content.trim_ascii().to_vec(),
         };
         let owner =
@@ -96,7 +96,10 @@ fn a_partys_token_and_its_sealing_key_are_for_that_party_alone() {
     key.verify(&foreign.token).unwrap_err();
     let neighbours = Profile::load(cluster.party_profile("pension-fund")).unwrap();
     assert_ne!(own.sealing_key, neighbours.sealing_key);
-    assert_eq!(own.sealing_key, seal::sealing_key_of(&bank_b, &shared.sealing_key));
+    assert_eq!(
+        own.sealing_key.clone().unwrap(),
+        seal::sealing_key_of(&bank_b, &shared.sealing_key.unwrap())
+    );
     assert_ne!(own.sealing_key, foreign.sealing_key);
     assert!(own.authority.is_file() && shared.authority.is_file());
 }
@@ -155,4 +158,13 @@ echo '{"error": {"code": "'$code'", "message": "it has ended", "retryable": fals
         waited = tokio::time::timeout(Duration::from_secs(120), has_had_time) => waited.unwrap(),
     }
     assert_eq!(starts("sequencer-0"), 1);
+}
+
+#[test]
+fn no_ledger_is_founded_with_instruments_that_differ_only_in_case() {
+    let (mut consortium, dir) = (example(), tempfile::tempdir().unwrap());
+    let mut lookalike = consortium.instruments[0].clone();
+    lookalike.name.make_ascii_lowercase();
+    consortium.instruments.push(lookalike);
+    assert!(init(&consortium, dir.path()).unwrap_err().message.contains("only in case"));
 }

@@ -235,7 +235,8 @@ fn a_bundle_has_no_log_and_no_secret_but_those_of_its_own_nodes() {
     for party in estate.cluster.participants.iter().flat_map(|host| &host.parties) {
         let path = estate.cluster.party_profile(party);
         let profile = client::Profile::load(&path).unwrap();
-        others.extend([(path.clone(), profile.sealing_key.to_hex()), (path, profile.token)]);
+        others
+            .extend([(path.clone(), profile.sealing_key.unwrap().to_hex()), (path, profile.token)]);
     }
     for (path, secret) in others {
         assert_eq!(holders(&secret), BTreeSet::new(), "{path:?}");

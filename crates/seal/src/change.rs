@@ -123,6 +123,13 @@ impl Change {
             Self::AddParty { party, host } => add_party(directory, party, named(roster, host)?)?,
             Self::AddInstrument { instrument, listing } => {
                 directory.host(&listing.issuer)?;
+                let is_alike =
+                    |it: &&Instrument| it.as_str().eq_ignore_ascii_case(instrument.as_str());
+                if !directory.instruments.contains_key(instrument)
+                    && let Some(alike) = directory.instruments.keys().find(is_alike)
+                {
+                    return Err(refused(format!("{instrument} differs from {alike} only in case")));
+                }
                 let listed = directory.instruments.entry(instrument.clone());
                 if listed.or_insert_with(|| listing.clone()) != listing {
                     return Err(refused(format!("{instrument} has another kind or issuer")));

@@ -125,8 +125,10 @@ fn write_profiles(
             participant: Some(plan.name.clone()),
             server_name: None,
             token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
-            sealing_key: (party.as_ref())
-                .map_or(sealing_key.clone(), |it| seal::sealing_key_of(it, &sealing_key)),
+            sealing_key: Some(
+                (party.as_ref())
+                    .map_or(sealing_key.clone(), |it| seal::sealing_key_of(it, &sealing_key)),
+            ),
             party,
         };
         files::create(&path, &profile.to_toml()?, Readers::Owner)

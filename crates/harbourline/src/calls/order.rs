@@ -181,11 +181,13 @@ fn advise(mut problem: Problem, key: &TradeKey, deadline: impl Display) -> Probl
     problem
 }
 
-/// The library's parser passes over some other zones, and so would move the time by hours.
+/// The library's parser takes a time without a zone, and some with another zone, for UTC. Either
+/// would move the time by hours.
 fn time_in_utc(text: &str) -> Result<SystemTime, &'static str> {
-    let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00")).unwrap_or(text);
-    let time = humantime::parse_rfc3339_weak(bare).ok().filter(|_| !bare.contains(['+', 'Z']));
-    time.ok_or("give a time in UTC, such as 2027-03-01T16:00:00Z")
+    let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00"));
+    let bare = bare.filter(|it| !it.contains(['+', 'Z']));
+    let time = bare.and_then(|it| humantime::parse_rfc3339_weak(it).ok());
+    time.ok_or("give a time in UTC that ends with Z, such as 2027-03-01T16:00:00Z")
 }
 
 /// As `--settle-by` takes it. No later time can be written so.

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use ledger::{Coordination, Instruction};
 
 use crate::helpers::*;
+use crate::support::{consortium, failure, harbourline, success};
 
 /// A client of the custodian's node, with a token of the test's own making.
 async fn holder_of(test: &TestCluster, claims: Claims) -> Client {
@@ -182,4 +183,39 @@ async fn no_other_token_on_its_connection_keeps_a_revoked_tokens_calls_open() {
     in_time(kept.get_mut().message()).await.unwrap_err();
     let later = test.client("pension-fund").await.offset().await.unwrap();
     while in_time(innocent.get_mut().message()).await.unwrap().unwrap().offset <= later.0 {}
+}
+
+#[tokio::test]
+async fn no_token_is_issued_for_a_party_that_the_node_does_not_host() {
+    let test = TestCluster::init(&consortium(3));
+    let token = |scope: &str| {
+        let mut command = harbourline();
+        command.arg("token").arg(test.cluster().node_file("custodian")).args(scope.split(' '));
+        command
+    };
+    let assert_checked = || {
+        success(&mut token("--read bank-b --act pension-fund"));
+        for scope in ["--read bank-b,pension-fnud", "--act bank-a", "--read all"] {
+            assert_eq!(failure(&mut token(scope)).0, "UNKNOWN_PARTY", "{scope}");
+        }
+    };
+    assert_checked();
+    test.nodes.start_all().await.unwrap();
+
+    // The file is made to look older than one of the parties, as a bundle's can be.
+    let listing = test.dir().join("cluster.toml");
+    let older = std::fs::read_to_string(&listing).unwrap().replace("pension-fund", "bank-b");
+    std::fs::write(&listing, older).unwrap();
+    assert_checked();
+}
+
+#[tokio::test]
+async fn a_profile_needs_a_sealing_key_only_to_seal() {
+    let test = market().await;
+    let file = test.cluster().party_profile("bank-a");
+    let without = std::fs::read_to_string(&file).unwrap().replace("sealing_key", "# sealing_key");
+    std::fs::write(file, without).unwrap();
+    let reader = test.client("bank-a").await;
+    reader.balances(&Holdings::of(&party("bank-a"))).await.unwrap();
+    assert_eq!(failed(settle(&reader, purchase("t1", 1)).await), Code::InvalidProfile);
 }

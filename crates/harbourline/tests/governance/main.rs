@@ -61,6 +61,7 @@ async fn a_newcomer_and_new_names_trade_with_a_client_that_had_cached_the_regist
         ("add-party fund-c --host bank-a", "INVALID_REQUEST"),
         ("add-party fund-e --host mediator", "INVALID_REQUEST"),
         ("add-instrument EUR --kind cash --issuer bank-d", "INVALID_REQUEST"),
+        ("add-instrument eur --kind cash --issuer bank-d", "INVALID_REQUEST"),
         ("add-instrument CHF --kind cash --issuer nobody", "UNKNOWN_PARTY"),
         ("admit bank-a", "BAD_CONFIG"),
         ("admit bank-e --parties fund-d", "BAD_CONFIG"),

@@ -4,12 +4,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use cluster::{Claims, Parties};
-use ledger::Party;
+use client::{Client, Profile};
+use cluster::{Claims, Cluster, NodeFile, Parties, RoleConfig};
+use ledger::{Code, Party};
 use serde_json::json;
 
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::block_on;
+
+const NODE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,13 +53,72 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         Scope { revoke: Some(token), .. } => return revoke(&arguments.file, &token, output),
         Scope { all: true, .. } => (Parties::All, Parties::All),
         Scope { read, act, .. } => {
-            (read.into_iter().chain(act.clone()).collect(), act.into_iter().collect())
+            let named = [read, act.clone()].concat();
+            check_are_hosted(&named, &arguments.file)?;
+            (named.into_iter().collect(), act.into_iter().collect())
         }
     };
     let claims = Claims::new(read, act, Duration::from_secs(u64::from(arguments.hours) * 3600));
     let token = cluster::issue_token(&arguments.file, &claims)?;
     output.print(&token, json!({ "token": token, "claims": claims }))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A token for a misspelt name would be useless today, and good for whoever gets that name later.
+fn check_are_hosted(parties: &[Party], file: &Path) -> Result<(), Failure> {
+    let NodeFile { name, role: RoleConfig::Participant(config), .. } = NodeFile::load(file)? else {
+        return Ok(());
+    };
+    let stranger_to =
+        |hosted: Vec<String>| parties.iter().find(|it| !hosted.contains(&it.to_string()));
+    let by_file = hosted_as_listed(file, &name).map(stranger_to);
+    if by_file == Some(None) {
+        return Ok(());
+    }
+    // The file may be older than a party, so the node has the last word.
+    let by_node =
+        block_on(async { Ok(hosted_as_registered(file, &config).await) })?.map(stranger_to);
+    let unchecked = || parties.iter().find(|it| it.as_str() == "all");
+    let Some(party) = by_node.or(by_file).unwrap_or_else(unchecked) else { return Ok(()) };
+    let advice = match (party.as_str(), by_node) {
+        ("all", _) => "For every party of the node, give --all.",
+        (_, Some(_)) => "Check the name against the registry.",
+        (_, None) => {
+            "Check the name. If the party is newer than cluster.toml, start the node first."
+        }
+    };
+    Err(Failure::new(
+        Code::UnknownParty.as_str(),
+        format!("{name} hosts no party {party}. {advice}"),
+    ))
+}
+
+fn hosted_as_listed(file: &Path, node: &str) -> Option<Vec<String>> {
+    let cluster = Cluster::load(file.canonicalize().ok()?.ancestors().nth(3)?).ok()?;
+    let host = cluster.node(node).ok()?.participant.clone()?;
+    Some(cluster.participants.into_iter().find(|it| it.name == host)?.parties)
+}
+
+/// It trusts the certificate that the node's seed gives, since the usual one may be from any authority.
+async fn hosted_as_registered(file: &Path, config: &participant::Config) -> Option<Vec<String>> {
+    let keys = commit::read_keys(&file.with_file_name("").join(&config.seed)).ok()?;
+    let (server_name, authority) = participant::api_authority(keys.iter().next()?).ok()?;
+    let trusted = tempfile::NamedTempFile::new().ok()?;
+    std::fs::write(&trusted, authority.certificate()).ok()?;
+    let powerless = Claims::new(Parties::NONE, Parties::NONE, 2 * NODE_PATIENCE);
+    let profile = Profile {
+        endpoints: vec![config.api.listen.clone()],
+        authority: trusted.path().into(),
+        participant: None,
+        server_name: Some(server_name),
+        token: cluster::issue_token(file, &powerless).ok()?,
+        sealing_key: None,
+        party: None,
+    };
+    let client = Client::connect(&profile).await.ok()?.with_timeout(NODE_PATIENCE);
+    let registry = client.registry().await.ok()?;
+    let hosted = registry.directory.parties.iter().filter(|(_, host)| **host == config.member);
+    Some(hosted.map(|(party, _)| party.to_string()).collect())
 }
 
 fn revoke(file: &Path, token: &str, output: Output) -> Result<ExitCode, Failure> {
