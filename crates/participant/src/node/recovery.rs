@@ -165,7 +165,7 @@ async fn restore(
             let (keyring, listed) = announced_keys(config, keys, shared).await?;
             let vault = with_keys(vault, &keyring);
             let kept = |name| match fs::read(config.seed.with_file_name(name)) {
-                Ok(bytes) => Ok(String::from_utf8_lossy(&bytes).into_owned()),
+                Ok(bytes) => Ok(input::decode_lossy(&bytes).into_owned()),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
                 Err(error) => Err(Stop::Wait(format!("its file {name} to be readable ({error})"))),
             };
