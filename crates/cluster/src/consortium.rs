@@ -60,7 +60,7 @@ pub struct Consortium {
     /// In place of `objects`. The first has the archive, and they take turns at the participants.
     #[serde(rename = "object_server", default, skip_serializing_if = "Vec::is_empty")]
     pub object_servers: Vec<ServerPlan>,
-    /// Three to five.
+    /// Three to six.
     #[serde(rename = "sequencer")]
     pub sequencers: Vec<ServerPlan>,
     /// Two.

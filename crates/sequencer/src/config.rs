@@ -11,7 +11,7 @@ pub struct Config {
     pub replica: u8,
     /// For members and the other replicas alike.
     pub listen: String,
-    /// Where this node dials each replica. There are three to five.
+    /// Where this node dials each replica. There are three to six.
     pub replicas: Vec<String>,
     /// Its own address, if it has moved since the ledger was founded. It tells the other replicas,
     /// which cannot count on the log for it: one that starts must reach all before it reads any.
@@ -90,7 +90,7 @@ impl Retention {
 
 /// How many replicas a ledger may have.
 pub const REPLICA_COUNTS: RangeInclusive<usize> = 3..=MAX_REPLICAS;
-pub(crate) const MAX_REPLICAS: usize = 5;
+pub(crate) const MAX_REPLICAS: usize = 6;
 
 /// Which replica this is, of how many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +104,7 @@ impl Seat {
         if !REPLICA_COUNTS.contains(&replica_count) || usize::from(replica) >= replica_count {
             let message = format!(
                 "there is no replica {replica} of {replica_count}; \
-                 list three to five replicas, and count them from zero"
+                 list three to six replicas, and count them from zero"
             );
             return Err(NodeError::permanent("BAD_CONFIG", message));
         }
@@ -113,6 +113,11 @@ impl Seat {
 
     pub(crate) fn others(self) -> impl Iterator<Item = u8> {
         (0..self.replica_count).filter(move |replica| *replica != self.replica)
+    }
+
+    /// Whether any two majorities share two replicas, and not just one.
+    pub(crate) fn is_count_even(self) -> bool {
+        self.replica_count.is_multiple_of(2)
     }
 
     /// Whether so many replicas are more than half of all.

@@ -11,6 +11,7 @@ mod checked;
 mod config;
 mod consensus;
 mod entry;
+mod legacy;
 mod lineage;
 mod node;
 mod quotas;

@@ -48,7 +48,9 @@ impl Consortium {
     fn check_counts(&self) -> Result<(), String> {
         let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
         if !sequencer::REPLICA_COUNTS.contains(&sequencers) {
-            return Err(format!("there are {sequencers} sequencers. List from 3 to 5."));
+            return Err(format!(
+                "there are {sequencers} sequencers. List from 3 to 6, and best 4 or 6."
+            ));
         }
         if mediators != 2 {
             return Err(format!("there are {mediators} mediators. List 2."));

@@ -117,7 +117,7 @@ impl Contact {
         1 + self.agreed_at.iter().filter(|at| **at >= Some(since)).count()
     }
 
-    fn hears(&self, now: Duration, peer: u8) -> bool {
+    pub fn hears(&self, now: Duration, peer: u8) -> bool {
         self.has_heard_within(now, peer, LAPSES_AFTER)
     }
 
@@ -132,13 +132,26 @@ impl Consensus {
     }
 
     /// Whether it has an entry with this id, at the end of another log than `digest` stands for.
-    fn has_other_than(&self, id: LogId, digest: Digest) -> bool {
+    pub(super) fn has_other_than(&self, id: LogId, digest: Digest) -> bool {
         self.has(id) && self.digest_at(id.index) != digest
     }
 
     fn has(&self, id: LogId) -> bool {
         self.node.store().term(id.index) == Ok(id.term)
             && self.node.raft.raft_log.match_term(id.index, id.term)
+    }
+
+    /// The entry at `index`, unless the log no longer reaches back to it.
+    pub(super) fn entry_at(&self, index: u64) -> Option<(LogId, Digest)> {
+        let id = LogId { term: self.node.store().term(index).ok()?, index };
+        Some((id, self.digest_of(id)?))
+    }
+
+    /// Whether this log lacks the committed entry at `index`, of which a leader has its acknowledgement.
+    pub(super) fn lacks(&self, index: u64, acknowledged: Option<(LogId, Digest)>) -> bool {
+        let is_news = index > self.node.raft.raft_log.committed;
+        index > self.last_index()
+            || (is_news && acknowledged.is_some() && acknowledged != self.entry_at(index))
     }
 
     /// For an append. The leader may have been deposed since Raft made it.
@@ -389,8 +402,12 @@ impl Consensus {
                     || message.stretch.echo == self.contact.unbroken_since[usize::from(from)]
             }
             // Raft would take the leader's word that it has what a follower has acknowledged.
-            Body::Raft { call: Call::Appended { index }, .. } if self.leading() == Some(term) => {
-                *index <= self.last_index() && self.is_lead_confirmed()
+            Body::Raft { call: Call::Appended { index, digest }, .. }
+                if self.leading() == Some(term) =>
+            {
+                *index <= self.last_index()
+                    && !self.has_other_than(LogId { term, index: *index }, *digest)
+                    && self.is_lead_confirmed()
             }
             _ => true,
         }

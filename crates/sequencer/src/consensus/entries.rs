@@ -54,6 +54,11 @@ impl Entries {
         }
     }
 
+    /// Removes the entries from `index` on, and returns them.
+    pub fn split_off(&mut self, index: u64) -> Vec<Entry> {
+        self.entries.split_off(self.slot(index)).into()
+    }
+
     pub fn forget_through(&mut self, base: Checkpoint) {
         self.entries.drain(..=self.slot(base.id.index));
         (self.base, self.base_stamp) = (base.id, base.stamp);

@@ -321,10 +321,12 @@ impl FailSlowDetector {
     /// trips late, so it is looked at first.
     fn slowness(&mut self, now: Duration, leader: Option<u8>) -> Option<Limp> {
         // The better of the others may be idle, so this is what most of them, and at least two, can do.
+        // Of an even count it takes one more, since a majority without this replica does.
         let of_most_others = |figure: fn(&Report) -> Duration| {
             let mut figures = Vec::from_iter(self.reports(now).map(|(_, it)| figure(it)));
             figures.sort_unstable();
-            Some((figure(&self.last_round), *figures.get((figures.len() / 2).max(1))?))
+            let place = (figures.len() + usize::from(self.seat.is_count_even())) / 2;
+            Some((figure(&self.last_round), *figures.get(place.max(1))?))
         };
         let comparisons = [
             (Cause::Processor, of_most_others(|report| report.stall)),

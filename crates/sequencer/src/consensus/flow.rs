@@ -47,7 +47,7 @@ impl Consensus {
                 let new = self.node.raft.msgs[earlier..].iter_mut();
                 new.filter(|it| it.msg_type == MsgAppend).for_each(|probe| probe.entries.clear());
             }
-            Call::Appended { index } => {
+            Call::Appended { index, .. } => {
                 self.step_unchecked(message);
                 if index > matched {
                     self.progressed[usize::from(from)] = Some(now);

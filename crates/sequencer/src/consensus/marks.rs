@@ -23,11 +23,11 @@ const GOSSIP_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     /// The greatest that is known of each replica, in their order.
-    by_replica: [LogId; MAX_REPLICAS],
+    pub by_replica: [LogId; MAX_REPLICAS],
     /// The term in which the log was last resumed. An operator has given up what earlier marks prove.
-    void_before: u64,
+    pub void_before: u64,
     /// The latest that any replica has found.
-    pub(super) unproven: Option<Unproven>,
+    pub unproven: Option<Unproven>,
 }
 
 impl Marks {

@@ -171,6 +171,8 @@ pub(super) enum Call {
     },
     Appended {
         index: u64,
+        /// A leader that was put back may have made another entry at that index since.
+        digest: Digest,
     },
     Rejected {
         index: u64,
@@ -179,6 +181,8 @@ pub(super) enum Call {
     Snapshot(Box<Base>),
     Heartbeat {
         commit: u64,
+        /// The leader's entry at that index, which the follower has acknowledged.
+        acknowledged: Option<(LogId, Digest)>,
         context: Bytes,
         request: LeaseRequest,
         /// The last commit, whether or not the follower has it.
@@ -242,10 +246,11 @@ impl Call {
             MsgAppendResponse if message.reject => {
                 Self::Rejected { index, hint: LogId { index: message.reject_hint, ..id } }
             }
-            MsgAppendResponse => Self::Appended { index },
+            MsgAppendResponse => Self::Appended { index, digest: Digest::default() },
             MsgSnapshot => Self::Snapshot(Box::new(base())),
             MsgHeartbeat => Self::Heartbeat {
                 commit,
+                acknowledged: None,
                 context: message.context,
                 request: LeaseRequest::default(),
                 committed: LogId::default(),
@@ -295,7 +300,7 @@ impl Call {
                     (*commit, entries.iter().map(to_raft).collect());
                 MsgAppend
             }
-            Self::Appended { index } => {
+            Self::Appended { index, .. } => {
                 message.index = *index;
                 MsgAppendResponse
             }
@@ -310,8 +315,9 @@ impl Call {
                 metadata.set_conf_state(voters.clone());
                 MsgSnapshot
             }
-            Self::Heartbeat { commit, context, .. } => {
-                (message.commit, message.context) = (*commit, context.clone());
+            Self::Heartbeat { acknowledged, context, .. } => {
+                let commit = acknowledged.map_or(0, |(id, _)| id.index);
+                (message.commit, message.context) = (commit, context.clone());
                 MsgHeartbeat
             }
             Self::HeartbeatHeard { context, .. } => {

@@ -206,8 +206,11 @@ impl Survey {
     /// or is in doubt and could find no majority without overwriting a log that ends later.
     pub fn loss_among_old_disks(&self, committed: LogId) -> Option<Loss> {
         let floor = self.0.iter().max_by_key(|it| it.synced)?;
-        let willing =
-            self.0.iter().filter(|it| !it.is_retired && it.end.offset <= floor.end.offset);
+        // With an even count, the prefix rule settles which of two branches of one epoch goes on.
+        let is_branch =
+            |it: &Report| self.0.len().is_multiple_of(2) && it.end.epoch == floor.end.epoch;
+        let is_willing = |it: &Report| it.end.offset <= floor.end.offset || is_branch(it);
+        let willing = self.0.iter().filter(|it| !it.is_retired && is_willing(it));
         let is_outvoted = self.is_doubtful() && 2 * willing.count() <= self.0.len();
         let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
         (floor.stamped < committed || is_outvoted).then_some(loss)

@@ -22,10 +22,10 @@ fn question(nonce: u64) -> Body {
     }
 }
 
-/// Replica 0 of three, with the other two played by the test.
+/// Replica 0, with the others played by the test.
 struct Subject {
     consensus: Consensus,
-    passes: [u64; 3],
+    passes: [u64; 4],
     nonce: u64,
     /// The last entry that it has handed over as committed.
     committed: LogId,
@@ -34,7 +34,11 @@ struct Subject {
 
 impl Subject {
     fn started() -> Self {
-        let (seat, mut base) = (Seat { replica: 0, replica_count: 3 }, Base::default());
+        Self::started_among(3)
+    }
+
+    fn started_among(replica_count: u8) -> Self {
+        let (seat, mut base) = (Seat { replica: 0, replica_count }, Base::default());
         base.checkpoint.id = LAST;
         let recovered = Recovered {
             seat,
@@ -48,7 +52,7 @@ impl Subject {
             retirement: Retirement::default(),
         };
         let consensus = Consensus::new(recovered, 0);
-        Self { consensus, passes: [0; 3], nonce: 0, committed: LAST, is_disk_stuck: false }
+        Self { consensus, passes: [0; 4], nonce: 0, committed: LAST, is_disk_stuck: false }
     }
 
     fn rejoined(term: u64) -> Self {
@@ -101,8 +105,8 @@ impl Subject {
         self.settle();
         let (nonce, report) = (self.nonce, Report { term, synced, ..Report::default() });
         let mut report = Box::new(report);
-        report.runs[1..3].copy_from_slice(&[Some(1), Some(2)]);
-        for peer in 1..3 {
+        report.runs[1..4].copy_from_slice(&[Some(1), Some(2), Some(3)]);
+        for peer in self.consensus.seat.others() {
             self.hear(peer, 0, Body::Answer { nonce, report: report.clone() });
         }
     }
@@ -258,7 +262,8 @@ fn a_snapshot_takes_the_place_of_another_entry_with_its_id() {
     let (mut subject, stamp) = holds_an_entry_that_was_made_twice(20, 10);
     let base = Base { checkpoint: Checkpoint { id: NEXT, stamp }, ..Base::default() };
     let (context, request) = Default::default();
-    let heartbeat = Call::Heartbeat { commit: 0, context, request, committed: NEXT };
+    let heartbeat =
+        Call::Heartbeat { commit: 0, acknowledged: None, context, request, committed: NEXT };
     for call in [heartbeat, Call::Snapshot(base.into())] {
         subject.hear(2, subject.passes[2], Body::Raft { term: 3, call });
     }
@@ -272,4 +277,26 @@ fn a_follower_whose_last_entry_a_witness_refutes_neither_ends_nor_campaigns() {
     assert!(subject.consensus.may_campaign());
     subject.consensus.hold_against(stamp.position);
     assert!(subject.consensus.check_may_run().is_ok() && !subject.consensus.may_campaign());
+}
+
+#[test]
+fn one_of_four_does_not_vote_twice_in_a_term_even_for_the_same_candidate() {
+    let mut subject = Subject::started_among(4);
+    (0..2).for_each(|_| subject.answer_round(1, LAST));
+    assert!(subject.votes_for(subject.passes[1], 2, LAST));
+    assert!(!subject.votes_for(subject.passes[1], 2, LAST));
+    assert!(subject.votes_for(subject.passes[1], 3, LAST));
+}
+
+/// It has been put back to before it took the later leader's entry at that index.
+#[test]
+fn a_heartbeat_commits_no_other_entry_than_the_one_that_was_acknowledged() {
+    let (mut subject, _) = holds_an_entry_that_was_made_twice(20, 10);
+    let acknowledged = Some((LogId { term: 3, ..NEXT }, subject.consensus.digest_at(LAST.index)));
+    let (context, request) = Default::default();
+    let call =
+        Call::Heartbeat { commit: NEXT.index, acknowledged, context, request, committed: LAST };
+    subject.hear(2, subject.passes[2], Body::Raft { term: 3, call });
+    assert_eq!(subject.committed_once_synced(), LAST);
+    assert!(subject.consensus.unanswered().is_some(), "it goes through the restart rule");
 }

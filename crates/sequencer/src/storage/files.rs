@@ -3,16 +3,16 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shell::NodeError;
-use shell::version::{Mismatch, Version};
+use shell::version::{Frozen, Mismatch, Version};
 
 use super::Disk;
 use super::log::unusable;
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId, LostChanges};
+use crate::legacy::v4;
 use crate::quotas::Quotas;
 use crate::{Seat, checked};
 
@@ -158,13 +158,13 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let disk = &mut Reading { disk, unreadable: Vec::new() };
     let term = read_value(disk, TERM, checked::take_value)?;
     let mut base = read_value(disk, BASE, take_base)?;
-    base.spare = read_values(disk, SPARE)?;
+    base.spare = read_values(disk, SPARE, checked::take_value)?;
     let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
     let starts = [first?, second?];
     let retirement = read_value(disk, RETIRED, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
     let lost_changes = read_value(disk, REPLAY, checked::take_value)?;
-    let intact_through = read_values(disk, INTACT)?.pop();
+    let intact_through = read_values(disk, INTACT, take_mark)?.pop();
     let names = disk.disk.list().map_err(unusable)?;
     for name in names.iter().filter(|name| is_free(name)) {
         let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
@@ -208,6 +208,15 @@ fn take_base(bytes: &mut Bytes, what: &'static str) -> Result<Option<Base>, Mism
     Ok(changes.collect::<Result<Option<_>, _>>()?.map(|registry| Base { registry, ..base }))
 }
 
+pub fn put_mark(buffer: &mut Vec<u8>, version: Version, mark: &(u64, Marks)) {
+    checked::put_marked(buffer, version, &v4::Intact::encode(version, mark));
+}
+
+fn take_mark(bytes: &mut Bytes, what: &'static str) -> Result<Option<(u64, Marks)>, Mismatch> {
+    let marked = checked::take_marked(bytes, what)?;
+    Ok(marked.and_then(|(version, value)| v4::Intact::decode(version, &value)))
+}
+
 fn read_value<T: Default>(
     disk: &mut Reading<impl Disk>,
     name: &str,
@@ -221,12 +230,13 @@ fn read_value<T: Default>(
 }
 
 /// Up to the first that is torn or damaged.
-fn read_values<T: DeserializeOwned>(
+fn read_values<T>(
     disk: &mut Reading<impl Disk>,
     name: &str,
+    take: impl Fn(&mut Bytes, &'static str) -> Result<Option<T>, Mismatch>,
 ) -> Result<Vec<T>, NodeError> {
     let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
-    let values = std::iter::from_fn(|| checked::take_value(&mut bytes, WHAT).transpose());
+    let values = std::iter::from_fn(|| take(&mut bytes, WHAT).transpose());
     Ok(values.collect::<Result<_, _>>()?)
 }
 

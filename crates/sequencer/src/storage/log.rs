@@ -451,7 +451,7 @@ impl<D: Disk> Log<D> {
         match std::mem::take(&mut self.marks_left).checked_sub(1) {
             Some(left) => {
                 let mut buffer = Vec::new();
-                checked::put_value(&mut buffer, self.protocol.version(), &mark);
+                files::put_mark(&mut buffer, self.protocol.version(), &mark);
                 self.disk.append(INTACT, &buffer)?;
                 if left.is_multiple_of(MARKS_PER_SYNC) {
                     self.disk.sync(INTACT)?;
@@ -459,7 +459,7 @@ impl<D: Disk> Log<D> {
                 self.marks_left = left;
             }
             None => {
-                self.replace(INTACT, |buffer, version| checked::put_value(buffer, version, &mark))?;
+                self.replace(INTACT, |buffer, version| files::put_mark(buffer, version, &mark))?;
                 self.marks_left = MAX_MARKS;
             }
         }

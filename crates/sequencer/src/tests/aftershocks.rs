@@ -16,7 +16,7 @@ use stream::{
 use super::disk::FakeDisk;
 use super::old_disks::{admit, copy_disks};
 use super::world::World;
-use super::{SMALL, submission, sweep};
+use super::{SMALL, replica_count, submission, sweep};
 use crate::Retention;
 use crate::lineage::{self, Placement};
 
@@ -75,7 +75,7 @@ struct Storm {
 
 impl Storm {
     fn new(seed: u64) -> Self {
-        let count = [3, 3, 5][seed as usize % 3];
+        let count = replica_count(&[3, 3, 5], seed);
         let retention = [SMALL, Retention { segment_ms: 2000, ..Retention::default() }];
         let mut world = World::new(count, retention[seed as usize / 3 % 2], seed);
         world.max_delay_ms = [1, 10][world.rng.random_range(0..2)];

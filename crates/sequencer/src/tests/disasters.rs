@@ -6,18 +6,13 @@ use stream::{Class, Delivery, MemberId};
 
 use super::disk::FakeDisk;
 use super::world::World;
-use super::{SMALL, submission};
+use super::{SMALL, replica_count, submission, sweep};
 use crate::Retention;
 
 /// `DISASTERS=3000` makes it a sweep, which begins at `FIRST_DISASTER`.
 #[test]
 fn a_disaster_loses_just_what_follows_the_offset_that_an_operator_is_told() {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let first = setting("FIRST_DISASTER", 0);
-    for seed in first..first + setting("DISASTERS", 100) {
-        println!("seed {seed}");
-        disaster(seed);
-    }
+    sweep("DISASTER", 100, disaster);
 }
 
 /// Returns a copy of each disk from some moment of it.
@@ -48,7 +43,7 @@ fn trade_through_failovers(world: &mut World, members: [usize; 2]) -> Vec<FakeDi
 }
 
 fn disaster(seed: u64) {
-    let count = [3, 3, 5][seed as usize % 3];
+    let count = replica_count(&[3, 3, 5], seed);
     let retention = [SMALL, Retention::default()][seed as usize / 3 % 2];
     let mut world = World::new(count, retention, seed);
     world.max_delay_ms = [1, 10][world.rng.random_range(0..2)];

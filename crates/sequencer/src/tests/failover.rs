@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::limping::{round_trip, running};
 use super::world::World;
-use crate::Retention;
+use crate::{REPLICA_COUNTS, Retention};
 
 /// When the lead moves while `each_ms` does what it likes to the machines.
 fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u64)) -> Vec<u64> {
@@ -26,7 +26,7 @@ fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u6
 
 #[test]
 fn a_member_commits_again_within_a_quarter_of_a_second_of_the_leader_freezing() {
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         let mut world = running(count);
         world.machines.iter_mut().for_each(|machine| machine.sync_ms = 3);
         let mut waits = Vec::new();
@@ -73,7 +73,7 @@ fn starve(mut world: World, span_ms: u64) -> bool {
 
 #[test]
 fn machines_that_all_stall_at_random_keep_their_leader() {
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         starve(running(count), 123_000);
         let onsets = (0..30).filter(|seed| {
             let mut world = running(count);

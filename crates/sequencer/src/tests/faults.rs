@@ -8,7 +8,8 @@ use stream::{Class, ONCE_WINDOW, OnceTag, Submission};
 
 use super::disk::FakeDisk;
 use super::world::World;
-use super::{SMALL, submission};
+use super::{FIRST_EVEN_SEED, SMALL, replica_count, submission, with_even_counts};
+use crate::REPLICA_COUNTS;
 
 /// A world in which member 2 has said "ready", with that member and the leader.
 fn running(replica_count: usize) -> (World, usize, usize) {
@@ -40,7 +41,7 @@ fn every_member_is_served_within_a_second_of_any_replica_failing() {
         World::lose_power,
     ];
     for (count, (kind, fault)) in
-        [3, 5].into_iter().flat_map(|n| faults.iter().enumerate().map(move |f| (n, f)))
+        REPLICA_COUNTS.flat_map(|n| faults.iter().enumerate().map(move |f| (n, f)))
     {
         for victim in 0..count {
             let (mut world, ..) = running(count);
@@ -129,10 +130,10 @@ fn empty_disks_never_found_a_log() {
 
 #[test]
 fn a_replica_that_forgot_a_commit_does_not_help_elect_a_leader_without_it() {
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         let (mut world, member, leader) = running(count);
         let others: Vec<_> = (0..count).filter(|replica| *replica != leader).collect();
-        let (stale, fresh) = others.split_at(count / 2);
+        let (stale, fresh) = others.split_at((count - 1) / 2);
         let (forgetful, old_disk) = (fresh[0], world.machines[fresh[0]].disk.copy());
         stale.iter().for_each(|replica| world.machines[*replica].is_cut_off = true);
         world.say(member, "committed");
@@ -295,21 +296,23 @@ fn storm_with(
 
 #[test]
 fn every_reader_gets_one_log_with_all_that_was_taken_through_storms_of_faults() {
-    for seed in 0..40 {
+    for seed in with_even_counts(0..40) {
         println!("seed {seed}");
-        storm([3, 5][seed as usize % 2], seed);
+        storm(replica_count(&[3, 5], seed), seed);
     }
 }
 
 #[test]
 fn nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated() {
-    for seed in 0..20 {
+    for seed in with_even_counts(0..20) {
         println!("seed {seed}");
-        storm_with(5, seed, |world, step| {
-            let (victim, at) = ((seed as usize + step / 150) % 5, world.rng.random_range(0..5));
+        let count = replica_count(if seed < FIRST_EVEN_SEED { &[5] } else { &[3, 5] }, seed);
+        storm_with(count, seed, |world, step| {
+            let (victim, at) =
+                ((seed as usize + step / 150) % count, world.rng.random_range(0..count));
             match step % 150 {
                 10 => world.set_retired(at, victim, true),
-                100.. => (0..5).for_each(|replica| world.set_retired(at, replica, false)),
+                100.. => (0..count).for_each(|replica| world.set_retired(at, replica, false)),
                 _ => {}
             }
         });

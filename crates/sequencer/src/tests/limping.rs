@@ -8,7 +8,7 @@ use stream::Class;
 
 use super::world::{Machine, World};
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::{REPLICA_COUNTS, Retention};
 
 /// What a limp does to a machine in a given millisecond, and the word for it in the alarm.
 type Limp = (fn(&mut Machine, u64), &'static str);
@@ -54,7 +54,7 @@ pub fn round_trip(world: &mut World) -> Duration {
 
 #[test]
 fn a_replica_that_limps_says_in_what_and_soon_has_neither_the_lead_nor_readers() {
-    for (count, (limp, cause)) in [3, 5].into_iter().flat_map(|it| LIMPS.map(|limp| (it, limp))) {
+    for (count, (limp, cause)) in REPLICA_COUNTS.flat_map(|it| LIMPS.map(|limp| (it, limp))) {
         for victim in 0..count {
             let mut world = running(count);
             let old = world.leader();
@@ -109,7 +109,7 @@ fn readers_stay_away_from_a_replica_that_limps_or_is_frozen_and_return_once_it_h
 
 #[test]
 fn when_all_are_slow_nothing_moves() {
-    for (count, (limp, cause)) in [3, 5].into_iter().flat_map(|it| LIMPS.map(|limp| (it, limp))) {
+    for (count, (limp, cause)) in REPLICA_COUNTS.flat_map(|it| LIMPS.map(|limp| (it, limp))) {
         let mut world = running(count);
         let (leader, everybody) = (world.leader(), Vec::from_iter(0..count));
         world.max_delay_ms = 10;
@@ -267,7 +267,7 @@ fn a_replica_that_limps_still_serves_and_leads_when_it_is_needed() {
 
 #[test]
 fn a_leader_that_is_stopped_or_killed_is_replaced_without_a_timeout() {
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         let mut world = running(count);
         for is_planned in [true, false].repeat(count) {
             let (old, began) = (world.leader(), world.now);

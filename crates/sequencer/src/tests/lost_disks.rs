@@ -8,7 +8,7 @@ use stream::{Class, Position, Start, StreamError, Timestamp};
 use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, submission};
-use crate::{Disk, Log, Retention, Seat};
+use crate::{Disk, Log, REPLICA_COUNTS, Retention, Seat};
 
 pub fn running(count: usize, retention: Retention) -> (World, usize) {
     let mut world = World::new(count, retention, 0);
@@ -46,9 +46,7 @@ pub fn stays_halted(world: &mut World) {
 
 #[test]
 fn a_majority_of_empty_or_damaged_disks_halts_the_log_until_one_is_put_back() {
-    for (count, harm) in
-        [3, 5].into_iter().flat_map(|it| [wipe, cut_in_half].map(|harm| (it, harm)))
-    {
+    for (count, harm) in REPLICA_COUNTS.flat_map(|it| [wipe, cut_in_half].map(|harm| (it, harm))) {
         let (mut world, member) = running(count, Retention::default());
         (0..count).for_each(|replica| world.lose_power(replica));
         let whole = world.machines[0].disk.copy();
@@ -322,7 +320,8 @@ fn just_resumed(count: usize, harm: fn(&mut FakeDisk, FakeDisk)) -> World {
 #[test]
 fn a_resumption_outlasts_any_delay_or_loss_of_power_before_most_disks_are_refilled() {
     let harms: [fn(&mut FakeDisk, FakeDisk); 2] = [|disk, _| wipe(disk), |disk, old| *disk = old];
-    for (count, harm) in [(3, harms[0]), (3, harms[1]), (5, harms[0])] {
+    for (count, harm) in [(3, harms[0]), (3, harms[1]), (4, harms[1]), (5, harms[0]), (6, harms[0])]
+    {
         for delay_ms in (0..330).step_by(30) {
             let mut world = just_resumed(count, harm);
             world.run_ms(delay_ms);

@@ -42,7 +42,7 @@ pub fn halts_before_anything_new(world: &mut World, latecomer: usize) {
 
 #[test]
 fn a_survivor_that_is_behind_remembers_that_the_old_disks_had_gone_further() {
-    for (count, survivor_restarts) in [(3, false), (3, true), (5, true)] {
+    for (count, survivor_restarts) in [(3, false), (3, true), (4, true), (5, true), (6, true)] {
         let (mut world, member) = running(count, Retention::default());
         let (copies, survivors) = (copy_disks(&world), count / 2 + 1..count);
         world.store_is_away = true;

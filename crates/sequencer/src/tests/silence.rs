@@ -6,7 +6,7 @@ use stream::{Class, Shut, Work};
 
 use super::world::World;
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::{REPLICA_COUNTS, Retention};
 
 const WATCHER: usize = 0;
 const PROMISED: Duration = Duration::from_millis(500);
@@ -98,7 +98,7 @@ fn no_failure_of_a_sequencer_makes_a_member_silent_or_hides_one_for_long() {
         |world, replica| world.machines[replica].is_cut_off = true,
         World::lose_power,
     ];
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         for (fault, victim) in faults.iter().flat_map(|it| (0..count).map(move |n| (it, n))) {
             let mut world = idle(count, 1);
             fault(&mut world, victim);

@@ -7,27 +7,52 @@ use stream::{Class, MemberId, Policy};
 use super::disk::FakeDisk;
 use super::old_disks::admit;
 use super::world::World;
-use super::{SMALL, submission, sweep};
+use super::{FIRST_EVEN_SEED, SMALL, replica_count, submission, sweep};
 use crate::Retention;
 
 /// `SNAPSHOTS=3000` makes it a sweep, which begins at `FIRST_SNAPSHOT`.
 #[test]
 fn no_commit_is_lost_whenever_a_machine_runs_on_from_a_snapshot() {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let first = setting("FIRST_SNAPSHOT", 0);
-    let failed =
-        (first..first + setting("SNAPSHOTS", 30)).chain([330, 412, 1139, 21286]).filter(|seed| {
-            println!("seed {seed}");
-            std::panic::catch_unwind(|| put_back(*seed, false)).is_err()
-        });
-    assert_eq!(Vec::from_iter(failed), [0; 0]);
+    sweep("SNAPSHOT", 30, |seed| put_back(seed, Sign::Silence));
+    [330, 412, 1139, 21286].into_iter().for_each(|seed| put_back(seed, Sign::Silence));
 }
 
 /// Bugs 134 and 135. Pauses are suspensions, the machine may be put back at once, and the store may come back
 /// with a note from just before. But the machine's clocks or its hypervisor show what has happened.
 #[test]
 fn no_commit_is_lost_whenever_a_snapshot_shows_in_the_clocks_or_the_generation() {
-    sweep("TELLTALE", 30, |seed| put_back(seed, true));
+    sweep("TELLTALE", 30, |seed| put_back(seed, Sign::Telltale));
+}
+
+#[test]
+fn an_even_count_loses_no_commit_though_nothing_shows_the_snapshot() {
+    sweep("UNSEEN", 24, |seed| put_back(FIRST_EVEN_SEED + seed, Sign::None));
+}
+
+/// What shows that the machine has been put back.
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    /// The others have not heard it for longer than a failover takes.
+    Silence,
+    /// Its clocks or its hypervisor say so.
+    Telltale,
+    /// It is put back at once, and often by only a moment.
+    None,
+}
+
+/// The victim reaches only some of its peers, while entries come thick and fast.
+fn trade_in_a_burst(world: &mut World, member: usize, victim: usize) {
+    world.cuts.clear();
+    for peer in 0..world.machines.len() {
+        if world.rng.random_bool(0.4) {
+            world.cuts.extend([(victim, peer), (peer, victim)]);
+        }
+    }
+    for _ in 0..world.rng.random_range(1..25) {
+        let text = format!("{:?}", world.now);
+        let _ = world.members[member].outbox.send(submission(Class::Starts, text, &[2, 3]));
+        world.run_ms(3);
+    }
 }
 
 fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_restart: bool) {
@@ -79,8 +104,9 @@ fn put_back_with_a_sign(world: &mut World, victim: usize, earlier: &mut World) {
     world.store_is_away = false;
 }
 
-fn put_back(seed: u64, is_telltale: bool) {
-    let count = [3, 3, 3, 5][seed as usize % 4];
+fn put_back(seed: u64, sign: Sign) {
+    let is_telltale = sign == Sign::Telltale;
+    let count = replica_count(&[3, 3, 3, 5], seed);
     let [(mut world, member), (mut earlier, _)] = [(); 2].map(|()| {
         let mut world =
             World::new(count, [SMALL, Retention::default()][seed as usize / 4 % 2], seed);
@@ -92,20 +118,28 @@ fn put_back(seed: u64, is_telltale: bool) {
         trade_amid_faults(&mut world, member, 30, true);
         (world, member)
     });
-    let (taken_at, victim) = (world.now, world.rng.random_range(0..count));
-    world.store_is_away = is_telltale;
-    trade_amid_faults(&mut world, member, if is_telltale { 15 } else { 30 }, true);
+    let (taken_at, any) = (world.now, world.rng.random_range(0..count));
+    let is_brief = sign == Sign::None && world.rng.random_bool(0.7);
+    let victim = (0..count).find(|it| is_brief && world.health(*it).leader).unwrap_or(any);
+    world.store_is_away = sign != Sign::Silence;
+    if is_brief {
+        trade_in_a_burst(&mut world, member, victim);
+    } else {
+        trade_amid_faults(&mut world, member, if is_telltale { 15 } else { 30 }, true);
+    }
 
     // It takes a moment to put a machine back.
     world.lose_power(victim);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
     let committed = world.members[member].read.clone();
-    let away = Vec::from_iter((0..count).filter(|it| *it != victim && world.rng.random_bool(0.5)));
+    let away = Vec::from_iter(
+        (0..count).filter(|it| *it != victim && !is_brief && world.rng.random_bool(0.5)),
+    );
     away.iter().for_each(|replica| world.machines[*replica].is_cut_off = true);
     if is_telltale {
         put_back_with_a_sign(&mut world, victim, &mut earlier);
     } else {
-        world.run_ms(800);
+        world.run_ms(if sign == Sign::Silence { 800 } else { 0 });
         world.revert(victim, &mut earlier);
         if world.rng.random_bool(0.7) {
             world.machines[victim].stood_still_for = world.now - taken_at;
@@ -118,6 +152,9 @@ fn put_back(seed: u64, is_telltale: bool) {
     world.cuts.clear();
     let latecomer = world.join_from_the_beginning(4, victim);
     world.members[latecomer].id = MemberId(3);
+    if is_brief {
+        trade_in_a_burst(&mut world, latecomer, victim);
+    }
     trade_amid_faults(&mut world, latecomer, 40, true);
 
     (world.store_is_away, world.cuts) = Default::default();
@@ -139,12 +176,15 @@ fn put_back(seed: u64, is_telltale: bool) {
         (0..count).all(|replica| world.health(replica).ready)
     });
     // Or one reader may be further beyond the "end" than another.
-    world
-        .until("nothing waits", |world| !is_telltale || world.members[latecomer].outbox.is_empty());
+    world.until("nothing waits", |world| {
+        sign == Sign::Silence || world.members[latecomer].outbox.is_empty()
+    });
     world.whole_log();
     let kept = &world.members.last().unwrap().read;
     for delivery in committed.iter().chain(&world.members[latecomer].read) {
-        let is_kept = kept.iter().any(|it| it.timestamp == delivery.timestamp);
+        let is_kept = kept
+            .iter()
+            .any(|it| (it.timestamp, &it.common) == (delivery.timestamp, &delivery.common));
         assert!(is_kept || delivery.sender == MemberId::SEQUENCER, "lost: {}", delivery.timestamp);
     }
 }

@@ -9,8 +9,9 @@ use stream::{Class, Policy, Timestamp};
 
 use super::old_disks::admit;
 use super::world::World;
-use super::{SMALL, submission, sweep};
+use super::{SMALL, replica_count, submission, sweep};
 use crate::Retention;
+use crate::config::MAX_REPLICAS;
 
 /// `SURVIVALS=3000` makes it a sweep, which begins at `FIRST_SURVIVAL`.
 #[test]
@@ -20,7 +21,7 @@ fn a_majority_goes_on_whenever_the_others_die() {
 
 /// By replica: for how long it has been frozen, and when a pause of a second or more last ended.
 #[derive(Default)]
-struct Pauses([(u64, Timestamp); 5]);
+struct Pauses([(u64, Timestamp); MAX_REPLICAS]);
 
 impl Pauses {
     fn run_ms(&mut self, world: &mut World, span_ms: u64) {
@@ -44,13 +45,14 @@ impl Pauses {
 }
 
 fn survive(seed: u64) {
-    let count = [3, 3, 5][seed as usize % 3];
+    let count = replica_count(&[3, 3, 5], seed);
     let mut world = World::new(count, [SMALL, Retention::default()][seed as usize / 3 % 2], seed);
     world.max_delay_ms = [1, 10, 40][world.rng.random_range(0..3)];
     let member = world.join_from_the_beginning(2, 0);
     admit(&mut world, member, Policy::default());
     let steps = world.rng.random_range(50..250);
-    let deaths = Vec::from_iter((0..count / 2).map(|_| steps - world.rng.random_range(1..40)));
+    let deaths =
+        Vec::from_iter((0..(count - 1) / 2).map(|_| steps - world.rng.random_range(1..40)));
     let (mut dead, mut pauses) = (Vec::new(), Pauses::default());
     for step in 0..steps {
         let span_ms = world.rng.random_range(1..200);

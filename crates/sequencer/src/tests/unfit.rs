@@ -11,8 +11,8 @@ use super::disk::FakeDisk;
 use super::limping::running;
 use super::world::World;
 use super::{SMALL, submission};
-use crate::Disk;
 use crate::Retention;
+use crate::{Disk, REPLICA_COUNTS};
 
 /// Every replica that leads at some time in the next so many seconds.
 fn leaders_during(
@@ -77,7 +77,7 @@ fn a_reader_leaves_a_replica_whose_object_store_hangs() {
 
 #[test]
 fn a_leader_whose_large_messages_are_lost_steps_down() {
-    for count in [3, 5] {
+    for count in REPLICA_COUNTS {
         let mut world = running(count);
         let old = world.leader();
         world.machines[old].max_message_bytes = Some(1400);

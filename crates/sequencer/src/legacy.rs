@@ -1,0 +1,3 @@
+//! What earlier formats wrote otherwise.
+
+pub mod v4;

@@ -1,0 +1,203 @@
+//! One machine runs on from a snapshot, and neither its clocks nor its hypervisor show that. No witness can be reached.
+
+use std::time::Duration;
+
+use stream::{Class, Policy};
+
+use super::lost_disks::running;
+use super::old_disks::admit;
+use super::reverted::{Store, Wakes};
+use super::submission;
+use super::world::World;
+use crate::Retention;
+
+/// Returns a running world, its copy to put machines back to, and its member.
+fn with_snapshots(count: usize) -> (World, World, usize) {
+    let [(world, member), (earlier, _)] = [(); 2].map(|()| {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        (world, member)
+    });
+    (world, earlier, member)
+}
+
+/// The largest minority misses "paid". One follower then forgets it, and as many of the others go down as can be
+/// spared. Returns whether the log has it once it goes on, for which those come back if they must.
+fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool {
+    let (mut world, mut earlier, member) = with_snapshots(count);
+    let (leader, taken_at, minority) = (world.leader(), world.now, (count - 1) / 2);
+    let seats = Vec::from_iter((0..count).map(|turn| (leader + turn) % count));
+    let (dead, victim, behind) = (&seats[..minority], seats[minority], &seats[count - minority..]);
+    for &replica in behind {
+        (world.machines[replica].is_frozen, world.machines[replica].is_cut_off) = (true, true);
+    }
+    world.store_is_away = store == Store::MissesTheCommit;
+    world.say(member, "paid");
+    world.run_ms(span_ms);
+    if wakes == Wakes::WithClocksBehind {
+        world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
+    }
+    world.members.iter_mut().for_each(|member| member.is_frozen = true);
+    world.store_is_away = store == Store::GoesAway;
+    dead.iter().for_each(|it| world.lose_power(*it));
+    world.revert(victim, &mut earlier);
+    for &replica in behind.iter().chain([&victim]) {
+        wakes.after(&mut world.machines[replica], world.now - taken_at);
+        (world.machines[replica].is_frozen, world.machines[replica].is_cut_off) = (false, false);
+    }
+    dead.iter().for_each(|it| world.close_connections_of(*it));
+    let latecomer = world.join_from_the_beginning(3, victim);
+    world.send(latecomer, submission(Class::Starts, "later", &[2, 3]));
+    world.run_ms(5000);
+    if !world.members[latecomer].has_read("later") {
+        dead.iter().for_each(|it| world.start(*it));
+        world.store_is_away = false;
+        world.until("the log goes on", |world| world.members[latecomer].has_read("later"));
+    }
+    world.members[latecomer].has_read("paid")
+}
+
+/// Every input of the replicas that are left is that of a failover on a busy machine.
+fn survives_a_short_stall(count: usize) -> bool {
+    is_paid_kept(count, 800, Wakes::AsFromAPause, Store::MissesTheCommit)
+}
+
+/// Every input of the replicas that are left is that of an ordinary failover.
+fn survives_clocks_that_go_back(count: usize) -> bool {
+    is_paid_kept(count, 5000, Wakes::WithClocksBehind, Store::GoesAway)
+}
+
+#[test]
+fn a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_missed() {
+    assert_eq!([4, 6].map(survives_a_short_stall), [true; 2]);
+}
+
+#[test]
+fn a_snapshot_that_no_clock_shows_loses_no_commit() {
+    assert_eq!([4, 6].map(survives_clocks_that_go_back), [true; 2]);
+}
+
+/// This is the limit that `status` tells such a ledger of. They could wait only if every failover waited too.
+#[test]
+fn three_or_five_replicas_cannot_tell_an_unseen_snapshot_from_a_failover() {
+    assert_eq!([3, 5].map(survives_a_short_stall), [false; 2]);
+    assert_eq!([3, 5].map(survives_clocks_that_go_back), [false; 2]);
+}
+
+/// A leader that has been put back, and so has made two branches of its term. "paid" is committed on one of them.
+struct Branches {
+    world: World,
+    leader: usize,
+    /// These followers have "paid", and make a bare majority with the leader.
+    holders: Vec<usize>,
+    /// These have the other branch.
+    rivals: Vec<usize>,
+}
+
+impl Branches {
+    fn make(count: usize, is_paid_first: bool, is_paid_longer: bool) -> Self {
+        let (mut world, mut earlier, member) = with_snapshots(count);
+        let leader = world.leader();
+        let mut holders = Vec::from_iter((1..count).map(|turn| (leader + turn) % count));
+        let rivals = holders.split_off(count / 2);
+        (world.members[member].is_frozen, world.store_is_away) = (true, true);
+        for is_paid in [is_paid_first, !is_paid_first] {
+            let others = if is_paid { &rivals } else { &holders };
+            world.cuts = others.iter().flat_map(|it| [(leader, *it), (*it, leader)]).collect();
+            let sender = world.join_from_the_beginning(2, leader);
+            if is_paid {
+                world.say(sender, "paid");
+            }
+            for _ in 0..if is_paid == is_paid_longer { 20 } else { 2 * u32::from(!is_paid) } {
+                world.send(sender, submission(Class::Starts, "filler", &[3]));
+                world.run_ms(3);
+            }
+            world.members[sender].is_frozen = true;
+            if is_paid == is_paid_first {
+                world.revert(leader, &mut earlier);
+            }
+        }
+        Self { world, leader, holders, rivals }
+    }
+
+    /// For this long only a rival can win an election.
+    fn let_rivals_campaign(&mut self, span_ms: u64) {
+        let (holders, before) = (&self.holders, self.world.cuts.clone());
+        self.world.cuts.extend(holders.iter().flat_map(|a| holders.iter().map(|b| (*a, *b))));
+        self.world.run_ms(span_ms);
+        self.world.cuts = before;
+    }
+
+    fn goes_on_with_the_commit(mut self) {
+        let reader = self.world.join_from_the_beginning(2, self.rivals[0]);
+        let began = self.world.now;
+        self.world.say(reader, "end");
+        assert!(self.world.members[reader].has_read("paid"));
+        assert!(self.world.now - began < Duration::from_secs(5), "{:?}", self.world.now - began);
+    }
+}
+
+fn all_branches() -> impl Iterator<Item = Branches> {
+    let shapes = [(true, true), (true, false), (false, true), (false, false)];
+    let cases = [4, 6].into_iter().flat_map(move |count| shapes.map(|shape| (count, shape)));
+    cases.inspect(|case| println!("{case:?}")).map(|(count, (a, b))| Branches::make(count, a, b))
+}
+
+#[test]
+fn the_committed_branch_of_a_term_goes_on_without_the_leader_whichever_is_longer() {
+    for mut branches in all_branches() {
+        branches.world.lose_power(branches.leader);
+        branches.let_rivals_campaign(500);
+        branches.goes_on_with_the_commit();
+    }
+}
+
+#[test]
+fn a_majority_elects_no_branch_while_an_absent_replica_may_have_committed_the_other() {
+    for count in [4, 6] {
+        let mut branches = Branches::make(count, true, false);
+        let Branches { world, leader, holders, .. } = &mut branches;
+        holders[1..].iter().for_each(|it| world.machines[*it].is_cut_off = true);
+        world.run_ms(5000);
+        assert!((0..count).all(|replica| !world.health(replica).leader));
+        holders.iter().for_each(|it| world.machines[*it].is_cut_off = false);
+        world.lose_power(*leader);
+        branches.goes_on_with_the_commit();
+    }
+}
+
+/// The restart rule's floor is the longest log, which here is not the one that can be elected.
+#[test]
+fn the_committed_branch_of_a_term_goes_on_after_all_have_restarted() {
+    for mut branches in all_branches() {
+        let Branches { world, leader, holders, rivals } = &mut branches;
+        world.restart(*leader, |disk, _| *disk = Default::default());
+        holders.iter().chain(&*rivals).for_each(|it| world.restart(*it, |_, _| {}));
+        (world.cuts, world.store_is_away) = Default::default();
+        branches.goes_on_with_the_commit();
+    }
+}
+
+#[test]
+fn a_late_acknowledgement_of_a_forgotten_entry_commits_no_other_with_its_id() {
+    for late_ms in [15, 25, 40] {
+        let (mut world, mut earlier, member) = with_snapshots(4);
+        let leader = world.leader();
+        (1..4).for_each(|turn| world.machines[(leader + turn) % 4].late_ms = late_ms);
+        for _ in 0..5 {
+            world.send(member, submission(Class::Starts, "forgotten", &[2]));
+            world.run_ms(2);
+        }
+        world.members[member].is_frozen = true;
+        world.revert(leader, &mut earlier);
+        world.machines[leader].may_end = true;
+        let latecomer = world.join_from_the_beginning(3, leader);
+        world.send(latecomer, submission(Class::Starts, "paid", &[2, 3]));
+        let position = |world: &World| world.replica(leader).map(|it| it.position());
+        let before = position(&world);
+        for _ in 0..200 {
+            world.run_ms(1);
+            assert!(position(&world).is_none_or(|it| Some(it) == before), "no follower has it");
+        }
+    }
+}
