@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, commit, preview, restart, sides};
+use models::{check, commit, prefix, preview, restart, sides};
 
 #[derive(Parser)]
 enum Command {
@@ -21,6 +21,8 @@ enum Command {
         #[arg(long)]
         weakening: Vec<commit::Weakening>,
     },
+    /// Elections after a machine has run on from a snapshot.
+    Prefix(prefix::Prefix),
     /// Verdicts from votes that are not yet committed.
     Preview {
         /// How many leaders there are, one after another.
@@ -47,6 +49,7 @@ fn main() -> ExitCode {
     let started = Instant::now();
     let report = match Command::parse() {
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
+        Command::Prefix(model) => check(model),
         Command::Preview { epochs, weakening } => check(preview::Previews { epochs, weakening }),
         Command::Restart { bounds, weakening } => check(restart::Restart::new(bounds, weakening)),
         Command::Sides { weakening } => check(sides::Binding(weakening)),

@@ -8,6 +8,7 @@
 mod check;
 pub mod commit;
 pub mod leases;
+pub mod prefix;
 pub mod preview;
 pub mod restart;
 pub mod resumption;

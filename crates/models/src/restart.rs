@@ -15,7 +15,7 @@
 //!    a majority suspect *halts* the asker, which ignores Raft and asks again.
 //! 6. An operator may then stop all replicas, and *choose* the one with the greatest log. That one adds
 //!    an entry of a new term, and until it is elected its answers let a round pass.
-//! 7. Of five, an operator may *retire* one, which may well go on running. The order spreads with every
+//! 7. Of four or more, an operator may *retire* one, which may well go on running. The order spreads with every
 //!    message. Whoever has it begins its rounds again, leaves that replica out of them, counts it as
 //!    suspect, and exchanges no more messages with it.
 //! 8. Replicas remember the last committed entry that each disk has had, its *mark*, and pass all marks

@@ -50,6 +50,11 @@ fn three_replicas_are_safe_and_live_with_messages_from_before_a_restart() {
 }
 
 #[test]
+fn four_replicas_are_safe_and_live() {
+    holds(Bounds { replicas: 4, ..THREE });
+}
+
+#[test]
 fn five_replicas_are_safe_and_live() {
     holds(FIVE);
 }
