@@ -78,7 +78,7 @@ pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
 /// and restore members, parties and instruments.
 pub const COUNCIL_SEEDS: Range<u64> = 31_000_000_000..32_000_000_000;
 
-/// In these seeds replicas are moved while their old machines still run, and one of five is retired and reinstated.
+/// In these seeds replicas are moved while their old machines still run, and one of four or more is retired and reinstated.
 pub const MOVING_SEEDS: Range<u64> = 50_000_000_000..51_000_000_000;
 /// In these the object store is full or away from one node, participants' disks are full, and large packets are lost.
 pub const CRAMPED_SEEDS: Range<u64> = 51_000_000_000..52_000_000_000;
@@ -100,6 +100,10 @@ pub const PRUNED_HIDING_SEEDS: Range<u64> = 57_000_000_000..58_000_000_000;
 pub const TANGLED_DISASTER_SEEDS: Range<u64> = 58_000_000_000..59_000_000_000;
 /// In these a leader's followers cannot sync or are down, and it then loses its disk.
 pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
+
+/// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
+/// with one replica more.
+pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
 const KINDS: [u64; 29] = [
@@ -135,8 +139,10 @@ const KINDS: [u64; 29] = [
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
+/// Each round of the kinds is followed by one with an even count of sequencers.
 pub fn seeds_of_every_kind(first: u64) -> impl Iterator<Item = u64> {
-    (first..).flat_map(|nth| KINDS.map(|kind| kind + nth))
+    let rounds = (first..).flat_map(|nth| [nth, FIRST_EVEN_SEED + nth]);
+    rounds.flat_map(|nth| KINDS.map(|kind| kind + nth))
 }
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
@@ -259,7 +265,7 @@ pub enum Aftermath {
 pub enum Outage {
     /// It is dead, frozen or cut off.
     Sequencer,
-    /// The same for one of five, which is retired. The other four then lose power.
+    /// The same for one of five or six, which is retired. The others then lose power.
     Retired,
     Mute,
     Deaf,
@@ -308,7 +314,22 @@ impl Scenario {
         !self.attacks.is_empty()
     }
 
-    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
+    /// Also returns the dice that the rest of the run throws.
+    pub fn of(seed: u64) -> (Self, Dice) {
+        let odd_seed = seed.checked_sub(FIRST_EVEN_SEED).unwrap_or(seed);
+        let mut dice = Dice::new(odd_seed);
+        let scenario = Self::draw(odd_seed, &mut dice);
+        (if seed == odd_seed { scenario } else { scenario.add_a_sequencer() }, dice)
+    }
+
+    fn add_a_sequencer(mut self) -> Self {
+        if self.moves_replicas() && !self.faults.contains(&Fault::Retirement) {
+            self.add_faults(&[Fault::Move, Fault::Retirement]);
+        }
+        Self { sequencers: self.sequencers + 1, ..self }
+    }
+
+    fn draw(seed: u64, dice: &mut Dice) -> Self {
         if (MOVING_SEEDS.start..LONE_LEADER_SEEDS.end).contains(&seed) {
             return Self::draw_on_an_earlier_kind(seed, dice);
         }
@@ -722,6 +743,22 @@ impl Scenario {
             lingering_percent: 0,
             trade_count: dice.between(4, 12),
             ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_keeps_its_count_of_sequencers_and_its_even_twin_has_one_more() {
+        let seeds = [9, 643, 2214, 3_000_000_029, 3_007_360_026, 58_007_410_068, 58_081_000_516];
+        assert_eq!(seeds.map(|seed| Scenario::of(seed).0.sequencers), [3, 3, 5, 3, 5, 3, 3]);
+        for seed in seeds {
+            let (odd, even) = (Scenario::of(seed).0, Scenario::of(FIRST_EVEN_SEED + seed).0);
+            let expected = Scenario { sequencers: odd.sequencers + 1, ..odd };
+            assert_eq!(format!("{even:?}"), format!("{expected:?}"));
         }
     }
 }

@@ -11,7 +11,7 @@ use stream::{MemberId, Timestamp};
 
 use crate::clients::Clients;
 use crate::consortium::{Consortium, member_of};
-use crate::dice::{Dice, millis};
+use crate::dice::millis;
 use crate::environment::{Checked, Environment, narrate, require};
 use crate::faults;
 use crate::network::Network;
@@ -47,8 +47,7 @@ struct Simulation<'a> {
 }
 
 pub fn simulate(seed: u64) -> Checked<Run> {
-    let mut dice = Dice::new(seed);
-    let scenario = Scenario::draw(seed, &mut dice);
+    let (scenario, mut dice) = Scenario::of(seed);
     let consortium = Consortium::draw(&scenario, &mut dice);
     let process_count = scenario.process_count();
     let mut env = Environment {
@@ -291,7 +290,9 @@ fn audit_verdicts(env: &mut Environment) -> Checked {
 fn count_the_run(env: &mut Environment, nodes: &Nodes) {
     let (scenario, log, tally) = (env.scenario, &env.witness.log, &mut env.tally);
     let is_pruned = nodes.archive.latest("pruned").is_some();
+    tally.add(Group::Runs, "with four sequencers", u64::from(scenario.sequencers == 4));
     tally.add(Group::Runs, "with five sequencers", u64::from(scenario.sequencers == 5));
+    tally.add(Group::Runs, "with six sequencers", u64::from(scenario.sequencers == 6));
     tally.add(Group::Runs, "with twins", u64::from(scenario.twins.contains(&2)));
     tally.add(Group::Runs, "with a pruned log", u64::from(is_pruned));
     tally.add(Group::Runs, "simulated seconds", env.schedule.now.as_secs());

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use harbourline_simulator::{
     COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
-    FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
-    FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
-    Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, OLD_DISK_SEEDS,
-    OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
-    SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS,
-    sweep,
+    FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
+    FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
+    FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS,
+    MOVING_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
+    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
+    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -70,6 +70,21 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 900, "too little committed: {tally:?}");
     assert!(tally.get(Group::Recovery, "sequencer disks repaired") > 900, "too few: {tally:?}");
+}
+
+#[test]
+fn every_guarantee_holds_in_every_kind_of_run_with_four_or_six_sequencers() {
+    let seeds = seeds_of_every_kind(0).filter(|seed| *seed >= FIRST_EVEN_SEED);
+    let tally = passing(seeds.take(224), 4).tally;
+    for (group, name) in [
+        (Group::Runs, "with four sequencers"),
+        (Group::Runs, "with six sequencers"),
+        (Group::Recovery, "sequencer disks repaired"),
+        (Group::Recovery, "disasters after which trades commit"),
+        (Group::Recovery, "orders to retire or reinstate that took effect"),
+    ] {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
 }
 
 #[test]

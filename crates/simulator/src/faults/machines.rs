@@ -59,7 +59,8 @@ pub fn move_replica(env: &mut Environment, nodes: &mut Nodes, chosen: ProcessId,
     env.schedule.at(scrapped_at, schedule::Event::Fault(Event::Scrap(number)));
 }
 
-/// Divides the processes into two camps, each of which has a majority with one of the replica's machines.
+/// Divides the processes into two camps, each of which has a majority with one of the replica's machines. Of an
+/// even count only the old machine's camp has.
 pub fn split(env: &mut Environment, replica: ProcessId, until: Duration) {
     let (count, old) = (env.scenario.sequencers, env.scenario.old_machine());
     let mut peers = Vec::from_iter((0..count).filter(|it| *it != replica));
@@ -119,14 +120,14 @@ impl Retirements {
     }
 }
 
-/// Only one of five can be retired, and only one at a time.
+/// None of three can be retired, and only one of more.
 pub fn retire(
     env: &mut Environment,
     nodes: &mut Nodes,
     replica: ProcessId,
     reinstate_at: Duration,
 ) {
-    if nodes.sequencers.len() == 5 && !nodes.retirements.is_under_way() {
+    if nodes.sequencers.len() > 3 && !nodes.retirements.is_under_way() {
         narrate!(env, "sequencer-{replica} is to be retired");
         nodes.retirements.under_way =
             Some(Retirement { replica, reinstate_at, stage: Stage::Retiring, rounds: 0 });

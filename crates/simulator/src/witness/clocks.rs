@@ -55,9 +55,9 @@ impl Clocks {
             ahead <= furthest + MOST_AHEAD,
             "at {time} the log is {ahead:?} ahead of the true time, and no clock more than {furthest:?}"
         );
-        // Of five replicas one may be retired, and is then not asked for the time.
+        // Of four or more replicas one may be retired, and is then not asked for the time.
         // A log that an operator resumes goes on from the median.
-        let agreed = clocks[clocks.len() / if is_resumed { 2 } else { 5 }];
+        let agreed = clocks[clocks.len() / if is_resumed { 2 } else { 4 }];
         let passed = truth.since(earlier_truth);
         // While a replica is away the members stand in for it, and agree if the jump brings the time nearer to theirs.
         let was_behind = truth.since(earlier.plus(passed));
