@@ -91,7 +91,7 @@ fn rename(from: &Path, to: &Path) -> Result<(), ClusterError> {
     fs::rename(from, to).map_err(ClusterError::io("move", from))
 }
 
-pub struct Bundle(Cluster);
+pub struct Bundle(pub(crate) Cluster);
 
 impl Bundle {
     pub fn load(path: &Path) -> Result<Self, ClusterError> {

@@ -10,6 +10,7 @@ mod admission;
 mod archive_key;
 mod changes;
 mod governors;
+mod growing;
 mod moving;
 mod orders;
 mod proposal;
@@ -34,6 +35,7 @@ pub use self::admission::Application;
 pub use self::archive_key::rekey_archive;
 pub use self::governors::Candidate;
 use self::governors::{Credentials, not_governance};
+pub use self::growing::{Grown, NewSequencers, add_sequencers};
 pub use self::moving::{Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
@@ -481,7 +483,9 @@ impl Governance {
         };
         let participant = participants.iter().find(|it| !is_recorded(it)).map(|it| &it.name);
         let instrument = instruments.iter().find(|it| !next.instruments.contains(it));
-        let lacked = participant.or(instrument.map(|it| &it.name)).map(String::as_str);
+        let sequencer = self.cluster.nodes_with(Role::Sequencer).nth(next.sequencers.len());
+        let lacked = participant.or(instrument.map(|it| &it.name));
+        let lacked = lacked.or(sequencer.map(|it| &it.name)).map(String::as_str);
         let Some(name) = lacked.or(self.setting_put_back_by(next)?) else { return Ok(()) };
         Err(ClusterError::config(format!(
             "{} lacks a change to {name} that {CLUSTER_FILE} has. Use the latest copy of the records, \

@@ -55,7 +55,8 @@ impl Estate {
             );
         }
         fs::write(path("machines.toml"), fleet).expect("room for a file");
-        let spread = ["consortium", "trace.jsonl", "--machines", "machines.toml"];
+        let spread =
+            ["consortium", "trace.jsonl", "--machines", "machines.toml", "--sequencers", "3"];
         into("consortium.toml", harbourline().current_dir(&dir).args(spread));
         let consortium = Consortium {
             decision_timeout_ms: 20_000,
@@ -99,6 +100,13 @@ impl Estate {
         self.services.insert(machine.to_owned(), service.expect("the binary runs"));
     }
 
+    fn stop(&mut self, machine: &str) {
+        if let Some(mut service) = self.services.remove(machine) {
+            signal(service.id(), Signal::SIGTERM);
+            service.wait().expect("it stops");
+        }
+    }
+
     /// Does what `govern` has left to the machines' operators.
     async fn carry_out(&mut self, made: &serde_json::Value) {
         for step in made["to_copy"].as_array().expect("a list") {
@@ -111,10 +119,7 @@ impl Estate {
 
     /// Copies what governance has made for a machine over its bundle, and runs it afresh.
     fn update(&mut self, machine: &str, made: &Path) {
-        if let Some(mut service) = self.services.remove(machine) {
-            signal(service.id(), Signal::SIGTERM);
-            service.wait().expect("it stops");
-        }
+        self.stop(machine);
         for path in files_under(made).keys() {
             let copy =
                 self.path(machine).join("bundle").join(path.strip_prefix(made).expect("in it"));
@@ -305,6 +310,54 @@ async fn a_replaced_machine_comes_back_by_itself_with_every_commit() {
         success(harbourline().arg("impact").arg(faults).arg("--dir").arg(estate.path("first")));
     let gap_ms = impact["kinds"]["nothing"]["longest_commit_gap_ms"].as_f64().unwrap();
     assert!(0.0 < gap_ms && gap_ms <= first.report["longest_commit_gap_ms"].as_f64().unwrap());
+}
+
+#[tokio::test]
+async fn an_estate_grows_to_six_sequencers_a_machine_at_a_time_and_keeps_each_nodes_own_settings() {
+    let mut estate = Estate::start().await;
+    estate.replay("first");
+    let old = [0, 1, 2].map(|replica| estate.machine_of(&format!("sequencer-{replica}")));
+    let network = estate.cluster.machines[0].address.rsplit_once('.').unwrap().0;
+    let new = [("east-3", "east"), ("west-3", "west"), ("north-3", "north")];
+    let tables = (11..).zip(new).map(|(host, (name, site))| {
+        format!(
+            "[[machine]]\nname = '{name}'\naddress = '{network}.{host}'\nsite = '{site}'\n\
+             [[sequencer]]\nmachine = '{name}'\naddress = 9100\nhealth = 9101\n"
+        )
+    });
+    fs::write(estate.path("operator/more.toml"), String::from_iter(tables)).unwrap();
+    let mut add = estate.on("operator", &["govern", "add-sequencers", "more.toml", "--dir", "."]);
+    assert!(String::from_utf8_lossy(&add.output().unwrap().stderr).contains("Put a copy at"));
+
+    // Governance is lent one replica's settings, and none of its secrets.
+    let model = estate.node_file("sequencer-0").0;
+    let lent = estate.cluster.bundle_dir(&old[0]).join("nodes/sequencer-0");
+    fs::create_dir_all(&lent).unwrap();
+    fs::copy(model.join("node.toml"), lent.join("node.toml")).unwrap();
+    let grown = success(&mut add);
+    for missing in grown["missing_secrets"].as_array().unwrap() {
+        let missing = Path::new(missing.as_str().unwrap());
+        fs::copy(model.join("keys").join(missing.file_name().unwrap()), missing).unwrap();
+    }
+    for (machine, _) in new {
+        estate.update(machine, &estate.cluster.bundle_dir(machine));
+    }
+    let own_file = estate.node_file("p001").0.join("node.toml");
+    let threads = 2.try_into().unwrap();
+    NodeFile { threads, ..NodeFile::load(&own_file).unwrap() }.save(&own_file).unwrap();
+    for (machine, ..) in MACHINES {
+        let words = ["update-bundle", "bundle", "--from", grown["update"].as_str().unwrap()];
+        for _repeat in 0..2 {
+            assert_eq!(success(&mut estate.on(machine, &words))["sequencers"], 6);
+        }
+        estate.stop(machine);
+        estate.boot(machine);
+    }
+    estate.cluster = Cluster::load(estate.cluster.dir()).unwrap();
+    estate.all_ready().await;
+    assert_eq!(NodeFile::load(&own_file).unwrap().threads, threads);
+    assert_eq!(estate.cluster.nodes_with(Role::Sequencer).count(), 6);
+    estate.replay("second");
 }
 
 #[tokio::test]

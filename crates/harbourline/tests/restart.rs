@@ -2,11 +2,18 @@
 
 mod support;
 
+use std::fs;
+use std::process::Command;
+
 use client::{Holdings, ReadAt, TradeQuery};
 use cluster::{Cluster, Role};
 use ledger::{Contract, Offset, Outcome, Trade, TradeState, Update};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use support::trading::{balance, commit, fund, leg, party, trade, trust};
-use support::{PATIENCE, TestCluster, connect, consortium, eventually, harbourline, success};
+use support::{
+    PATIENCE, TestCluster, connect, consortium, eventually, failure, harbourline, success,
+};
 use tokio::task::JoinSet;
 
 const PARTIES: [&str; 4] = ["bank-a", "bank-b", "central-bank", "registrar"];
@@ -184,4 +191,81 @@ async fn five_sequencers_settle_trades_with_the_leader_and_another_dead() {
     books(cluster, &first).await;
     books(cluster, &second).await;
     carries_on(cluster, 2).await;
+}
+
+/// The command that adds so many sequencers, at addresses of their own.
+fn adding(test: &TestCluster, count: usize) -> impl Fn() -> Command {
+    let tables = consortium(3).sequencers.into_iter().take(count).map(|plan| {
+        let (address, health) = (plan.address.advertised, plan.health.advertised);
+        format!("[[sequencer]]\naddress = '{address}'\nhealth = '{health}'\n")
+    });
+    let file = test.dir().join(format!("{count}-more.toml"));
+    fs::write(&file, String::from_iter(tables)).expect("room for a file");
+    move || {
+        let mut command = harbourline();
+        command.args(["govern", "add-sequencers"]).arg(&file).arg("--dir").arg(test.dir());
+        command
+    }
+}
+
+async fn grows_by_one(count: usize) {
+    let test = TestCluster::init(&consortium(count));
+    let _down = DownAtEnd(&test);
+    let run = |verb: &str| success(harbourline().args([verb, "--dir"]).arg(test.dir()));
+    let advice_when_well = async || {
+        eventually("all is well", async || {
+            let mut status = harbourline();
+            let status =
+                status.args(["status", "--json", "--dir"]).arg(test.dir()).output().ok()?;
+            let report: serde_json::Value = serde_json::from_slice(&status.stdout).ok()?;
+            status.status.success().then(|| report["advice"].clone())
+        })
+        .await
+    };
+    run("up");
+    open_for_business(test.cluster()).await;
+    let update = commit(test.cluster(), purchase("before")).await;
+    let before = books(test.cluster(), &update).await;
+    assert_eq!(advice_when_well().await[0]["code"], "ODD_SEQUENCER_COUNT");
+
+    assert!(failure(&mut adding(&test, 2)()).1.contains("as make 4 or 6"));
+    let add = adding(&test, 1);
+    // A folder in the place of a file's draft cuts the command short at that file.
+    for file in [
+        &format!("nodes/sequencer-{count}/keys/node.pem"),
+        "nodes/custodian/keys/authority.pem",
+        "nodes/sequencer-1/node.toml",
+        "cluster.toml",
+        "governance/consortium.toml",
+    ] {
+        let obstacle = test.dir().join(format!("{file}.new"));
+        fs::create_dir_all(&obstacle).expect("room for a folder");
+        assert_eq!(failure(&mut add()).0, "IO_FAILED");
+        fs::remove_dir(obstacle).expect("it is empty");
+    }
+    for _repeat in 0..2 {
+        assert_eq!(success(&mut add())["sequencers"], count + 1);
+    }
+    run("down");
+    run("up");
+    assert_eq!(advice_when_well().await, serde_json::json!([]));
+
+    // Without these, every majority needs the new replica.
+    let cluster = Cluster::load(test.dir()).expect("it has been rewritten");
+    for status in &cluster::status(&cluster).await.expect("a status")[..count / 2] {
+        let pid = Pid::from_raw(status.pid.expect("it runs") as i32);
+        kill(pid, Signal::SIGKILL).expect("the process is ours");
+    }
+    carries_on(&cluster, 1).await;
+    assert_eq!(books(&cluster, &update).await, before);
+}
+
+#[tokio::test]
+async fn three_sequencers_grow_to_four_with_every_trade_though_the_command_is_cut_short() {
+    grows_by_one(3).await;
+}
+
+#[tokio::test]
+async fn five_sequencers_grow_to_six_with_every_trade_though_the_command_is_cut_short() {
+    grows_by_one(5).await;
 }

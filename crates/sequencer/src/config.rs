@@ -115,6 +115,11 @@ impl Seat {
         (0..self.replica_count).filter(move |replica| *replica != self.replica)
     }
 
+    /// Whether it may go on from the disk of `earlier`. A ledger gains replicas, and never loses any.
+    pub(crate) fn succeeds(self, earlier: Self) -> bool {
+        self.replica == earlier.replica && self.replica_count >= earlier.replica_count
+    }
+
     /// Whether any two majorities share two replicas, and not just one.
     pub(crate) fn is_count_even(self) -> bool {
         self.replica_count.is_multiple_of(2)

@@ -83,6 +83,10 @@ impl TlsKey {
         KeyPair::generate_for(ALGORITHM).map(Self).map_err(cannot_issue)
     }
 
+    pub fn from_pem(pem: &str) -> Result<Self, NodeError> {
+        KeyPair::from_pem(pem).map(Self).map_err(cannot_issue)
+    }
+
     pub fn pem(&self) -> String {
         self.0.serialize_pem()
     }

@@ -66,7 +66,7 @@ pub enum Request {
     /// From governance, to a replica that has halted for lost entries. Without `lost_after` it asks
     /// what would be lost. With the offset that it was told, it orders the log to go on.
     Resume { lost_after: Option<Timestamp> },
-    /// From governance: the others shall do without this replica of five, or count on it again.
+    /// From governance: the others shall do without this replica, or count on it again.
     Retire { replica: u8, is_retired: bool },
     /// The member's own disk has everything up to here, so it could do without the object store.
     Synced(Timestamp),

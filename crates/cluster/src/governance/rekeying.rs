@@ -17,7 +17,7 @@ use crate::files::{self, Readers};
 use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
 
-const PINS: &str = "authority.pem";
+pub(super) const PINS: &str = "authority.pem";
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a replica's operator sends to governance. It is no secret, but must not be changed on its way.
@@ -78,11 +78,7 @@ pub async fn rekey_sequencer(
     };
     let mut authority = Authority::load(&records.join(PINS), &records.join("authority.key"))?;
     let _alone = DataDir::lock(&records)?;
-    let governors = fs::read_dir(cluster.dir().join("governors")).into_iter().flatten().flatten();
-    let copies = (cluster.nodes.iter().map(|it| cluster.node_dir_anywhere(it).join("keys")))
-        .chain(governors.map(|it| it.path().join(GOVERNANCE_FOLDER)))
-        .chain([records.clone(), folder.to_owned(), cluster.dir().join(GOVERNANCE_FOLDER)]);
-    let copies = BTreeSet::from_iter(copies.map(|it| it.join(PINS)).filter(|it| it.exists()));
+    let copies = copies_of_the_pins(cluster, folder, &records);
     let files = TlsFiles { authority: records.join(PINS), ..credentials.tls };
     for (other, address) in (0..).zip(sequencer_addresses(cluster)) {
         if usize::from(other) != node.replica {
@@ -120,10 +116,23 @@ pub async fn rekey_sequencer(
     Ok(([keys.join("node.pem"), records.join(PINS)], was_pinned.then_some(NOT_NEW)))
 }
 
+/// Every file of pins that is at hand.
+pub(super) fn copies_of_the_pins(
+    cluster: &Cluster,
+    folder: &Path,
+    records: &Path,
+) -> BTreeSet<PathBuf> {
+    let governors = fs::read_dir(cluster.dir().join("governors")).into_iter().flatten().flatten();
+    let copies = (cluster.nodes.iter().map(|it| cluster.node_dir_anywhere(it).join("keys")))
+        .chain(governors.map(|it| it.path().join(GOVERNANCE_FOLDER)))
+        .chain([records.to_owned(), folder.to_owned(), cluster.dir().join(GOVERNANCE_FOLDER)]);
+    BTreeSet::from_iter(copies.map(|it| it.join(PINS)).filter(|it| it.exists()))
+}
+
 /// Everybody is about to be given the records' pin for this other replica too. Records that have missed a
 /// replacement would bring its stolen key back. So the replica must show no other key, and every copy must agree,
 /// since the stolen key may well be the one that still answers.
-async fn check_pin(
+pub(super) async fn check_pin(
     files: &TlsFiles,
     replica: Identity,
     address: &str,

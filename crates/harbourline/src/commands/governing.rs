@@ -6,6 +6,7 @@ mod new_governor;
 mod new_keys;
 mod rekey_archive;
 mod report;
+mod update_bundle;
 mod wrap_keys;
 
 use std::process::ExitCode;
@@ -27,6 +28,8 @@ pub enum Command {
     NewGovernor(new_governor::Arguments),
     /// Replace the key that authenticates the sequencers' archive, while all of them are stopped
     RekeyArchive(rekey_archive::Arguments),
+    /// Tell a machine's nodes of the sequencers that governance has added
+    UpdateBundle(update_bundle::Arguments),
     /// Put a node's secrets under the key of a PKCS#11 token
     WrapKeys(wrap_keys::Wrap),
     /// Turn wrapped secrets back into plain files
@@ -41,6 +44,7 @@ impl Command {
             Self::NewKeys(arguments) => new_keys::run(arguments, output),
             Self::NewGovernor(arguments) => new_governor::run(arguments, output),
             Self::RekeyArchive(arguments) => rekey_archive::run(arguments, output),
+            Self::UpdateBundle(arguments) => update_bundle::run(arguments, output),
             Self::WrapKeys(arguments) => wrap_keys::wrap(arguments, output),
             Self::UnwrapKeys(arguments) => wrap_keys::unwrap(arguments, output),
         }

@@ -24,6 +24,8 @@ use crate::spare::Synced;
 pub struct PeerMessage {
     /// Which process has sent it.
     pub(super) run: u64,
+    /// How many replicas the sender lists. Those that list different counts disagree on what a majority is.
+    pub(super) replica_count: u8,
     /// The last pass that the sender had from the receiver.
     pub(super) shown: u64,
     /// The pass that the receiver must show from now on.
@@ -104,6 +106,7 @@ impl PeerMessage {
         let body = Body::Raft { term: 1, call: Call::Snapshot(base.into()) };
         Self {
             run: 0,
+            replica_count: 3,
             shown: 0,
             issued: 0,
             retirement: Retirement::default(),

@@ -87,6 +87,7 @@ impl Consensus {
     /// Whether `message` may be from the process that has its sender's seat.
     pub fn may_hear(&self, from: u8, message: &PeerMessage) -> bool {
         self.seat.others().any(|it| it == from)
+            && message.replica_count == self.seat.replica_count
             && self.restart.hears(from, message.run) != Some(false)
     }
 

@@ -85,6 +85,7 @@ impl Subject {
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
         let message = PeerMessage {
             run: from.into(),
+            replica_count: self.consensus.seat.replica_count,
             assurance: Assurance::None,
             lapse: None,
             stretch: Default::default(),

@@ -211,7 +211,7 @@ impl<D: Disk> Log<D> {
             unreadable,
         } = files::read(&mut disk)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
-        if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
+        if let Some(Seat { replica, replica_count }) = seats.find(|writer| !seat.succeeds(*writer))
         {
             let message = format!(
                 "the data directory was written by replica {replica} of {replica_count}; give this \

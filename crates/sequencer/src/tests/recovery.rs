@@ -211,10 +211,11 @@ fn a_write_that_fails_gives_back_the_room_of_the_files_that_wait_to_be_recycled(
 #[test]
 fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
     let disk = FakeDisk::default();
-    Log::found(disk.clone(), SEAT, &[], Timestamp(1)).unwrap();
+    let of_five = Seat { replica_count: 5, ..SEAT };
+    Log::found(disk.clone(), of_five, &[], Timestamp(1)).unwrap();
     let again = Log::found(disk.clone(), SEAT, &[], Timestamp(1));
     assert_eq!(again.err().unwrap().code, "ALREADY_FOUNDED");
-    for seat in [Seat { replica: 1, ..SEAT }, Seat { replica_count: 5, ..SEAT }] {
+    for seat in [Seat { replica: 1, ..of_five }, SEAT] {
         assert_eq!(Log::open(disk.clone(), seat).err().unwrap().code, "DATA_DIR_MISMATCH");
     }
 }

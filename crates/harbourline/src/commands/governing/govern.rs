@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{
     Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
-    NewKeys, Order, Proposal, Relocated, SequencerKey,
+    NewKeys, NewSequencers, Order, Proposal, Relocated, SequencerKey,
 };
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Listing, Subject};
@@ -98,6 +98,13 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Grow to four or six sequencer replicas. It takes effect once every node has been started again
+    AddSequencers {
+        /// A [[sequencer]] for each new replica, and any new [[machine]], as in a consortium's file
+        file: PathBuf,
+        #[command(flatten)]
+        governor: Governor,
+    },
     /// Move a sequencer replica to a new address
     MoveSequencer {
         /// Such as sequencer-1
@@ -131,7 +138,7 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
-    /// Let four of five sequencers restart without one that is gone
+    /// Let the other sequencers restart without one that is gone, if there are more than three
     RetireSequencer {
         /// Such as sequencer-4
         node: String,
@@ -368,6 +375,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 report::resumption(cluster::preview_resumption(&cluster, key).await?, output)
             })
         }
+        Action::AddSequencers { file, governor } => governor.act(async |cluster, key| {
+            let grown = cluster::add_sequencers(&cluster, key, NewSequencers::load(&file)?).await?;
+            report::growth(&cluster, grown, output)
+        }),
         Action::RekeySequencer { node, to, governor } => governor.act(async |cluster, key| {
             let to = to.as_deref().map(SequencerKey::load).transpose()?;
             report::rekeying(

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use cluster::{Cluster, Governance, Made, Obeyed, Resumed, Review, Stragglers};
+use cluster::{Cluster, Governance, Grown, Made, Obeyed, Resumed, Review, Stragglers};
 use serde_json::json;
 
 use crate::failure::Failure;
@@ -72,6 +72,28 @@ pub fn relocation(node: &str, bundle: &Path, output: Output) -> Result<ExitCode,
     );
     output.print(text, json!({ "announced": false, "node": node, "bundle": bundle }))?;
     Ok(ExitCode::FAILURE)
+}
+
+pub fn growth(cluster: &Cluster, grown: Grown, output: Output) -> Result<ExitCode, Failure> {
+    let (Grown { replica_count, update, missing_secrets }, dir) = (grown, cluster.dir().display());
+    let mut text = format!("The cluster's files list {replica_count} sequencers.\n");
+    for file in &missing_secrets {
+        text += &format!("Copy an old replica's file of that name to {}.\n", file.display());
+    }
+    text += &match &update {
+        None => format!(
+            "Start every node again: harbourline down --dir {dir} && harbourline up --dir {dir}"
+        ),
+        Some(update) => format!(
+            "Give each new replica's machine its folder from {dir}/machines, and do not `found` it.\n\
+             Copy {} to every other machine, run `harbourline update-bundle` there, and restart its nodes.\n\
+             Take the old sequencers last, and together, as ordering stops until all of them have restarted.",
+            update.display()
+        ),
+    };
+    let json = json!({ "sequencers": replica_count, "update": update, "missing_secrets": missing_secrets });
+    output.print(text, json)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 pub fn rekeying(

@@ -73,6 +73,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         text += &format!("\n  {code:16}  {subjects}{message}");
     }
+    let advice = Vec::from_iter(odd_count(&cluster));
+    text.extend(advice.iter().map(|it| format!("\nAdvice: {}", it.message)));
     let nodes = statuses.iter().map(|NodeStatus { node, pid, health, .. }| {
         json!({
             "name": node.name, "role": node.role, "machine": node.machine,
@@ -82,7 +84,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let nodes = Vec::from_iter(nodes);
     let json = json!({
         "verdict": verdict, "ready": ready == all, "protocol_version": protocol_version,
-        "findings": findings, "nodes": nodes,
+        "findings": findings, "advice": advice, "nodes": nodes,
     });
     output.print(text, json)?;
     Ok(ExitCode::from(exit_code))
@@ -98,6 +100,20 @@ fn format_in_force(version: u32, statuses: &[NodeStatus]) -> String {
             statuses.len()
         ),
     }
+}
+
+/// It is advice, since nothing has failed. So it changes neither the verdict nor the exit code.
+fn odd_count(cluster: &Cluster) -> Option<Finding> {
+    let count = cluster.nodes_with(Role::Sequencer).count();
+    (!count.is_multiple_of(2)).then(|| Finding {
+        code: "ODD_SEQUENCER_COUNT".to_owned(),
+        subject: None,
+        message: format!(
+            "{count} sequencers can lose a commit if one's machine is put back to a snapshot of its \
+             memory, and {} cannot. See `harbourline govern add-sequencers`.",
+            count + 1
+        ),
+    })
 }
 
 fn is_ready(status: &NodeStatus) -> bool {
