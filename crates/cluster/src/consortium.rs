@@ -162,6 +162,9 @@ impl InstrumentPlan {
 }
 
 impl Consortium {
+    /// The fewest that survive a machine which is put back to a snapshot of its memory.
+    pub const DEFAULT_SEQUENCERS: usize = 4;
+
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let consortium: Self = files::read_toml(path)?;
         consortium.checked().map_err(|error| ClusterError {

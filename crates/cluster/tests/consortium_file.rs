@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use harbourline_cluster::{ClusterError, Consortium, Fleet};
+use harbourline_cluster::{ClusterError, Consortium, Fleet, LocalParticipant};
 
 const EXAMPLE: &str = include_str!("../../../examples/consortium.toml");
 
@@ -25,13 +25,19 @@ fn an_address_may_be_advertised_under_another_name_than_it_listens_on() {
 
 #[test]
 fn each_mistake_is_named() {
-    let third = "[[sequencer]]\naddress = \"127.0.0.1:7102\"\nhealth = \"127.0.0.1:7112\"";
+    let [third, fourth] = [2, 4].map(|port| {
+        format!(
+            "[[sequencer]]\naddress = \"127.0.0.1:710{port}\"\nhealth = \"127.0.0.1:711{port}\"\n\n"
+        )
+    });
+    let (last_two, four_more) = (third + &fourth, fourth.repeat(4));
     let bank_a = r#"[{ api = "127.0.0.1:7400", health = "127.0.0.1:7410" }]"#;
     let mistakes = [
         ("decision_timeout_ms = 2000", "decision_timeout = 2000", "line 15: unknown field"),
         ("decision_timeout_ms = 2000", "decision_timeout_ms = ", "line 15"),
         ("decision_timeout_ms = 2000", "decision_timeout_ms = 2", "decision_timeout_ms"),
-        (third, "", "2 sequencers"),
+        (&last_two, "", "2 sequencers"),
+        (&fourth, &four_more, "7 sequencers"),
         ("[[mediator]]\nhealth = \"127.0.0.1:7211\"", "", "1 mediators"),
         (bank_a, "[]", "`bank-a` has 0 replicas"),
         ("127.0.0.1:7100", "127.0.0.1", "`127.0.0.1` is not HOST:PORT"),
@@ -52,6 +58,21 @@ fn each_mistake_is_named() {
         assert_eq!((error.code.as_str(), error.retryable), ("BAD_CONFIG", false), "{error}");
         assert!(error.message.contains(named), "{error} does not say {named}");
     }
+}
+
+#[test]
+fn the_examples_have_four_sequencers_on_one_machine_and_two_in_each_of_three_sites() {
+    assert_eq!(load(EXAMPLE).unwrap().sequencers.len(), Consortium::DEFAULT_SEQUENCERS);
+    let fleet = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/machines.toml");
+    let (fleet, bank) = (Fleet::load(&fleet).unwrap(), LocalParticipant::new("bank", &["bank"]));
+    let local = Consortium::local(fleet.sequencer_count(), [bank], []).unwrap();
+    let Consortium { sequencers, machines, .. } = fleet.spread(local, |_| 1).unwrap();
+    let hosts = machines.iter().filter(|machine| {
+        sequencers.iter().any(|plan| plan.machine.as_ref() == Some(&machine.name))
+    });
+    let mut sites = Vec::from_iter(hosts.map(|machine| machine.site.as_str()));
+    sites.sort_unstable();
+    assert_eq!(sites, ["amsterdam", "amsterdam", "frankfurt", "frankfurt", "paris", "paris"]);
 }
 
 #[test]

@@ -39,7 +39,7 @@ async fn each_party_holds_its_own_legs_and_ctrl_c_leaves_no_process() {
     // A second demo must not pull the disks from under the first.
     assert_eq!(failure(harbourline().arg("demo").current_dir(&folder)).0, "DATA_DIR_IN_USE");
     let nodes = pids(folder.path()).await;
-    assert_eq!(nodes.len(), 10);
+    assert_eq!(nodes.len(), 11);
     demo.ctrl_c();
     assert!(nodes.iter().all(|node| kill(*node, None).is_err()));
 

@@ -46,6 +46,12 @@ impl Fleet {
         files::read_toml(path)
     }
 
+    /// Six or four if so many machines may run one, and otherwise three.
+    pub fn sequencer_count(&self) -> usize {
+        let machines = self.offers(Role::Sequencer).count();
+        [6, 4].into_iter().find(|count| *count <= machines).unwrap_or(3)
+    }
+
     /// Moves every node of `consortium` to one of these machines. The replicas of a node get
     /// different sites, or failing that different machines. Participants go busiest first, by
     /// `traffic`, each to the machine that then has least for each core.

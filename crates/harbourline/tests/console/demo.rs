@@ -108,7 +108,7 @@ async fn the_rest_carry_on_when_it_pauses_or_kills_a_node_and_ctrl_c_leaves_none
     browser.press("Pause p005").await;
     browser.sees("[data-node=p005]", &["Paused"]).await;
     let nodes = pids(folder.path()).await;
-    assert_eq!(nodes.len(), 8);
+    assert_eq!(nodes.len(), 9);
     demo.ctrl_c();
     assert!(nodes.iter().all(|node| kill(*node, None).is_err()));
     browser.sees("main", &["Not up to date"]).await;

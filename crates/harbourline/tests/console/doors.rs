@@ -119,7 +119,7 @@ async fn the_demos_powers_need_its_token_and_are_closed_to_other_sites() {
             assert_eq!(send(request).await.0, status);
         }
     }
-    assert_eq!(pids(folder.path()).await.len(), 10);
+    assert_eq!(pids(folder.path()).await.len(), 11);
 
     // What it forwards, the node judges by the party's own token.
     let balances =
@@ -133,7 +133,7 @@ async fn the_demos_powers_need_its_token_and_are_closed_to_other_sites() {
     }
 
     assert_eq!(send(kill().bearer_auth(token).header("origin", root)).await.0, StatusCode::OK);
-    assert_eq!(pids(folder.path()).await.len(), 9);
+    assert_eq!(pids(folder.path()).await.len(), 10);
     demo.ctrl_c();
 
     for node in std::fs::read_dir(folder.path().join("harbourline-data/nodes")).unwrap() {

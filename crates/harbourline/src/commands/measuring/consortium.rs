@@ -3,12 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use cluster::Fleet;
+use cluster::{Consortium, Fleet};
 use workload::driver;
 use workload::spill::Scratch;
 use workload::trace::Trace;
 
-use super::replay::SEQUENCERS;
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -19,16 +18,17 @@ pub struct Arguments {
     /// Spread the nodes over these machines, such as examples/machines.toml, by the trace's traffic
     #[arg(long, value_name = "FILE")]
     machines: Option<PathBuf>,
-    /// Sequencer replicas: 3 or 5
-    #[arg(long, default_value_t = SEQUENCERS)]
-    sequencers: usize,
+    /// Sequencer replicas: from 3 to 6 [default: 4, or the most of 6, 4 and 3 that the machines allow]
+    #[arg(long)]
+    sequencers: Option<usize>,
 }
 
 /// Without machines, the addresses are free ones on this one.
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let fleet = arguments.machines.as_deref().map(Fleet::load).transpose()?;
     let trace = Trace::load(&arguments.trace, &Scratch::default())?;
-    let mut consortium = driver::consortium(&trace.world, arguments.sequencers)?;
+    let usual = fleet.as_ref().map_or(Consortium::DEFAULT_SEQUENCERS, Fleet::sequencer_count);
+    let mut consortium = driver::consortium(&trace.world, arguments.sequencers.unwrap_or(usual))?;
     if let Some(fleet) = fleet {
         let legs = legs_by_participant(&trace);
         let traffic =

@@ -15,7 +15,7 @@ use crate::output::Output;
 
 /// As against 1, which says that a guarantee broke.
 pub const COULD_NOT_RUN: u8 = 2;
-pub const SEQUENCERS: usize = 3;
+const SEQUENCERS: usize = 3;
 /// The driver shares its machine with the nodes, and idle threads cost them time too.
 const MAX_THREADS: usize = 16;
 
@@ -36,7 +36,7 @@ pub struct Setting {
     /// Use the running cluster that this cluster.toml describes, rather than a new one
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// Sequencer replicas of the new cluster: 3 or 5
+    /// Sequencer replicas of the new cluster: from 3 to 6
     #[arg(long, default_value_t = SEQUENCERS, conflicts_with = "cluster")]
     sequencers: usize,
     /// Lay the new cluster's nodes out in this many sites, with a delay between them

@@ -51,7 +51,7 @@ pub fn consortium() -> Result<Consortium, ClusterError> {
         InstrumentPlan::new(CASH, InstrumentKind::Cash, CASH_ISSUER),
         InstrumentPlan::new(BOND, InstrumentKind::Bond, REGISTRAR),
     ];
-    Consortium::local(3, participants, instruments)
+    Consortium::local(Consortium::DEFAULT_SEQUENCERS, participants, instruments)
 }
 
 pub async fn settle(cluster: &Cluster) -> Result<Settled, Problem> {
