@@ -3,7 +3,6 @@
 mod support;
 
 use std::fs;
-use std::process::Command;
 
 use client::{Holdings, ReadAt, TradeQuery};
 use cluster::{Cluster, Role};
@@ -193,21 +192,6 @@ async fn five_sequencers_settle_trades_with_the_leader_and_another_dead() {
     carries_on(cluster, 2).await;
 }
 
-/// The command that adds so many sequencers, at addresses of their own.
-fn adding(test: &TestCluster, count: usize) -> impl Fn() -> Command {
-    let tables = consortium(3).sequencers.into_iter().take(count).map(|plan| {
-        let (address, health) = (plan.address.advertised, plan.health.advertised);
-        format!("[[sequencer]]\naddress = '{address}'\nhealth = '{health}'\n")
-    });
-    let file = test.dir().join(format!("{count}-more.toml"));
-    fs::write(&file, String::from_iter(tables)).expect("room for a file");
-    move || {
-        let mut command = harbourline();
-        command.args(["govern", "add-sequencers"]).arg(&file).arg("--dir").arg(test.dir());
-        command
-    }
-}
-
 async fn grows_by_one(count: usize) {
     let test = TestCluster::init(&consortium(count));
     let _down = DownAtEnd(&test);
@@ -228,8 +212,8 @@ async fn grows_by_one(count: usize) {
     let before = books(test.cluster(), &update).await;
     assert_eq!(advice_when_well().await[0]["code"], "ODD_SEQUENCER_COUNT");
 
-    assert!(failure(&mut adding(&test, 2)()).1.contains("as make 4 or 6"));
-    let add = adding(&test, 1);
+    assert!(failure(&mut test.adding_sequencers(2)()).1.contains("as make 4 or 6"));
+    let add = test.adding_sequencers(1);
     // A folder in the place of a file's draft cuts the command short at that file.
     for file in [
         &format!("nodes/sequencer-{count}/keys/node.pem"),

@@ -139,6 +139,21 @@ impl TestCluster {
         self.nodes.wait_ready(node, PATIENCE).await.expect("the node gets ready");
     }
 
+    /// Makes the command that adds up to three sequencers, at addresses of their own.
+    pub fn adding_sequencers(&self, count: usize) -> impl Fn() -> Command {
+        let tables = consortium(3).sequencers.into_iter().take(count).map(|plan| {
+            let (address, health) = (plan.address.advertised, plan.health.advertised);
+            format!("[[sequencer]]\naddress = '{address}'\nhealth = '{health}'\n")
+        });
+        let file = self.dir().join(format!("{count}-more.toml"));
+        std::fs::write(&file, String::from_iter(tables)).expect("room for a file");
+        move || {
+            let mut command = harbourline();
+            command.args(["govern", "add-sequencers"]).arg(&file).arg("--dir").arg(self.dir());
+            command
+        }
+    }
+
     /// All that a node has logged, in all of its runs.
     pub fn log(&self, node: &str) -> String {
         std::fs::read_to_string(self.cluster().log_file(node)).expect("the node has run")

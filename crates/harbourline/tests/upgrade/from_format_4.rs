@@ -3,13 +3,14 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use cluster::{Cluster, Supervisor};
 use serde_json::{Value, json};
 use shell::Health;
 use shell::version::Version;
 
 use super::saved::Saved;
 use crate::postgres::Postgres;
-use crate::support::{PATIENCE, eventually, failure, success};
+use crate::support::{PATIENCE, binary, eventually, failure, success};
 
 const PARTICIPANTS: [&str; 5] =
     ["central-bank", "central-bank-1", "bank-a", "custodian", "registrar"];
@@ -131,6 +132,22 @@ async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
             "format 4 would still open {folder}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_ledger_of_format_4_grows_to_six_sequencers_and_is_upgraded_afterwards() {
+    let mut saved = Saved::unpack();
+    success(&mut saved.test.adding_sequencers(3)());
+    saved.test.nodes = Supervisor::new(binary(), Cluster::load(saved.test.dir()).unwrap());
+    saved.start().await;
+    saved.assert_answers_as_before();
+    saved.settle_open_instructions().await;
+    saved.upgrade();
+    saved.test.nodes.stop_all().await;
+    saved.start().await;
+    // Every majority now needs all three of the new replicas.
+    ["sequencer-0", "sequencer-1"].iter().for_each(|node| saved.test.nodes.kill(node).unwrap());
+    saved.trade();
 }
 
 #[tokio::test]
