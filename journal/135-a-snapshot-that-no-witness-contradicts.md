@@ -1,6 +1,6 @@
-# Bug 135: a snapshot loses a commit that no witness in reach knows of (open in part)
+# Bug 135: a snapshot loses a commit that no witness in reach knows of
 
-These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. A pause counts as such a sign, at a cost in availability. Where nothing shows, any fix would let the death of a leader halt the ledger.
+These are the two cases that [121](121-a-snapshot-with-memory-votes-at-once.md) left. Both are fixed wherever a clock or the hypervisor shows what has happened. A pause counts as such a sign, at a cost in availability. Where nothing shows, [four or six replicas](#the-fix-is-an-even-count) keep the commit, and three or five cannot.
 
 **How it showed.** On the cores. One follower misses a commit, which one member reads. The leader and that member go away, and the other follower is put back to a snapshot of its memory. The two followers went on without the commit in two cases:
 
@@ -47,6 +47,8 @@ Two more cases that had been found by reading are [820](820-a-snapshot-from-the-
 
 ## Why the rest cannot be fixed
 
+This holds for three or five replicas. It was first written as if it held for any count.
+
 A replica's acts are a function of its memory and disk, its random numbers, its readings of its clocks and of the generation, and the messages that reach it. Take a machine for V that shows no generation, and call the run above S.
 But let V's clocks both go back to *t*, and B's have stood still since *t*. In a run P without a snapshot, L and M go down at *t*, and nothing else happens. The store and the other members are slow to answer.
 The same holds, with messages that are a little late, if the clocks have run and *u* is less than 0.6 s after *t*. Up to a second, P has a stall of V as well, and the store is still asked.
@@ -61,9 +63,15 @@ A shorter limit for a pause would narrow S, but a busy machine holds a process u
 A limit of 0.6 s was tried. The script of [101](101-a-head-taken-for-a-commit.md), which pauses two replicas for that long just to order its events, then halted.
 The sequencers do halt with `LOG_LOST` as soon as M or a later note shows the commit.
 
-`a_snapshot_that_no_clock_shows_loses_no_commit` and `a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_missed` are such runs S, and are expected to fail.
+`a_snapshot_that_no_clock_shows_loses_no_commit` and `a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_missed` were such runs S, and were expected to fail.
 The remedy is outside the cores: give the machines the device, or boot a sequencer from a snapshot's disk and never from its memory.
 
 **A second reader** accepted the change to the scenario `two_that_lost_touch_are_vouched_for`, whose first step had demanded the behaviour that lost commits. It no longer tries the participant as a witness with the store still away.
 
 Another judged the change to `a_majority_goes_on_whenever_the_others_die`. It asks less of availability, and has to, since its old demand and this fix's test contradict each other on the same inputs. Reading found no halt after a single fault.
+
+## The fix is an even count
+
+The argument above takes V and B for a majority. With four replicas they are not, and any third voter has the commit. So the ledger now has four or six by default, with [the prefix rule](prefix-rule.md),
+and an older one [can grow](growing-the-sequencers.md). The two tests pass with four and six, in `sequencer/src/tests/unseen.rs`: ordering waits for the absent replicas, and then goes on with the commit.
+`three_or_five_replicas_cannot_tell_an_unseen_snapshot_from_a_failover` asserts the limit with the same runs, and `status` tells such a ledger of it.

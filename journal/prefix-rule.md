@@ -1,0 +1,62 @@
+# Even counts of replicas, and the prefix rule
+
+**The problem.** With three or five replicas, one machine that runs on from a snapshot unseen can lose a commit ([135](135-a-snapshot-that-no-witness-contradicts.md)).
+Two majorities of an odd count may share only that machine. Two majorities of four or six share two replicas, so the other one remembers.
+
+That is not enough by itself. A leader that is put back stamps new entries under the ids of those that it has forgotten, so its term has two branches. Raft compares two logs of one
+term by length, and the longer branch need not be the committed one. The model finds that in 15,111 states with four replicas, and the cores showed it in 2 of the first 24 seeds of a new storm.
+
+## The options
+
+`crates/models/src/prefix.rs` has each of these as a weakening. It checks that no commit is lost, and that from every state the greatest log can win without the machine that was put back.
+That machine usually ends with `LOG_FORKED`, so an election cannot count on it. It has to be the greatest log, because a replica that has restarted takes that as its floor.
+
+| rule | safe | live | on the cores, of 24 seeds |
+| --- | --- | --- | --- |
+| Raft's own, by length | no | yes | 2 fail |
+| A vote counts only if the voter's log is a prefix of the candidate's | yes | no | 4 fail, of which 3 halt for good |
+| A diverging vote also counts once the other branch is ruled out | yes | no | 1 halts for good |
+| The same, and a replica drops its branch for any one rival | no | | not tried |
+| **The same, and a replica drops a branch that is ruled out** | **yes** | **yes** | **none** |
+
+The second row was the plan, and it halts after a single fault. Of four, the old leader is gone and one follower has the other branch, so nobody has three votes.
+
+The way out is that a second branch *proves* who was put back: the leader of that term, whom each stamp names. So every other replica remembers. A branch is **ruled out** if those who lack it
+make a majority together with that leader. The others are an odd number, so one of two branches always is. If the longer one is, then Raft's voters and the floors still bar the shorter,
+so its holder must cut its log back. It learns of that from the ends that replicas already gossip ten times a second, and keeps a copy in an `overwritten-` file.
+
+Letting a voter vote for a shorter branch was considered instead of the cut. It would have needed a second change, to the floors. For odd counts the rule is off. Both branches may be
+committed there, so it would add halts and could not promise anything.
+
+| replicas | entries, terms | states | result |
+| --- | --- | --- | --- |
+| 4 | 3, 2 | 133,434 | holds |
+| 4 | 4, 1 | 81,935 | holds |
+| 6 | 3, 1 | 172,941 | holds |
+| 3 and 5 | 3, 1 | | a commit is lost |
+
+The model's first form took snapshots explicitly, and needed 661,237 states for three entries. Since an append may arrive however late, a follower that forgets everything covers every snapshot of a follower.
+An election is one step in it. Leases, pre-votes and Raft's own snapshots are not modelled.
+
+## Three more places that went by ids alone
+
+Reading the messages against the model's assumptions found these. Each has a test that failed without its fix.
+
+- **An acknowledgement named only an index (bug 1010).** A late one, for an entry that the leader had forgotten, committed the new entry at that index, which no follower had. It now carries the hash.
+- **A heartbeat's commit named only an index (bug 1011).** A follower that was put back to a deposed leader's tail took that tail for committed. It now carries the id and the hash, and the follower goes through the restart rule.
+- **Raft repeats a vote for the same candidate (bug 1012).** A candidate that was put back could win one term twice, with two logs. With an even count, no vote is repeated.
+
+## What else assumed an odd count
+
+- "Two of every majority" was a majority and one more. It is the largest minority and two more, which is a bare majority of an even count. So those need no witness after a pause or a step of a clock.
+- Exactly half of the clocks counted as most, when making up lost time.
+- The fail-slow detector held a replica against the middle one of the others. Of three others that is the median, where of two or four it is the upper one. Under random stalls on all machines, a leader of four gave
+  up the lead with no stall over 90 ms. It is now held against the slowest of a majority without it, as with odd counts.
+- A round halted with `LOG_LOST` if the longest log ended earlier in time than half of the others. Two branches of one epoch look like that, so an even count leaves those to the prefix rule.
+- Only one of five could be retired. Four survive two lost disks as five do, so now any count above three may.
+- The followers' shortcut needs a majority of two, so it stays closed above three. A reader at a follower of four hears of a commit from the leader, as with five.
+
+## What is left
+
+A leader that is put back twice in one term can make three branches, of which none is ruled out. Nothing is lost then, but no leader is elected until an operator empties a disk.
+Two machines that are put back together, or one while another replica is being refilled, are beyond what four or six promise.
