@@ -199,7 +199,9 @@ export function Movements({ legs, party }) {
         : leg.sender === party
           ? ["−", `to ${leg.receiver}`]
           : leg.receiver === party
-            ? ["+", `from ${leg.sender}`]
+            ? leg.kind === "KIND_REDEEM"
+              ? ["", `redeemed from ${leg.sender}`]
+              : ["+", `from ${leg.sender}`]
             : ["", `${leg.sender} → ${leg.receiver}`];
     return html`
       <div>

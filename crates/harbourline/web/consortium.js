@@ -49,6 +49,9 @@ function Node({ node: { name, party, state, leader, waiting_for }, act }) {
   `;
 }
 
+/** A trade whose submitter got no answer may have committed. */
+const isUnanswered = ({ problem }) => leavesItOpen({ code: problem });
+
 function Rate({ outcomes, isStale }) {
   const perSecond = (isCounted) => {
     const values = Array(SLOTS).fill(0);
@@ -58,6 +61,7 @@ function Rate({ outcomes, isStale }) {
     return values;
   };
   const committed = perSecond((it) => !it.problem);
+  const failed = perSecond((it) => it.problem && !isUnanswered(it));
   return html`
     <${Chart}
       title="The whole consortium"
@@ -68,7 +72,8 @@ function Rate({ outcomes, isStale }) {
       caption="commits a second"
       series=${[
         { name: "Committed", tone: "accent", values: committed },
-        { name: "Not committed", tone: "bad", values: perSecond((it) => it.problem) },
+        { name: "Not committed", tone: "bad", values: failed },
+        { name: "No answer", tone: "faint", values: perSecond(isUnanswered) },
       ]}
     />
   `;
@@ -80,6 +85,7 @@ function Kinds({ nodes, traffic: { kinds, outcomes } }) {
     row.needs.map((it) => html`<span class="chip ${isDown(it) ? "down" : ""}">${it}</span> `);
   const latest = ({ index }) => {
     const last = outcomes.findLast((it) => it.kind === index);
+    if (last && isUnanswered(last)) return html`<${Badge} tone="warning">No answer<//>`;
     return (
       last &&
       html`

@@ -137,7 +137,7 @@ export function Instructions({ api, party, mayAct, history }) {
       instructions.length
         ? html`<${Listing} ...${{ party, mayAct, instructions }} />`
         : html`
-            <${Empty} title=${include_finished ? "No instructions" : "No open instructions"}>
+            <${Empty} title="No ${page_token ? "more " : ""}${include_finished ? "" : "open "}instructions">
               One appears here when ${party} gives it, or when a counterparty's awaits ${party}.
             <//>
           `

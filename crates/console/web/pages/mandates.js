@@ -32,7 +32,8 @@ function useChange(api, party, onChanged) {
     const answer = await sending.send(async () => {
       const { now } = await api.call("offset");
       const expires_at = after(now, CHANGE_WITHIN_SECONDS);
-      return { grantor: party, change_id: crypto.randomUUID(), expires_at, ...(await make(now)) };
+      const change_id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+      return { grantor: party, change_id, expires_at, ...(await make(now)) };
     });
     onChanged();
     return answer;

@@ -203,7 +203,7 @@ function Details({ api, party, instruction, trade }) {
     ? "The legs are older than this node's history."
     : update
       ? "Nothing moved. The hashes of an aborted trade are not kept."
-      : "The tree appears once the trade has committed.";
+      : "Only a trade that has committed has a tree.";
   const hasTree = trade.status === "STATUS_COMMITTED" && !update.pruned;
   return html`
     <div class="columns">

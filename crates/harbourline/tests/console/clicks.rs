@@ -67,14 +67,14 @@ async fn a_second_click_removes_no_other_leg_and_forgets_no_other_send() {
 #[tokio::test]
 async fn a_double_click_does_not_cancel_an_instruction() {
     let test = TestCluster::start().await;
-    instruct(&test, "bank-a", "registrar", &["5 EUR from bank-a to bank-b"]);
+    instruct(&test, "bank-a", "pension-fund", &["5 EUR from bank-a to bank-b"]);
     let browser = signed_in(&test, "bank-a").await;
     // On a telephone the buttons begin at the left, so that a longer one covers the same spot.
     browser.client.set_window_size(500, 800).await.unwrap();
-    browser.go("#/instructions/registrar/t1").await;
+    browser.go("#/instructions/pension-fund/t1").await;
     browser.press("Cancel instruction").await;
     browser.click_again().await;
     browser.press("Keep it").await;
-    let shown = command(&test, "bank-a", "instructions show t1 --coordinator registrar", &[]);
+    let shown = command(&test, "bank-a", "instructions show t1 --coordinator pension-fund", &[]);
     assert_eq!(shown["state"], "unmatched");
 }

@@ -1,20 +1,43 @@
 //! No deal is entered twice without a warning, and none is left where it cannot settle.
 
+use std::time::Instant;
+
 use serde_json::Value;
 
 use crate::browser::Browser;
 use crate::participant::{fill_leg, signed_in};
 use crate::support::trading::{fund, trust};
-use crate::support::{TestCluster, harbourline, success};
+use crate::support::{PATIENCE, TestCluster, eventually, harbourline};
 
 const CASH: &str = "995 EUR from bank-a to bank-b";
 const BONDS: &str = "10 XS0001 from bank-b to bank-a";
 
+/// Runs a command that is safe to repeat, and repeats it if a busy machine has cost the cluster its leader.
 pub fn command(test: &TestCluster, party: &str, words: &str, legs: &[&str]) -> Value {
     let mut command = harbourline();
-    success(
-        command.args(words.split(' ')).args(legs).args(["--as", party, "--dir"]).arg(test.dir()),
-    )
+    command
+        .args(words.split(' '))
+        .args(legs)
+        .args(["--json", "--as", party, "--dir"])
+        .arg(test.dir());
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let output = command.output().unwrap();
+        if output.status.success() {
+            return serde_json::from_slice(&output.stdout).unwrap();
+        }
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(error.contains(r#""retryable":true"#) && Instant::now() < deadline, "{error}");
+    }
+}
+
+/// Confirms the review, and sends it again until the node has taken it.
+async fn send(browser: &Browser) {
+    browser.press("Confirm and send").await;
+    let script = "const button = document.querySelector('.review .primary');
+        if (button?.innerText === 'Send again') button.click();
+        return !button";
+    eventually("it is taken", async || (browser.run(script).await == true).then_some(())).await;
 }
 
 /// Gives one side of the trade `t1`.
@@ -64,7 +87,7 @@ async fn a_deal_that_both_banks_entered_is_not_matched_twice_without_a_warning()
     buyer.press("Review and match").await;
     is_held_back(&buyer, &["settle twice", "t1 by bank-a Unmatched"]).await;
     buyer.press("It will not settle twice").await;
-    buyer.press("Confirm and send").await;
+    send(&buyer).await;
     buyer.sees("main", &["Settled"]).await;
     drop(buyer);
 
@@ -113,7 +136,7 @@ async fn a_coordinator_that_has_heard_from_one_side_waits_for_the_other() {
     instruct(&test, "bank-b", "bank-c", &[CASH, BONDS]);
     is_held_back(&coordinator, &["No side can be added later"]).await;
     coordinator.press("bank-a and bank-b are all of its sides").await;
-    coordinator.press("Confirm and send").await;
+    send(&coordinator).await;
     coordinator.sees("main", &["Settled"]).await;
 }
 
@@ -132,7 +155,7 @@ async fn a_side_of_a_ring_adds_the_leg_of_which_it_has_not_been_told() {
     side.press("Add a leg").await;
     fill_leg(&side, 1, ["10", "XS0001", "bank-c", ""]).await;
     side.press("Review").await;
-    side.press("Confirm and send").await;
+    send(&side).await;
     side.sees("Timeline", &["Waiting for bank-c"]).await;
     instruct(&test, "bank-c", "bank-a", &[bonds, units]);
     side.sees("main", &["Settled"]).await;
@@ -161,7 +184,7 @@ async fn a_coordinator_can_complete_whichever_half_of_its_entry_is_missing() {
     let browser = signed_in(&test, "bank-a").await;
     browser.press("Review and complete").await;
     browser.press("bank-a and bank-b are all of its sides").await;
-    browser.press("Confirm and send").await;
+    send(&browser).await;
     browser.sees("main", &["Settled"]).await;
 
     let terms = "--id t2 --settle-within 1h";
@@ -170,7 +193,7 @@ async fn a_coordinator_can_complete_whichever_half_of_its_entry_is_missing() {
     browser.press("Overview").await;
     browser.press("Review and complete").await;
     browser.press("These are all of my legs").await;
-    browser.press("Confirm and send").await;
+    send(&browser).await;
     browser.sees("main", &["Instruction t2", "Settled"]).await;
 }
 
@@ -225,7 +248,7 @@ async fn a_send_that_broke_off_is_finished_under_its_first_deadline_after_a_relo
     browser.client.refresh().await.unwrap();
     review_purchase(&browser, "t1", "").await;
     browser.sees("Review trade t1", &["It is to settle by"]).await;
-    browser.press("Confirm and send").await;
+    send(&browser).await;
     browser.sees("Timeline", &["Waiting for bank-b"]).await;
     instruct(&test, "bank-b", "bank-a", &[CASH, BONDS]);
     browser.sees("main", &["Settled"]).await;

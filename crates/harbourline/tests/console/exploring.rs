@@ -63,6 +63,8 @@ async fn a_second_click_on_start_does_not_kill_the_node_again() {
     let browser = Browser::open(&address(&mut demo)).await;
     browser.press("Consortium").await;
     browser.press("Kill p005").await;
+    // A trade that its submitter gave up on is not known to have failed.
+    browser.sees("Traffic", &["No answer"]).await;
     browser.press("Start p005").await;
     browser.click_again_on("Kill p005").await;
     browser.press("No").await;

@@ -61,7 +61,7 @@ async fn an_id_alone_finds_every_trade_that_the_party_has_under_it() {
 }
 
 #[tokio::test]
-async fn an_issuer_that_opens_the_address_of_an_instruction_sees_its_trade() {
+async fn an_issuer_sees_the_trade_of_an_instruction_and_no_gain_in_a_redemption() {
     let test = TestCluster::start().await;
     fund(test.cluster(), "bank-a", "EUR", 5).await;
     for side in ["bank-a", "bank-b"] {
@@ -71,6 +71,12 @@ async fn an_issuer_that_opens_the_address_of_an_instruction_sees_its_trade() {
     let browser = signed_in(&test, "central-bank").await;
     browser.go("#/instructions/bank-a/t1").await;
     browser.sees("Timeline", &["Committed"]).await;
+
+    // What it redeems is destroyed, and is no gain of its own.
+    command(&test, "bank-b", "mandate grant central-bank EUR --rights redeem --limit 5", &[]);
+    command(&test, "central-bank", "redeem 5 EUR --from bank-b --id t2", &[]);
+    browser.press("Trades").await;
+    browser.sees("Decided", &["central-bank 5 EUR redeemed from bank-b"]).await;
 }
 
 #[tokio::test]
