@@ -224,6 +224,11 @@ impl Survey {
             .collect()
     }
 
+    /// The run in which each replica has answered.
+    pub fn runs(&self) -> Vec<Option<u64>> {
+        self.0.iter().enumerate().map(|(replica, it)| it.runs[replica]).collect()
+    }
+
     /// Whether no replica hears another run of a peer than the one that has answered.
     pub fn agrees_on_runs(&self) -> bool {
         self.0.iter().enumerate().filter(|(_, own)| !own.is_retired).all(|(replica, own)| {

@@ -10,11 +10,13 @@
 //! the branches parted, clients are sent further back than the order names, to an offset that both must have.
 //!
 //! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
-//! read, and none succeeds until it is there.
+//! read, and none succeeds until it is there. It can grow during a halt, by uploads from a disk that is then
+//! lost. So every offset that is named, and every order, rests on a look that began after the operator asked.
 //!
 //! The `models` crate checks this choice exhaustively.
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
 use stream::wire::{Reply, Resumption};
 use stream::{Approval, ONCE_WINDOW, Order, Position, Timestamp};
@@ -27,6 +29,16 @@ use crate::archive::End;
 use crate::consensus::{Loss, Survey};
 use crate::entry::{Base, LogId, Resumed, Stamp};
 use crate::lineage::{self, Epoch, Placement};
+
+/// The command repeats its request sooner than this, even if it waits in vain for a retired replica in between.
+const INQUIRY_LAPSES_AFTER: Duration = Duration::from_secs(3);
+
+/// An operator's request, for which the replica has begun a fresh look at the archive.
+pub struct Inquiry {
+    /// A replica that has started since may have uploaded more, and then lost its disk.
+    runs: Vec<Option<u64>>,
+    repeated_at: Duration,
+}
 
 /// What the log would go on from.
 struct Choice<'a> {
@@ -49,6 +61,8 @@ impl Replica {
         confirmed: Option<Timestamp>,
         approval: &Approval,
     ) -> Reply {
+        self.inquiry.take_if(|it| now.monotonic >= it.repeated_at + INQUIRY_LAPSES_AFTER);
+        self.inquiry.iter_mut().for_each(|it| it.repeated_at = now.monotonic);
         // What it last heard from the others may be out of date, and they would not follow it.
         if self.consensus.retired() == Some(self.consensus.seat().replica) {
             return waiting("an operator to reinstate it");
@@ -102,8 +116,14 @@ impl Replica {
         if may_be_recent || (end..floor).contains(&time) {
             return waiting("ten seconds to pass since the end of the log");
         }
+        let inquiry = Inquiry { runs: survey.runs(), repeated_at: now.monotonic };
+        let is_look_fresh = self.inquiry.as_ref().is_some_and(|it| it.runs == inquiry.runs);
         if confirmed != Some(lost_after) {
+            if !is_look_fresh {
+                return self.look_for(inquiry);
+            }
             let from_archive = archived.is_some();
+            self.inquiry = None;
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
         }
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
@@ -120,11 +140,21 @@ impl Replica {
         if let Some(what) = self.clock_witnesses.objection(now.monotonic, (end, time), policy) {
             return waiting(&what);
         }
+        if !is_look_fresh {
+            return self.look_for(inquiry);
+        }
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
         self.consensus.resume(kept, archived.cloned(), Resumed { at, ..order }, time);
+        self.inquiry = None;
         Reply::Resumption(Resumption::Begun { at })
+    }
+
+    fn look_for(&mut self, inquiry: Inquiry) -> Reply {
+        self.audit.look_afresh(inquiry.repeated_at);
+        self.inquiry = Some(inquiry);
+        waiting("the archive")
     }
 
     /// The error is what it waits for.

@@ -82,6 +82,32 @@ fn no_order_rests_on_what_the_archive_held_before_the_halt() {
     assert!(world.resume_log() >= paid, "commits are given up that the archive has");
 }
 
+/// The last uploads of a lost disk reach the store long after the halt, and just before the operator asks.
+#[test]
+fn no_offset_is_named_and_no_order_taken_by_what_the_archive_held_before_the_operator_asked() {
+    for is_order in [false, true] {
+        let (mut world, member) = running(3, SMALL);
+        fill_segments(&mut world, member);
+        let earlier = world.store.fork();
+        let paid = world.paid_at(member);
+        world.say(member, &"y".repeat(SMALL.segment_bytes));
+        world.run_ms(1500);
+        world.members[member].is_frozen = true;
+        let whole = std::mem::replace(&mut world.store, earlier);
+        (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+        stays_halted(&mut world);
+        let Resumption::Proposed { lost_after, .. } = world.answer_to_resume(0, None) else {
+            panic!("it must name an offset");
+        };
+        assert!(lost_after < paid);
+
+        world.store = whole;
+        let told = world.answer_to_resume(0, is_order.then_some(lost_after));
+        let keeps_it = matches!(told, Resumption::Proposed { lost_after, .. } if lost_after >= paid);
+        assert!(keeps_it, "commits are given up that the archive has: {told:?}");
+    }
+}
+
 /// Bug 128. It was copied just after the order, and the resumed log then ran for long.
 #[test]
 fn copies_from_just_after_an_order_do_not_vouch_for_themselves() {
