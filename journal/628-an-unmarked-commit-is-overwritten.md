@@ -1,4 +1,4 @@
-# Bug 628: a real disk is overwritten in silence if it has not marked the commits that are lost (open in part)
+# Bug 628: a real disk is overwritten in silence if it has not marked the commits that are lost
 
 **How it showed.** Old disks have gone on unnoticed, and a real one is put back. It has commits beyond the fork, but no mark of them, since a mark lags by a tenth of a second, or about a second after a loss of power.
 The leader refilled it. Those commits were lost to the ledger already, but this was the last copy of them, and nobody was told.
@@ -21,15 +21,41 @@ in `sequencer/src/tests/put_back.rs`, fail without the fix. `a_deposed_leader_is
 
 **What it cost.** A replica that restarts with submissions that were never committed writes one more file, of about 12 MiB at most, and logs a warning. The data directory has a new kind of file, which nothing reads.
 
-## What is left
+## The last 24 entries
 
-**A disk whose lost commits are all among its last 24 entries, and unmarked, is still refilled, and raises no alarm.** Take a leader's disk just as it has synced an entry. In one run a follower has it too, it is committed, and then every other witness is rolled back.
-In another the entry reached nobody, and the others elected a new leader after a loss of power. When the disk is put back, it and all the others are the same in both. In the second, it must be refilled without an operator, or an ordinary loss of power
-would take a replica out of use. To tell them apart, every commit would have to wait for a second sync, of its mark. `a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark` shows this, and is expected to fail.
+**What was left.** A disk whose lost commits were all among its last 24 entries, and unmarked, was still refilled with no alarm. This entry argued that nothing could tell it from a disk whose last entry had reached nobody before an ordinary loss of power.
 
-Two ways remain for the copy to be destroyed, each with a further fault. A damaged log is cut at the damage as it is opened, before any leader is heard. To keep the rest could double the size of every damaged disk. Its marks then turn it away, but
-only at that start. And a disk that has no room for the copy loses it if the process ends just after it has installed a snapshot.
+**Why that was wrong.** After an ordinary loss of power, the restart rule goes on from the greatest log of all, and so keeps such an entry. A disk that goes beyond the point where a cold start went on was therefore absent from that start.
 
-**What to do.** Copy a disk that turns up before a sequencer is started on it.
+**The options.**
 
-**A second reader** looked, by reading, for a sound disk that the new rule would turn away, and for a full disk that the copy would keep from a majority. Neither was found.
+| rule | verdict |
+| --- | --- |
+| Turn the disk away if the leader's run follows its own, and its log goes beyond `Run::after` | It was the trial's rule, and cured the expected failure. By reading, it misses a snapshot from old disks that have been started twice. It also takes every new run for a cold start that saw all the logs, which two ordinary failovers refute. A follower that has heard no leader since a cold start makes the next election begin a run. And a cold start prefers a successor's empty entry to a deposed leader's tail. |
+| Go by the jump in terms that a cold start makes | A snapshot shows no terms, and a follower's doubt makes the same jump. It was not built. |
+| Ask that a run begins where the logs part, and that the disk is behind its own seat's mark | Chosen. A disk is behind its mark only if another disk has served in its seat, so no crash, pause or partition can end a replica. |
+
+**How it was fixed.** `was_absent_from_a_cold_start`, in `consensus/recovery.rs`, applies that rule to appends and snapshots. The replica ends with `LOG_ABANDONED`, and its log is unchanged.
+
+**Which tests show it.** `a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark` failed before the fix. It now covers every number of replicas, snapshots, and old disks that were started again.
+`a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run` and `so_it_is_if_a_cold_start_has_passed_over_its_tail` build the two ordinary failovers.
+`a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten` had required the refill. It keeps its assertions, and now builds a case in which the disk is still refilled.
+
+**What it cost.** A disk that was swapped out during a cold start, and ends in submissions that were never committed, is turned away too, and must be emptied.
+
+**What is left.** A real disk is still refilled if it is back before its seat has marked anything on another disk, if its replica was retired, or if the others ran on from snapshots of their memory. Its last entries are copied to `overwritten-OFFSET` first.
+A disk that has no room for that copy loses it if the process ends just after it has installed a snapshot.
+
+## A damaged log
+
+**How it showed.** A start cut the log at the first bad record, and removed every later segment, before any leader was heard. Those may have been the last copy of commits.
+
+**How it was fixed.** `storage/quarantine.rs` keeps them as `NAME.aside-N`, as was already done for files that cannot be read, and the node raises `LOG_DAMAGED` until they are gone.
+A log counts as damaged if it ends before its mark, if a segment begins beyond its end, or if the file of marks is damaged. A crash does none of those, so a torn tail is still cut off with no alarm.
+
+The damaged segment itself is copied and then cut. Renaming it and writing its sound beginning afresh would let a crash in between shorten the log. It is renamed whole only if there is no room for the copy.
+
+**Which tests show it.** `a_start_destroys_nothing_of_a_damaged_log_wherever_it_is_cut_short_and_however_full_the_disk` failed before the fix. `a_loss_of_power_at_any_step_keeps_all_that_was_reported_and_mixes_nothing` now also requires that nothing is set aside.
+`a_damaged_segment_is_kept_and_raises_an_alarm_until_an_operator_removes_it` checks the alarm on real files.
+
+**What it cost.** A damaged disk holds up to twice its log until an operator acts. Damage within the last unmarked moment of the last segment still looks like a torn write.

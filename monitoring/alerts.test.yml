@@ -97,6 +97,7 @@ tests:
       - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_GAP"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="PRUNING_HELD"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="SPARE_FULL"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="s0", code="LOG_DAMAGED"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="QUOTA_LOW"}', values: 1x40 }
       - { series: 'harbourline_sequencer_sync_seconds_bucket{instance="s0", le="0.1"}', values: 0+90x40 }
       - { series: 'harbourline_sequencer_sync_seconds_bucket{instance="s0", le="+Inf"}', values: 0+100x40 }
@@ -122,6 +123,7 @@ tests:
           - { labels: '{alertname="ARCHIVE_GAP", instance="s0"}', value: 1 }
           - { labels: '{alertname="PRUNING_HELD", instance="s0"}', value: 1 }
           - { labels: '{alertname="SPARE_FULL", instance="s0"}', value: 1 }
+          - { labels: '{alertname="LOG_DAMAGED", instance="s0"}', value: 1 }
           - { labels: '{alertname="QUOTA_LOW", instance="s0"}', value: 1 }
           - { labels: '{alertname="IDENTITY_PROVIDER_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="SEQUENCER_SLOW", instance="s0"}', value: 1 }

@@ -192,6 +192,13 @@ groups:
           summary: "{{ $labels.instance }} cannot prune the archive, since a member reports no backup."
           runbook: docs/runbook.md#pruning_held
 
+      - alert: LOG_DAMAGED
+        expr: harbourline_alarm{code="LOG_DAMAGED"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found its log damaged, and has set files aside."
+          runbook: docs/runbook.md#log_damaged
+
       - alert: SPARE_FULL
         expr: harbourline_alarm{code="SPARE_FULL"} == 1
         labels: { severity: critical }

@@ -4,6 +4,7 @@
 //! sockets that are ready, polls the core once, and writes once to each socket that has replies.
 //! Connections move to other threads only while the loop is short of time: see [`pool`].
 
+mod damage;
 mod generation;
 mod handshakes;
 mod members;
@@ -23,7 +24,7 @@ use metrics::METRICS;
 use peers::{Dialler, Peers};
 use pool::{Offloader, Pool};
 use shell::tls::Tls;
-use shell::{DataDir, Health, Identity, NodeError};
+use shell::{Alarm, DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
 use stream::{Addresses, MemberId, Timestamp};
 use tokio::net::TcpListener;
@@ -96,12 +97,15 @@ pub async fn run(
         inputs.clone(),
         member_inputs,
     ));
+    let (alarm, damage) = watch::channel(None);
+    tasks.spawn(damage::watch(data_dir.path().to_owned(), alarm));
     let started = Instant::now();
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
         started,
         watchdog: Watchdog::start(started)?,
         generation,
+        damage,
         members: HashMap::new(),
         peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
         archiver,
@@ -137,6 +141,7 @@ struct Node {
     started: Instant,
     watchdog: Watchdog,
     generation: Option<Generation>,
+    damage: watch::Receiver<Option<String>>,
     members: HashMap<ConnectionId, ToMember>,
     peers: Peers,
     archiver: Archiver,
@@ -251,7 +256,9 @@ impl Node {
     }
 
     fn publish(&self, health: &watch::Sender<Health>) {
-        let new = self.replica.health(self.now());
+        let mut new = self.replica.health(self.now());
+        let damage = self.damage.borrow().clone();
+        new.alarms.extend(damage.map(|what| (Alarm::LogDamaged.code().to_owned(), what)));
         let old = health.send_replace(new.clone());
         METRICS.elections_won.inc_by((new.leader && !old.leader).into());
         if old.sequenced_bytes > 0 {

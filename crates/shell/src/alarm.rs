@@ -17,6 +17,8 @@ pub enum Alarm {
     IdentityProviderFailing,
     /// A trade has committed that this member's keys approved, and this node did not.
     KeysStolen,
+    /// A sequencer has found its log damaged, and has set files aside.
+    LogDamaged,
     /// The sequencer has halted, because its log may lack committed entries.
     LogLost,
     /// A mediator's or a participant's link, disk or processor is much slower than most members'.
@@ -35,7 +37,7 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
@@ -43,6 +45,7 @@ impl Alarm {
         Self::BooksUncompared,
         Self::IdentityProviderFailing,
         Self::KeysStolen,
+        Self::LogDamaged,
         Self::LogLost,
         Self::NodeSlow,
         Self::NoMediator,
@@ -62,6 +65,7 @@ impl Alarm {
             Self::BooksUncompared => "BOOKS_UNCOMPARED",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
+            Self::LogDamaged => "LOG_DAMAGED",
             Self::LogLost => "LOG_LOST",
             Self::NodeSlow => "NODE_SLOW",
             Self::NoMediator => "NO_MEDIATOR",

@@ -301,7 +301,7 @@ impl Consensus {
         self.abandoned_after = is_abandoned.then_some(resumed.lost_after);
     }
 
-    /// Whether a leader's `call` shows that its log lacks an entry which this disk knows to be committed, and
+    /// Whether a leader's `call` shows that its log lacks an entry of this disk's that it would otherwise have, and
     /// which no order has given up. Old disks have then gone on unnoticed, and this one may be the only evidence.
     pub(super) fn is_last_witness_against(&self, call: &Call) -> bool {
         if self.doubt.is_confirmed() || self.last_stamp().resumed.at < self.resumed_at() {
@@ -309,6 +309,33 @@ impl Consensus {
         }
         let marks = [self.marks_at_start.of(self.seat.replica), self.last_known_from_log()];
         marks.into_iter().any(|mark| !self.marks.is_void(mark) && self.rules_out(call, mark))
+            || self.was_absent_from_a_cold_start(call)
+    }
+
+    /// A cold start goes on from the greatest log of all, committed or not. So a disk was not there if it has
+    /// submissions beyond the point where a run began. An election soon after a cold start can begin a run too, and
+    /// pass over a deposed leader's entries. But no other disk has then made a mark in this one's seat.
+    fn was_absent_from_a_cold_start(&self, call: &Call) -> bool {
+        let (log, (last, own)) = (self.node.store(), self.stamped_at(u64::MAX));
+        if !self.is_behind_its_mark() || self.marks.is_void(last) {
+            return false;
+        }
+        let has = |id: LogId| self.node.raft.raft_log.match_term(id.index, id.term);
+        match call {
+            Call::Append { after, entries, .. } if has(*after) => {
+                let new = &entries[entries.iter().take_while(|it| has(it.id)).count()..];
+                let Some(next) = new.iter().find_map(Entry::stamp) else { return false };
+                next.position.run != log.stamp_at(new[0].id.index - 1).position.run
+                    && !self.overwritten_by(None, new).is_empty()
+            }
+            Call::Snapshot(base) => {
+                let earlier = log.stamp_at(self.last_known_from_log().index);
+                let ends_a_run = |it: &Stamp| lineage::ends_a_run(&base.epochs, it.position.epoch);
+                [own, earlier].iter().find_map(ends_a_run) == Some(true)
+                    && !self.overwritten_by(Some(base), &[]).is_empty()
+            }
+            _ => false,
+        }
     }
 
     /// The last entry that its log alone shows to be committed. A leader begins its epoch only once all before is,
@@ -382,9 +409,9 @@ impl Consensus {
             return Err(NodeError::permanent("LOG_FORKED", message));
         }
         if self.is_last_witness && self.unsynced.is_empty() {
-            let message = "this replica's disk holds commits that the others lack, as they have gone \
-                           on from old copies unnoticed; keep its data directory as evidence, tell \
-                           the members, and start it on an empty one";
+            let message = "this replica's disk holds entries that the others lack, as they have started \
+                           without it; if they went on from old copies, commits are lost; keep its data \
+                           directory as evidence, tell the members, and start it on an empty one";
             return Err(NodeError::permanent("LOG_ABANDONED", message));
         }
         if self.is_stray {

@@ -22,6 +22,7 @@ use super::files::{
     self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, SPARE, STARTS,
     SegmentFile, TERM, segment_name,
 };
+use super::quarantine::{self, Findings, Kept};
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
 use crate::checked::Salt;
@@ -197,7 +198,7 @@ impl<D: Disk> Log<D> {
         Ok(log)
     }
 
-    /// Keeps what is intact, and removes the rest for the other replicas to supply again.
+    /// Keeps what is intact, for the other replicas to supply the rest. What damage has cut off is [set aside](quarantine).
     pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
         let files::Contents {
             term,
@@ -250,8 +251,10 @@ impl<D: Disk> Log<D> {
         let is_intact =
             term > 0 && !is_cut && intact_through.is_some_and(|(mark, _)| mark <= last.index);
         let marks = intact_through.unwrap_or_default().1;
-        if !unreadable.is_empty() {
-            set_aside(&mut disk, unreadable, &segments, is_intact).map_err(unusable)?;
+        let marked_index = intact_through.map(|(index, _)| index);
+        let found = Findings { kept: &segments, last_index: last.index, marked_index, unreadable };
+        if quarantine::set_aside(&mut disk, found, is_intact).map_err(unusable)? == Kept::Fewer {
+            return Self::open(disk, seat);
         }
         if !is_intact {
             // Or a repair that got past the mark, and no further, would pass for a whole one.
@@ -628,38 +631,12 @@ impl<D: Disk> Log<D> {
     }
 }
 
-fn replace_file(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn replace_file(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     disk.remove(DRAFT)?;
     disk.append(DRAFT, bytes)?;
     disk.sync(DRAFT)?;
     disk.rename(DRAFT, name)?;
     disk.sync_directory()
-}
-
-/// An error in reading may pass, and may have struck most replicas at once. So nothing is deleted
-/// because of one. The unreadable files go last, so that a start that is cut short meets them again.
-fn set_aside(
-    disk: &mut impl Disk,
-    unreadable: Vec<String>,
-    kept: &[SegmentFile],
-    is_intact: bool,
-) -> io::Result<()> {
-    let names = disk.list()?;
-    let is_free = |suffix: &String| !names.iter().any(|name| name.ends_with(suffix));
-    let suffix = (1..).map(|it| format!(".aside-{it}")).find(is_free).expect("numbers never end");
-    let is_kept = |index| kept.iter().any(|file| file.header.after.id.index == index);
-    let cut_off = names.iter().filter(|name| {
-        let is_lost = files::segment_index(name).is_some_and(|index| !is_kept(index));
-        (is_lost || (*name == INTACT && !is_intact)) && !unreadable.contains(name)
-    });
-    for names in [Vec::from_iter(cut_off.cloned()), unreadable] {
-        for name in names {
-            tracing::error!(name, suffix, "setting a file aside, as not all could be read");
-            disk.rename(&name, &format!("{name}{suffix}"))?;
-        }
-        disk.sync_directory()?;
-    }
-    Ok(())
 }
 
 /// Whether no change to the registry and no new epoch lies between the two.

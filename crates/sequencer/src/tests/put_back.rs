@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use stream::wire::{Request, Resumption};
-use stream::{Class, Submission};
+use stream::{Class, Policy, Submission};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
-use super::old_disks::{copy_disks, roll_back, running_with_two_members};
+use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
 use super::world::World;
 use super::{SMALL, submission};
-use crate::{Disk, Entry, Retention, checked};
+use crate::{Disk, Entry, Log, Retention, Seat, checked};
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
 #[test]
@@ -124,7 +124,7 @@ fn fork_unnoticed(world: &mut World, member: usize, elections: usize, ms: u64) -
     world.members[member].is_frozen = true;
     let real = copy_disks(world);
     world.store = copy;
-    roll_back(world, &copies, 0..3);
+    roll_back(world, &copies, 0..copies.len());
     let latecomer = world.join_from_the_beginning(3, 0);
     world.say(latecomer, "forked");
     world.run_ms(12_000);
@@ -177,17 +177,30 @@ fn set_aside(disk: &mut FakeDisk) -> Vec<String> {
     texts
 }
 
-/// Bug 628. With the small segments, the leader sends a snapshot.
+/// The old disks have held an election, and the real one is there when they start again. It then looks just like
+/// a deposed leader's, and is refilled once the copy of the store has vouched for the others.
 #[test]
 fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritten() {
     for (retention, is_full) in
         [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat()
     {
         let (mut world, member) = running(3, retention);
-        let turns_up = world.leader();
-        let real = fork_unnoticed(&mut world, member, 0, 0).swap_remove(turns_up);
-        real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
+        admit(&mut world, member, Policy::default());
+        world.run_ms(1500);
+        let (turns_up, copies, copy) = (world.leader(), copy_disks(&world), world.store.fork());
+        world.say(member, "lost");
+        let real = world.machines[turns_up].disk.copy();
+        (world.members[member].is_frozen, world.store, world.store_is_away) = (true, copy, true);
+        roll_back(&mut world, &copies, 0..3);
+        world.run_ms(3000);
+
         assert_eq!(turn_up(&mut world, turns_up, real.clone()), None);
+        real.0.borrow_mut().room_bytes = is_full.then(|| real.all_bytes() + 200);
+        // No entries reach it for so long that, with the small segments, the leader sends a snapshot.
+        (world.machines[turns_up].is_cut_off, world.store_is_away) = (true, false);
+        world.run_ms(15_000);
+        world.machines[turns_up].is_cut_off = false;
+        world.run_ms(3000);
         real.0.borrow_mut().room_bytes = None;
         world.all_ready();
         world.restart(turns_up, |_, _| {});
@@ -256,15 +269,80 @@ fn a_deposed_leader_is_refilled_however_long_its_tail_and_keeps_only_the_last_fe
     assert_eq!(kept.max(), Some(8));
 }
 
-/// What is left of bug 628. The disk, and all else, is just as it would be if that entry had reached nobody.
+/// A cold start would have gone on from that entry, had the disk been there. With the small segments, the leader
+/// sends a snapshot. The old disks may have been started again since.
 #[test]
-#[should_panic(expected = "known issue 628")]
 fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
+    let cases = [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat();
+    for (count, &(retention, is_restarted)) in
+        (3..=5).flat_map(|count| cases.iter().map(move |it| (count, it)))
+    {
+        let (mut world, member) = running(count, retention);
+        let turns_up = world.leader();
+        let real = fork_unnoticed(&mut world, member, 0, 0).swap_remove(turns_up);
+        if is_restarted {
+            (0..count).for_each(|replica| world.restart(replica, |_, _| {}));
+            world.run_ms(15_000);
+        }
+        let log_on = |disk: &FakeDisk| {
+            let seat = Seat::new(turns_up as u8, count).unwrap();
+            Log::open(disk.copy(), seat).unwrap().1.entries
+        };
+        let before = log_on(&real);
+        for _start in 0..2 {
+            let ended_with = turn_up(&mut world, turns_up, real.clone());
+            assert_eq!(ended_with.as_deref(), Some("LOG_ABANDONED"), "it is refilled");
+            assert_eq!(log_on(&real), before);
+        }
+    }
+}
+
+/// Returns the leader, which has stamped a submission that reaches nobody.
+fn cut_off_with_a_tail(world: &mut World, member: usize) -> usize {
+    let deposed = world.leader();
+    world.say(member, "before the tail");
+    world.machines[deposed].is_cut_off = true;
+    world.send(member, submission(Class::Starts, "tail", &[2]));
+    world.run_ms(20);
+    deposed
+}
+
+/// A follower has heard no leader since a cold start. Its doubt makes an ordinary election begin a run.
+#[test]
+fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
     let (mut world, member) = running(3, Retention::default());
-    let turns_up = world.leader();
-    let real = fork_unnoticed(&mut world, member, 0, 0);
-    world.machines[turns_up].may_end = true;
-    roll_back(&mut world, &real, turns_up..turns_up + 1);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(100);
+    world.machines[2].is_cut_off = true;
     world.run_ms(3000);
-    assert!(!world.health(turns_up).ready, "known issue 628: it is refilled");
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    let run = world.members[member].position.run;
+    world.machines[2].is_cut_off = false;
+    world.say(member, "later");
+    assert_ne!(world.members[member].position.run, run);
+    world.restart(deposed, |_, _| {});
+    world.machines[deposed].is_cut_off = false;
+    world.all_ready();
+}
+
+/// All lose power when a successor has been elected, and has stamped nothing. The cold start goes on from its log.
+#[test]
+fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
+    let mut passed_over = 0;
+    for ms in (100..500).step_by(20) {
+        let (mut world, member) = running(3, Retention::default());
+        world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+        let deposed = cut_off_with_a_tail(&mut world, member);
+        world.run_ms(ms);
+        world.machines[deposed].is_cut_off = false;
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.run_ms(200);
+        world.machines[deposed].is_cut_off = true;
+        world.run_ms(3000);
+        world.restart(deposed, |_, _| {});
+        world.machines[deposed].is_cut_off = false;
+        world.all_ready();
+        passed_over += set_aside(&mut world.machines[deposed].disk).len();
+    }
+    assert!(passed_over > 0);
 }

@@ -95,6 +95,7 @@ fn a_loss_of_power_at_any_step_keeps_all_that_was_reported_and_mixes_nothing() {
             assert!(lies_on(&ids, before) || lies_on(&ids, after), "{ids:?}");
             assert!(ids.last().unwrap().index >= agreed as u64, "{ids:?}");
             assert!(term >= before.last().copied().unwrap_or(0));
+            assert_eq!(asides(&disk), [""; 0], "a loss of power is no damage");
         }
     });
 }
@@ -146,6 +147,51 @@ fn a_file_that_cannot_be_read_counts_as_damage_and_the_whole_log_can_be_put_back
         }
         assert_eq!(recover(&disk), whole, "{name}");
         assert!(Log::open(disk, SEAT).unwrap().1.is_intact, "{name}");
+    }
+}
+
+fn asides(disk: &FakeDisk) -> Vec<String> {
+    disk.clone().list().unwrap().into_iter().filter(|name| name.contains(".aside-")).collect()
+}
+
+/// Each disk has one bad byte, in a segment's header or in an entry that is marked. Each comes with the
+/// contents of that segment and of all the later ones.
+fn damaged_disks() -> Vec<(FakeDisk, Vec<Vec<u8>>)> {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    let intact_through = Some((10, Default::default()));
+    log.write(&Write { intact_through, ..script().remove(0).0 }).unwrap();
+    let places = [0, 3, 6, 9].into_iter().flat_map(|index| [(index, true), (index, false)]);
+    let damage = |(index, is_header)| {
+        let (mut disk, name) = (log.disk().copy(), segment_file(index));
+        let bytes = disk.read(&name).unwrap();
+        let at = if is_header { 30 } else { bytes.len() - 30 };
+        disk.write_at(&name, at as u64, &[!bytes[at]]).unwrap();
+        disk.sync(&name).unwrap();
+        let cut_off = (index..10).step_by(3).map(|it| disk.read(&segment_file(it)).unwrap());
+        let cut_off = cut_off.collect();
+        (disk, cut_off)
+    };
+    places.map(damage).collect()
+}
+
+#[test]
+fn a_start_destroys_nothing_of_a_damaged_log_wherever_it_is_cut_short_and_however_full_the_disk() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for (damaged, cut_off) in damaged_disks() {
+        let sound = recover(&damaged.copy());
+        for (steps, is_full) in (0..30).flat_map(|steps| [(steps, false), (steps, true)]) {
+            let mut disk = damaged.copy();
+            disk.0.borrow_mut().room_bytes = is_full.then(|| damaged.all_bytes());
+            disk.0.borrow_mut().fails_after = Some(steps);
+            if Log::open(disk.clone(), SEAT).is_ok() {
+                disk.lose_power(&mut rng);
+            }
+            disk.0.borrow_mut().fails_after = None;
+            assert!(!Log::open(disk.clone(), SEAT).unwrap().1.is_intact);
+            assert!(is_full || recover(&disk) == sound);
+            let kept = Vec::from_iter(asides(&disk).iter().map(|name| disk.read(name).unwrap()));
+            assert!(cut_off.iter().all(|bytes| kept.contains(bytes)), "after {steps} steps");
+        }
     }
 }
 

@@ -103,7 +103,8 @@ fn no_offset_is_named_and_no_order_taken_by_what_the_archive_held_before_the_ope
 
         world.store = whole;
         let told = world.answer_to_resume(0, is_order.then_some(lost_after));
-        let keeps_it = matches!(told, Resumption::Proposed { lost_after, .. } if lost_after >= paid);
+        let keeps_it =
+            matches!(told, Resumption::Proposed { lost_after, .. } if lost_after >= paid);
         assert!(keeps_it, "commits are given up that the archive has: {told:?}");
     }
 }

@@ -63,6 +63,29 @@ async fn each_member_reads_its_own_envelopes_and_nothing_else() {
 }
 
 #[tokio::test]
+async fn a_damaged_segment_is_kept_and_raises_an_alarm_until_an_operator_removes_it() {
+    let mut consortium = Consortium::started(3, Retention::default()).await;
+    consortium.stop(0);
+    let segment = consortium.configs[0].data_dir.join(format!("{:020}.log", 0));
+    let mut bytes = fs::read(&segment).unwrap();
+    let founding = bytes.windows(8).position(|it| it == b"founding").unwrap();
+    bytes[founding] ^= 1;
+    fs::write(&segment, &bytes).unwrap();
+
+    consortium.start(0);
+    consortium.all_ready().await;
+    let is_raised = || consortium.health(0).alarms.contains_key("LOG_DAMAGED");
+    until("it is raised", is_raised).await;
+    let aside = segment.with_extension("log.aside-1");
+    assert_eq!(fs::read(&aside).unwrap(), bytes);
+    let files = fs::read_dir(&consortium.configs[0].data_dir).unwrap().map(|it| it.unwrap().path());
+    for file in files.filter(|it| it.extension() == aside.extension()) {
+        fs::remove_file(file).unwrap();
+    }
+    until("it has cleared", || !is_raised()).await;
+}
+
+#[tokio::test]
 async fn ordering_outlives_a_frozen_leader_and_two_stopped_replicas_of_five() {
     let mut consortium = Consortium::started(5, Retention::default()).await;
     let mut member = consortium.member_from_the_beginning(2);
