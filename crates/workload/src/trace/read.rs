@@ -47,15 +47,15 @@ impl Trace {
     }
 }
 
-/// Decompresses what is gzipped, and passes anything else on as it is.
+/// Yields a text as UTF-8 without a byte order mark, after decompressing it if it is gzipped.
 pub(crate) fn unzipped<'a>(mut source: impl Read + 'a) -> io::Result<Box<dyn BufRead + 'a>> {
     let mut start = Vec::new();
     source.by_ref().take(2).read_to_end(&mut start)?;
     let is_gzipped = start == GZIP_MAGIC;
     let whole = io::Cursor::new(start).chain(source);
     Ok(match is_gzipped {
-        true => Box::new(BufReader::new(MultiGzDecoder::new(whole))),
-        false => Box::new(BufReader::new(whole)),
+        true => Box::new(BufReader::new(input::decoding(MultiGzDecoder::new(whole)))),
+        false => Box::new(BufReader::new(input::decoding(whole))),
     })
 }
 

@@ -154,6 +154,19 @@ fn a_gzipped_trace_reads_the_same_and_a_truncated_one_is_refused() {
 }
 
 #[test]
+fn a_trace_reads_the_same_however_an_editor_has_saved_it() {
+    let trace = trace_of(&["a b 1", "a c 2"]);
+    let marked = format!("\u{feff}{}", String::from_utf8(written(&trace)).unwrap());
+    let utf16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [marked.as_bytes(), &utf16] {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        encoder.write_all(bytes).unwrap();
+        assert_eq!(Whole::read(bytes).unwrap(), trace);
+        assert_eq!(Whole::read(&encoder.finish().unwrap()).unwrap(), trace);
+    }
+}
+
+#[test]
 fn a_broken_line_is_refused_with_its_code_and_number() {
     use TraceCode::*;
     let good = trade("t1", "a b 1");
@@ -164,6 +177,7 @@ fn a_broken_line_is_refused_with_its_code_and_number() {
         (Malformed, r#"{"type":"swap"}"#.into()),
         (Malformed, good.replace(r#""id":"t1","#, "")),
         (Malformed, good.replace(r#""amount":1"#, r#""amount":-1"#)),
+        (Malformed, good.replace(r#""amount":1"#, r#""amount":1,"amount":2"#)),
         (Malformed, " ".repeat(3 << 20)),
         (BadName, trade("t 1", "a b 1")),
         (BadName, r#"{"type":"party","name":"Bank","participant":"p001"}"#.into()),

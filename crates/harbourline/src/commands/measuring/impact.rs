@@ -1,6 +1,5 @@
 //! `harbourline impact`: holds faults that somebody else injected against a replay's pulse.
 
-use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -45,8 +44,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>, Failure> {
-    let lines = fs::read(path).and_then(|content| {
-        let lines = serde_json::Deserializer::from_slice(&content).into_iter();
+    let lines = input::read_text(path).and_then(|content| {
+        let lines = serde_json::Deserializer::from_str(&content).into_iter();
         lines.collect::<Result<_, _>>().map_err(io::Error::from)
     });
     lines.map_err(|error| {

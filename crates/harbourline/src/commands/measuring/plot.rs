@@ -33,8 +33,10 @@ pub fn run(Arguments { out, reports }: Arguments, output: Output) -> Result<Exit
             series.push(Series::new(label));
             series.len() - 1
         });
-        let json = fs::read(path).map_err(|error| failed("read", path, error))?;
-        series[place].add_report(&json).map_err(|error| failed("read a report in", path, error))?;
+        let json = input::read_text(path).map_err(|error| failed("read", path, error))?;
+        series[place]
+            .add_report(json.as_bytes())
+            .map_err(|error| failed("read a report in", path, error))?;
     }
     let written = draw_wait_against_load(&series).and_then(|svg| fs::write(&out, svg));
     written.map_err(|error| failed("write", &out, error))?;
