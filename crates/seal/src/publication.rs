@@ -109,13 +109,16 @@ impl Registry {
         let (secret, council) =
             (DirectorySecret::of(founder), seat(None, governors, &[], threshold)?);
         let key = (&secret, &KeyInUse::default(), None);
-        let (nothing, roster) = (Self::default(), self.roster.clone());
-        let members =
-            Self { roster: Roster { charter: Charter::default(), ..roster }, ..Self::default() };
+        let charter = Charter { protocol: self.roster.protocol(), ..Charter::default() };
+        let with = |roster| Self {
+            roster: Roster { charter: charter.clone(), ..roster },
+            ..Self::default()
+        };
+        let (nothing, members) = (with(Roster::default()), with(self.roster.clone()));
         let mut steps =
             vec![Publication::between((&nothing, &members), Duration::ZERO, governors, key)?];
         for directory in self.directory.pieces() {
-            let names = Self { directory, ..Self::default() };
+            let names = Self { directory, ..nothing.clone() };
             steps.push(Publication::between((&nothing, &names), Duration::ZERO, &[], key)?);
         }
         // The replicas derive their key for positions from these entries. A participant could work out

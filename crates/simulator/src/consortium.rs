@@ -6,6 +6,7 @@ use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
 use seal::{Change, Directory, Listing, Nominee, Registry};
 use shell::Fingerprint;
+use shell::version::Protocol;
 use stream::{Approval, MemberId, Order, Submission, Terms, Timestamp};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
@@ -89,6 +90,9 @@ impl Consortium {
                 dice.below(additions.len() + 1),
                 Change::SetGovernors { add, remove, threshold: 2 },
             );
+        }
+        if scenario.is_upgraded {
+            founders.roster.charter.protocol = Protocol::OLDEST;
         }
         let founding = founders.found(LEDGER, &governance, &governors, governors.len() / 2 + 1);
         let founding = founding.expect("the keys are sound");

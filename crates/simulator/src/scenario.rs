@@ -104,9 +104,11 @@ pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 /// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
 /// with one replica more.
 pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
+/// In these the ledger is founded in the oldest format, and governance upgrades it in mid-storm.
+pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 29] = [
+const KINDS: [u64; 30] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -136,6 +138,7 @@ const KINDS: [u64; 29] = [
     PRUNED_HIDING_SEEDS.start,
     TANGLED_DISASTER_SEEDS.start,
     LONE_LEADER_SEEDS.start,
+    UPGRADE_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -166,6 +169,8 @@ pub struct Scenario {
     pub has_a_council: bool,
     /// How often something is suspended for a while.
     pub suspensions: usize,
+    /// The ledger begins with the oldest protocol, and governance puts the newest in force.
+    pub is_upgraded: bool,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub store_limits: lsm::Limits,
@@ -369,6 +374,11 @@ impl Scenario {
         if RECYCLING_SEEDS.contains(&seed) {
             return Self::draw(seed - RECYCLING_SEEDS.start, dice).tear_recycled_files();
         }
+        if UPGRADE_SEEDS.contains(&seed) {
+            let first = dice.pick(&[FIRST_MIXING_SEED, FIRST_STORAGE_SEED, RECYCLING_SEEDS.start]);
+            let storm = Self::draw(first + seed % 100_000_000, dice);
+            return Self { is_upgraded: true, ..storm };
+        }
         if COUNCIL_SEEDS.contains(&seed) {
             let storm = Self::draw(seed - COUNCIL_SEEDS.start + FIRST_SETTLE_BY_SEED, dice);
             return Self { has_a_council: true, suspensions: dice.pick(&[1, 3, 6]), ..storm };
@@ -396,6 +406,7 @@ impl Scenario {
             rotations: if seed >= FIRST_GOVERNED_SEED { dice.pick(&[1, 3, 8]) } else { 0 },
             has_a_council: false,
             suspensions: 0,
+            is_upgraded: false,
             retention: Retention {
                 segment_bytes,
                 segment_ms: 5_000,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use commit::Announcement;
 use envelope::{SecretKeys, Seed};
 use seal::{Change, Governor, Standing, Subject};
+use shell::version::Protocol;
 use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::hostile::HostileNode;
@@ -40,6 +41,9 @@ impl GovernanceNode {
             // Each differs from the last, or there would be nothing to send.
             let timeout = env.dice.pick(&DECISION_TIMEOUTS) + millis(number as u64);
             plan(env.dice.up_to(scenario.calm_at), Change::DecisionTimeout(timeout));
+        }
+        if scenario.is_upgraded {
+            plan(env.dice.up_to(scenario.calm_at), Change::Upgrade(Protocol::default()));
         }
         if scenario.holds_the_archive {
             let name = HostileNode::MEMBER.to_string();

@@ -4,7 +4,7 @@ use harbourline_simulator::stage::keys;
 use mediator::Mediator;
 use participant::Fault;
 use seal::{Sealed, Unreadable};
-use shell::version::Version;
+use shell::version::{Protocol, Version};
 use stream::{Amendment, Approval, Batch, Class, MemberId, Position};
 
 use super::*;
@@ -78,6 +78,27 @@ fn every_reader_stops_where_governance_begins_another_version() {
         .unwrap();
     assert_eq!(mediator.on_batch(&batch(MemberId::MEDIATOR)), Err(mismatch.clone().into()));
     assert_eq!(governor.on_batch(&batch(governance)), Err(Unreadable::Version(mismatch)));
+}
+
+#[test]
+fn no_leader_orders_a_version_that_it_lacks_and_no_change_brings_an_earlier_one_back() {
+    let mut charter = Stage::default().governor().registry().roster.charter.clone();
+    let signed = |version: Version| {
+        let (parts, body) = (Amendment::digest_of_parts(&[]), version.marked(&[]).into());
+        let approval = Approval::until(Offset::MAX);
+        let mut change = Amendment { previous: charter.last, council: None, parts, body, approval };
+        let digest = change.digest();
+        seal::sign(&mut change.approval, digest, &keys(MemberId::GOVERNANCE));
+        change
+    };
+    let is_ordered = |version| {
+        charter.admits_whole(&signed(version).submission(Vec::new(), Offset::MAX), Offset::ZERO)
+    };
+    assert_eq!([Version::CURRENT, LATER].map(is_ordered), [true, false]);
+
+    let earlier = signed(Version::OLDEST);
+    charter.follow(&earlier);
+    assert_eq!(charter.protocol, Protocol::of(Version::CURRENT));
 }
 
 #[test]
