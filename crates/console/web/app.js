@@ -132,6 +132,7 @@ export function Console({ accounts, onSignOut, extras = { pages: [] } }) {
       <main ref=${main} tabindex="-1">
         ${
           lag.isBehind &&
+          PAGES.includes(page) &&
           html`
             <p class="stale behind" role="status">
               Not up to date. This is the ledger as of ${format.time(lag.data.offset)} UTC.
