@@ -1,20 +1,33 @@
-# Bug 927: a part that has been deleted can still be needed again
+# Bug 927: a part that had been deleted could be needed again
 
-**This bug is open.** It is what is left of [926](926-a-late-deletion-takes-a-part-that-was-stored-again.md).
+It was left over from [926](926-a-late-deletion-takes-a-part-that-was-stored-again.md).
 
-**How it shows.** A node asks for a part to be deleted, stores it again, and promises a backup that needs it. The object store then carries the deletion out late, and that backup cannot be restored. There are two ways to get there.
+**How it showed.** A node asked for a part to be deleted, stored it again, and promised a backup that needed it. The object store then carried the deletion out late, and that backup could not be restored.
+One way there was an altered part in a full store. The other was an old disk, which still had a table that the tidying had deleted.
 
-- The part was altered, and the object store answered but did not take the copy, as when it is full. The node then deletes the part to make room.
-- The part was needless, or was altered and no longer on the disk, and later the store has the very same table again. The test uses an old disk. By reading, a restore from a twin or a merge can do the same.
+**What caused it.** A part was named for its contents, and nothing can call a deletion back.
 
-The node mends the backup from its disk when it next reads or lists the part. So data is lost only if the disk is lost first, or if only the anchor needs the part by then and the sequencers lose their disks.
+**How it was fixed.** Each upload has a suffix of 64 bits from the system's randomness, which an old disk cannot repeat, and each catalog has such a nonce too. New names alone were not enough, since the writer adopted any listed part, whose deletion might be under way.
+It now uses only its own uploads and the parts of the newest catalog that opens (`backup/src/uploads.rs`). So an old disk or a restore does not upload the whole store again.
 
-**What causes it.** A part is named for its contents, and nothing can call a deletion back.
+**Where the suffixes are recorded.**
 
-**What was tried.** The fix of 926 took the deletion out wherever the node can do without it. These went no further than a design, so a fix has not been shown to be impossible.
+| option | verdict |
+| --- | --- |
+| All of them in each catalog | That is 31 bytes a table, or 62 KB with each backup of 2,000 tables. A backup's cost would grow with the store's age again |
+| One suffix for each run | A merge adopts large tables as they are, so each merge would upload the history again |
+| In the store's own table entries | An old disk has the old suffix, which is the very case to prevent |
+| Nowhere, and a restore lists the parts | A restore of a large store would begin with a listing of all of it |
+| **In the catalog for a run of up to 16 files, and otherwise in an index, which is a part** | Chosen. An index is stored once for each long run |
 
-- A note of each deletion cannot be stored when the object store is full, and a note on the disk is lost with the disk.
-- New names for all parts after an old disk or a restore would mean uploading the whole store beside the old copy, for which a full store has no room.
-- A name of its own for each upload would close both ways. The catalogs would have to record one for each table, a restore that is under way would have to look them up, and the node needs a source of names that an old disk does not repeat.
+**What the design had missed.** Three things had quietly relied on equal names. All were found by reading the tests against the design, before any code was written.
 
-**Which tests show it.** `a_part_that_was_deleted_to_make_room_for_its_copy_outlasts_that_deletion` and `a_part_that_an_old_disk_stores_again_outlasts_its_deletion_by_the_tidying`, in `backup/tests/promises/keeping.rs`, are expected to fail.
+- Writing over a damaged part had mended every catalog that named it, the anchor's too, and needed no room for a new catalog. So a reader that cannot use the named part now tries the other uploads of the same table, and the tidying keeps those for older backups.
+- A writer that restarted had picked up its unfinished uploads. Those are now orphans, and could fill a quota before the first backup, when no tidying runs. A writer that is refused room now deletes the copies of its own tables that no catalog has.
+- A store that is being restored knew each part's name from its own manifest. It now reads the catalog and the indexes once for each process.
+
+**What it cost.** An upload that a restart interrupts begins again. A restore whose catalog is deleted while it runs begins again too. A part that cannot be used costs a listing.
+
+**What is left.** Until `govern upgrade`, a ledger of format 4 must write names that the previous release can find, so it keeps the rules of 926, and this bug. Its parts go on being used after the upgrade, and their names are then never written again.
+
+**Which tests show it.** The two former expected failures in `backup/tests/promises/keeping.rs`, and `backup/tests/promises/uploading.rs`.

@@ -18,10 +18,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use shell::objects::Unreadable;
-use store::lsm::{Run, Table};
+use store::lsm::Table;
 use stream::Timestamp;
 
-use crate::names::Name;
+use crate::catalog::{StoredRun, parts_of};
+use crate::names::{Name, PartName};
+use crate::parts::{Contents, Part};
 use crate::{BackupError, Damage, Vault, if_readable, retention};
 
 /// Of a backup that is to be the anchor, so that no backup waits long for the reading.
@@ -72,7 +74,7 @@ pub struct Anchors {
     /// Each backup beyond the archive, oldest first. Some may have been tidied away.
     beyond: VecDeque<Backup>,
     /// The backup that is being read back, and the tables that are still to be read.
-    reading: Option<(Name, Vec<Table>)>,
+    reading: Option<(Name, Vec<(PartName, Table)>)>,
     /// The last that has been met since the keeper asked.
     pub damage: Option<Damage>,
     /// The same for a read that has failed.
@@ -109,7 +111,7 @@ impl Anchors {
         vault: &Vault,
         archived_through: Timestamp,
         tip: Option<Name>,
-        scrubbed: &[Run],
+        scrubbed: &[StoredRun],
     ) -> Result<(), BackupError> {
         let is_within = |it: &Backup| it.name.offset <= archived_through;
         let within = self.beyond.partition_point(is_within);
@@ -189,7 +191,7 @@ impl Anchors {
         &mut self,
         vault: &Vault,
         name: Name,
-        scrubbed: &[Run],
+        scrubbed: &[StoredRun],
         bytes: u64,
     ) -> Result<Reading, BackupError> {
         match self.try_to_read_on(vault, name, scrubbed, bytes).await {
@@ -212,7 +214,7 @@ impl Anchors {
         &mut self,
         vault: &Vault,
         name: Name,
-        scrubbed: &[Run],
+        scrubbed: &[StoredRun],
         mut bytes: u64,
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut due = match self.reading.take() {
@@ -222,8 +224,9 @@ impl Anchors {
                 Err(damage) => return Ok(Err(damage)),
             },
         };
-        while let Some(table) = due.pop_if(|_| bytes > 0) {
-            if let Err(damage) = vault.get_part(name.replica, &table).await? {
+        while let Some((name, table)) = due.pop_if(|_| bytes > 0) {
+            let part = Part { name, contents: Contents::Table(&table) };
+            if let Err(damage) = vault.get_any_copy(part).await? {
                 return Ok(Err(damage));
             }
             bytes = bytes.saturating_sub(table.bytes());
@@ -275,9 +278,10 @@ impl Anchors {
     }
 }
 
-fn tables_only_in(runs: &[Run], others: &[Run]) -> Vec<Table> {
-    let shared = retention::without(others, runs).flat_map(Run::files).map(Table::hash);
+fn tables_only_in(runs: &[StoredRun], others: &[StoredRun]) -> Vec<(PartName, Table)> {
+    let shared = parts_of(retention::without(others, runs)).map(|it| it.name.hash);
     let shared = BTreeSet::from_iter(shared);
-    let tables = retention::without(runs, others).flat_map(|run| run.tables.iter());
-    tables.filter(|it| !shared.contains(&it.hash())).cloned().collect()
+    let runs = retention::without(runs, others);
+    let tables = runs.flat_map(|it| it.tables().map(|part| part.name).zip(it.run.tables.iter()));
+    tables.filter(|it| !shared.contains(&it.0.hash)).map(|(name, it)| (name, it.clone())).collect()
 }

@@ -195,7 +195,7 @@ impl Keeper {
         };
         self.abandoned.clone_from(&vault.abandoned);
         if !is_midway {
-            let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(store));
+            let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(vault, store));
             anchors.rule_out(&self.writer.exemptions.doomed);
             anchors.advance(vault, self.archived_through, tip, &scrubbed).await?;
         }

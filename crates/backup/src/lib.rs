@@ -7,8 +7,9 @@
 //! **Invariant:** a catalog's runs hold the store exactly as it was at that offset. Each is a run of
 //! the store, or one of several that lead between the same two marks.
 //!
-//! **Why crashes and old disks do no harm:** a part is named for its contents, and a catalog needs no
-//! other catalog. An old disk adds backups beside the later ones, and [`restore()`] takes the furthest.
+//! **Why crashes and old disks do no harm:** a catalog needs no other catalog. An old disk adds backups
+//! beside the later ones, and [`restore()`] takes the furthest. Each upload has [a name of its own](uploads),
+//! so a deletion that lands late takes nothing that is needed again.
 //!
 //! **Why a backup is never given up:** a replica deletes only in its own folder, and only when its own
 //! last backup has been read back whole and reaches at least as far as every other there. A store
@@ -23,13 +24,15 @@
 //! the rotation. From when it has the new seed until then, it vouches with that seed for each catalog that it has made.
 //! Whoever makes the seed vouches for the last one that the replica's own disk names.
 //! After the rotation a replica vouches for the earlier catalogs that it has made, from the last before it started.
-//! One that it was restored from before the rotation counts as made, unless its record should name that and does not.
+//! One that it was restored from before the rotation counts as made, and so do the earlier ones that this
+//! names, unless its record should lead to that one and does not.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
 
 mod abandoned;
 mod anchor;
+mod catalog;
 mod hold;
 mod keeper;
 mod legacy;
@@ -40,6 +43,7 @@ mod progress;
 mod restore;
 mod retention;
 mod retractions;
+mod uploads;
 mod vault;
 mod writer;
 

@@ -8,6 +8,8 @@ use shell::version::Version;
 use stream::Timestamp;
 
 pub type Hash = [u8; 20];
+/// It is drawn by chance for each upload, so that no name is used again once its deletion has been asked for.
+pub type Nonce = [u8; 8];
 
 /// Within a replica's folder.
 pub const PARTS: &str = "parts";
@@ -57,26 +59,31 @@ impl Name {
     }
 }
 
-/// Of the copy of one table: `replica-R/parts/HASH.vVERSION.part`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Of one upload of a table: `replica-R/parts/HASH-SUFFIX.vVERSION.part`. Format 4 has no suffix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartName {
     pub replica: u8,
     /// A keyed hash of the table, so that nobody can use it to test a guess at the contents.
     pub hash: Hash,
     pub version: Version,
+    pub suffix: Option<Nonce>,
 }
 
 impl PartName {
     pub fn to_path(self) -> String {
         let (replica, hash) = (self.replica, hex::encode(self.hash));
-        format!("replica-{replica}/{PARTS}/{hash}.v{}.part", self.version)
+        let suffix = self.suffix.map(|it| format!("-{}", hex::encode(it))).unwrap_or_default();
+        format!("replica-{replica}/{PARTS}/{hash}{suffix}.v{}.part", self.version)
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
-        let mut fields = path.strip_prefix("replica-")?.split(['/', '.']);
-        let replica = fields.next()?.parse().ok()?;
-        let hash = Hash::from_hex(fields.nth(1)?).ok()?;
-        let name = Self { replica, hash, version: version_of(path)? };
+        let mut fields = path.strip_prefix("replica-")?.split(['/', '-', '.']);
+        let name = Self {
+            replica: fields.next()?.parse().ok()?,
+            hash: Hash::from_hex(fields.nth(1)?).ok()?,
+            suffix: Nonce::from_hex(fields.next()?).ok(),
+            version: version_of(path)?,
+        };
         (name.to_path() == path).then_some(name)
     }
 }
@@ -121,4 +128,14 @@ pub struct Listing {
     /// The catalogs of histories that have been given up, which are not among the others.
     pub abandoned: Vec<Name>,
     pub vouchers: Vec<Voucher>,
+}
+
+impl Listing {
+    /// Every upload of the same contents by the same replica.
+    pub fn copies_of(&self, part: PartName) -> impl Iterator<Item = PartName> {
+        let later = self.parts.range(PartName { version: Version::OLDEST, suffix: None, ..part }..);
+        later
+            .map(|it| *it.0)
+            .take_while(move |it| (it.replica, it.hash) == (part.replica, part.hash))
+    }
 }

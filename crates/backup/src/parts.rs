@@ -5,33 +5,87 @@ use std::ops::Range;
 use envelope::SymmetricKey;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::{Error, ObjectStoreExt};
-use shell::version::Version;
+use shell::version::Feature;
 use store::StoreError;
 use store::lsm::{Remote, Table, TableRange};
 
-use crate::names::PartName;
+use crate::legacy::v4;
+use crate::names::{Hash, Listing, PartName};
 use crate::{BackupError, Damage, Vault, progress};
 
-/// The format that last changed a part. A later catalog names the same parts, so an upgrade stores none again.
-const VERSION: Version = Version(4);
 const RANGES_AT_ONCE: usize = 32;
 const PAGE_BYTES: usize = 4096;
 const SEALED_PAGE_BYTES: usize = PAGE_BYTES + SymmetricKey::OVERHEAD_BYTES;
 
-/// The size of the object that holds it.
-pub fn sealed_bytes(table: &Table) -> u64 {
-    table.bytes() + table.bytes().div_ceil(PAGE_BYTES as u64) * SymmetricKey::OVERHEAD_BYTES as u64
+/// An object, and what it should hold.
+#[derive(Clone, Copy)]
+pub struct Part<'a> {
+    pub name: PartName,
+    pub contents: Contents<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Contents<'a> {
+    Table(&'a Table),
+    /// The hash in its name fixes every byte.
+    Index {
+        bytes: u64,
+    },
+}
+
+impl Part<'_> {
+    /// Its size before it is encrypted.
+    pub fn bytes(self) -> u64 {
+        match self.contents {
+            Contents::Table(table) => table.bytes(),
+            Contents::Index { bytes } => bytes,
+        }
+    }
+}
+
+fn sealed_bytes(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes.div_ceil(PAGE_BYTES as u64) * SymmetricKey::OVERHEAD_BYTES as u64)
 }
 
 impl Vault {
-    pub(crate) fn part(&self, replica: u8, table: &Table) -> PartName {
-        let hash = self.naming_key.fingerprint(&table.hash());
-        PartName { replica, hash: *hash.first_chunk().expect("it has 32 bytes"), version: VERSION }
+    /// The hash in the name of each part that holds this table.
+    pub(crate) fn hash_of(&self, table: &Table) -> Hash {
+        self.keyed(&table.hash())
     }
 
-    pub(crate) async fn put_part(&self, table: &Table, file: &[u8]) -> Result<(), Error> {
-        let name = self.part(self.replica, table);
-        let mut sealed = Vec::with_capacity(sealed_bytes(table) as usize);
+    pub(crate) fn hash_of_index(&self, index: &[u8]) -> Hash {
+        self.keyed(&blake3::derive_key("harbourline backup index", index))
+    }
+
+    fn keyed(&self, digest: &[u8]) -> Hash {
+        *self.naming_key.fingerprint(digest).first_chunk().expect("it has 32 bytes")
+    }
+
+    /// Whether each upload gets a name of its own. The builds of format 4 could not find such a part.
+    pub(crate) fn has_unique_names(&self) -> bool {
+        self.protocol.allows(Feature::UniquePartNames)
+    }
+
+    /// A name for a new upload of the contents with this hash.
+    pub(crate) fn new_part(&self, hash: Hash) -> PartName {
+        let (replica, version) = (self.replica, self.protocol.version());
+        match self.has_unique_names() {
+            true => PartName { replica, hash, version, suffix: Some(self.nonce()) },
+            false => v4::part_name(replica, hash),
+        }
+    }
+
+    /// Whether the listing has the part, at its full size.
+    pub(crate) fn find(&self, listing: &Listing, part: Part) -> Result<(), Damage> {
+        match listing.parts.get(&part.name) {
+            None => Err(Damage::Missing(self.path(part.name.to_path()).into())),
+            Some(bytes) if *bytes == sealed_bytes(part.bytes()) => Ok(()),
+            Some(_) => Err(self.altered(part.name.to_path())),
+        }
+    }
+
+    pub(crate) async fn put_part(&self, name: PartName, file: &[u8]) -> Result<(), Error> {
+        let mut sealed = Vec::with_capacity(sealed_bytes(file.len() as u64) as usize);
         for (page, number) in file.chunks(PAGE_BYTES).zip(0..) {
             sealed.extend_from_slice(&self.key.encrypt(&self.page_context(name, number), page));
         }
@@ -39,17 +93,51 @@ impl Vault {
         self.objects.put(&self.path(name.to_path()), sealed.into()).await.map(drop)
     }
 
-    /// The table's file, checked in full. The outer error says nothing about the part.
+    /// The contents of this very object, checked in full. The outer error says nothing about the part.
     pub(crate) async fn get_part(
         &self,
-        replica: u8,
-        table: &Table,
+        Part { name, contents }: Part<'_>,
     ) -> Result<Result<Vec<u8>, Damage>, BackupError> {
-        let name = self.part(replica, table);
         let checked = |file: Vec<u8>| {
-            table.is_intact(&file).then_some(file).ok_or_else(|| self.altered(name.to_path()))
+            let is_intact = match contents {
+                Contents::Table(table) => table.is_intact(&file),
+                Contents::Index { .. } => self.hash_of_index(&file) == name.hash,
+            };
+            is_intact.then_some(file).ok_or_else(|| self.altered(name.to_path()))
         };
         Ok(self.open_part(name, None).await?.and_then(checked))
+    }
+
+    /// The same, from [any copy](Self::read_any_copy).
+    pub(crate) async fn get_any_copy(
+        &self,
+        part: Part<'_>,
+    ) -> Result<Result<Vec<u8>, Damage>, BackupError> {
+        self.read_any_copy(part.name, |name| self.get_part(Part { name, ..part })).await
+    }
+
+    /// Reads the part, or else another upload of the same contents. A table that has been stored again has
+    /// a new name, and so still mends the catalogs that have the old one.
+    async fn read_any_copy<
+        Reading: Future<Output = Result<Result<Vec<u8>, Damage>, BackupError>>,
+    >(
+        &self,
+        name: PartName,
+        read: impl Fn(PartName) -> Reading,
+    ) -> Result<Result<Vec<u8>, Damage>, BackupError> {
+        let mut outcome = read(name).await;
+        if matches!(outcome, Ok(Err(_)) | Err(BackupError::Unreadable(_))) {
+            let copies =
+                Vec::from_iter(self.list().await?.copies_of(name).filter(|it| *it != name));
+            for copy in copies {
+                match read(copy).await {
+                    Ok(Err(_)) => {}
+                    unreadable @ Err(BackupError::Unreadable(_)) => outcome = unreadable,
+                    done => return done,
+                }
+            }
+        }
+        outcome
     }
 
     /// What a [`Remote`] returns, for a store that is being restored from this vault.
@@ -58,32 +146,32 @@ impl Vault {
         origin: &[u8],
         ranges: &[TableRange],
     ) -> Result<Vec<Vec<u8>>, StoreError> {
-        let requests =
-            ranges.iter().map(|(table, range)| self.fetch_one(origin, table, range.clone()));
-        iter(Vec::from_iter(requests)).buffered(RANGES_AT_ONCE).try_collect().await
-    }
-
-    async fn fetch_one(
-        &self,
-        origin: &[u8],
-        table: &Table,
-        range: Range<u64>,
-    ) -> Result<Vec<u8>, StoreError> {
-        let name = self.part(progress::read_label(origin)?.replica, table);
-        let pages = range.start / PAGE_BYTES as u64..range.end.div_ceil(PAGE_BYTES as u64);
-        let skipped = (range.start % PAGE_BYTES as u64) as usize;
         let fetched = async {
-            let pages = self.open_part(name, Some(pages)).await?;
-            let bytes = pages.and_then(|pages| {
-                let bytes = pages.get(skipped..skipped + (range.end - range.start) as usize);
-                bytes.map(<[u8]>::to_vec).ok_or_else(|| self.altered(name.to_path()))
-            });
-            self.or_store_damaged(bytes).await
+            let locations = self.locations(progress::read_label(origin)?).await?;
+            let locations = self.or_store_damaged(locations).await?;
+            let requests = Vec::from_iter(
+                ranges
+                    .iter()
+                    .map(|(table, range)| self.fetch_one(locations.of(self, table), range)),
+            );
+            iter(requests).buffered(RANGES_AT_ONCE).try_collect().await
         };
         fetched.await.map_err(|error| match error {
             BackupError::Store(error) => error,
             away => StoreError::NotRestored(away.to_string()),
         })
+    }
+
+    async fn fetch_one(&self, part: Part<'_>, range: &Range<u64>) -> Result<Vec<u8>, BackupError> {
+        let read = |name: PartName| async move {
+            let pages = range.start / PAGE_BYTES as u64..range.end.div_ceil(PAGE_BYTES as u64);
+            let skipped = (range.start % PAGE_BYTES as u64) as usize;
+            Ok(self.open_part(name, Some(pages)).await?.and_then(|pages| {
+                let bytes = pages.get(skipped..skipped + (range.end - range.start) as usize);
+                bytes.map(<[u8]>::to_vec).ok_or_else(|| self.altered(name.to_path()))
+            }))
+        };
+        self.or_store_damaged(self.read_any_copy(part.name, read).await?).await
     }
 
     /// For a store that cannot do without the object.

@@ -8,8 +8,10 @@ use futures::future::try_join_all;
 use store::{Disk, LsmStore, StoreError, lsm};
 use stream::Timestamp;
 
+use crate::catalog::StoredRun;
 use crate::names::{Listing, Name};
-use crate::{BackupError, Damage, Limits, Vault, progress};
+use crate::parts::Part;
+use crate::{BackupError, Damage, Limits, Vault};
 
 const PARTS_AT_ONCE: usize = 4;
 
@@ -114,31 +116,38 @@ async fn try_backup<D: Disk + 'static>(
     limits: Limits,
     empty_disk: &mut impl FnMut() -> Result<D, StoreError>,
 ) -> Result<Result<Arc<D>, Damage>, BackupError> {
-    let runs = match vault.get(&name, &[]).await? {
+    let catalog = match vault.catalog(&name).await? {
+        Ok(catalog) => catalog,
+        Err(damage) => return Ok(Err(damage)),
+    };
+    let runs = match vault.runs_of(&name, catalog.runs, &[]).await? {
         Ok(runs) => runs,
         Err(damage) => return Ok(Err(damage)),
     };
-    let tables = || runs.iter().flat_map(|run| run.tables.iter());
+    let tables = || runs.iter().flat_map(StoredRun::tables);
     if tables().count() <= limits.listed_parts {
         let listing = vault.list().await?;
-        for table in tables() {
-            let altered = vault.altered(vault.part(name.replica, table).to_path());
-            let found = vault.find(&listing, name.replica, table).err();
-            if let Some(damage) = found.or(known.contains(&altered).then_some(altered)) {
+        let damage_to = |part: Part| {
+            let altered = vault.altered(part.name.to_path());
+            vault.find(&listing, part).err().or(known.contains(&altered).then_some(altered))
+        };
+        for part in tables() {
+            if let Some(damage) = damage_to(part)
+                && listing
+                    .copies_of(part.name)
+                    .all(|name| damage_to(Part { name, ..part }).is_some())
+            {
                 return Ok(Err(damage));
             }
         }
     }
-    let disk = Arc::new(empty_disk()?);
-    let label = match vault.adopts(&name) {
-        true => progress::label_as_made(name, &[]),
-        false => progress::label(name),
-    };
+    let label = vault.label_for(name, catalog.earlier).await?;
+    let (disk, runs) = (Arc::new(empty_disk()?), Vec::from_iter(runs.into_iter().map(|it| it.run)));
     LsmStore::create_from(disk.clone(), &runs, &label)?;
     let store = LsmStore::open(disk.clone(), lsm::Limits::default(), None)?;
     let mut fetched_bytes = 0;
     while !store.is_whole() && fetched_bytes < limits.eager_bytes {
-        match download(vault, &store, name.replica, limits).await? {
+        match download(vault, &store, name, limits).await? {
             Ok(bytes) => fetched_bytes += bytes,
             Err(damage) => return Ok(Err(damage)),
         }
@@ -150,11 +159,17 @@ async fn try_backup<D: Disk + 'static>(
 pub(crate) async fn download(
     vault: &Vault,
     store: &LsmStore,
-    replica: u8,
+    origin: Name,
     limits: Limits,
 ) -> Result<Result<u64, Damage>, BackupError> {
+    let locations = match vault.locations(origin).await? {
+        Ok(locations) => locations,
+        Err(damage) => return Ok(Err(damage)),
+    };
     let tables = store.absent(limits.fetched_last, PARTS_AT_ONCE);
-    let files = try_join_all(tables.iter().map(|table| vault.get_part(replica, table))).await?;
+    let files =
+        try_join_all(tables.iter().map(|table| vault.get_any_copy(locations.of(vault, table))))
+            .await?;
     for (table, file) in tables.iter().zip(files) {
         match file {
             Ok(file) => store.install(table, &file)?,

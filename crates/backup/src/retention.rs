@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use object_store::Error;
-use store::lsm::Run;
 use stream::Timestamp;
 
+use crate::catalog::{StoredRun, parts_of};
 use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, Damage, Limits, Vault, if_readable};
 
@@ -57,14 +57,17 @@ impl Exemptions {
     }
 }
 
-pub fn bytes(runs: &[Run]) -> u64 {
-    runs.iter().map(Run::bytes).sum()
+pub fn bytes(runs: &[StoredRun]) -> u64 {
+    runs.iter().map(|it| it.run.bytes()).sum()
 }
 
 /// Those of `runs` that are not among `others`.
-pub fn without<'a>(runs: &'a [Run], others: &[Run]) -> impl Iterator<Item = &'a Run> + use<'a> {
-    let heads = Vec::from_iter(others.iter().map(Run::head));
-    runs.iter().filter(move |run| !heads.contains(&run.head()))
+pub fn without<'a>(
+    runs: &'a [StoredRun],
+    others: &[StoredRun],
+) -> impl Iterator<Item = &'a StoredRun> + use<'a> {
+    let entries = Vec::from_iter(others.iter().map(StoredRun::entry));
+    runs.iter().filter(move |run| !entries.contains(&run.entry()))
 }
 
 pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
@@ -80,11 +83,12 @@ pub async fn tidy(
     vault: &Vault,
     listing: &Listing,
     tip: Name,
-    runs: &[Run],
+    runs: &[StoredRun],
     mut wanted: BTreeSet<PartName>,
     exemptions: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
+    let in_use = BTreeSet::from_iter(parts_of(runs).map(|it| it.name.hash));
     let all_parts = || listing.parts.keys().copied().collect();
     let inherited_from = exemptions.inherited.as_ref().map(|it| *it.start());
     let known = exemptions.inherited_parts.take();
@@ -123,8 +127,8 @@ pub async fn tidy(
         let is_read = !is_full || is_pinned || released.is_some();
         let older = if is_read { if_readable(vault.get(name, &kept).await)? } else { None };
         if let (Some(parts), Some(Ok(older))) = (released, &older) {
-            for table in older.iter().flat_map(Run::files) {
-                parts.remove(&vault.part(tip.replica, table));
+            for part in parts_of(older) {
+                parts.remove(&part.name);
             }
         }
         // It goes only if it has failed to open twice.
@@ -138,8 +142,7 @@ pub async fn tidy(
         }
         if let Some(Ok(older)) = older {
             let others = Vec::from_iter(without(&older, &kept).cloned());
-            let tables = others.iter().flat_map(Run::files);
-            let parts = tables.map(|table| (vault.part(tip.replica, table), table.bytes()));
+            let parts = parts_of(&others).map(|part| (part.name, part.bytes()));
             let extra = Vec::from_iter(parts.filter(|(part, _)| !wanted.contains(part)));
             extra_bytes += catalog_bytes + extra.iter().map(|(_, bytes)| bytes).sum::<u64>();
             let is_cheap = extra_bytes <= limits.spare_bytes + newest_bytes / SPARE_SHARE;
@@ -165,6 +168,9 @@ pub async fn tidy(
         spared.extend((pinned.contains(&offset) || *anchor == Some(offset)).then_some(offset));
     }
     wanted.extend(inherited_parts.iter().flatten());
+    // Nothing mends a table that only older backups have, so any copy of it may be the one that they rest on.
+    let only_older = wanted.iter().filter(|it| !in_use.contains(&it.hash));
+    wanted.extend(Vec::from_iter(only_older.flat_map(|it| listing.copies_of(*it))));
     remove_leftovers(vault, listing, exemptions).await?;
     Ok(remove_parts(vault, listing, &wanted).await?)
 }
@@ -184,6 +190,30 @@ pub async fn remove_leftovers(
     let void = vouchers.filter(|it| is_void(it.offset)).map(|it| it.to_path());
     for name in Vec::from_iter(abandoned.map(|it| it.to_path()).chain(void)) {
         vault.remove(&vault.path(name)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes those of the `candidates` whose contents no catalog of the replica's has. It deletes nothing unless
+/// it can read them all.
+pub async fn remove_orphans(
+    vault: &Vault,
+    listing: &Listing,
+    mut candidates: Vec<PartName>,
+) -> Result<(), BackupError> {
+    let names = listing.catalogs.iter().map(|it| it.0).chain(listing.abandoned.iter().copied());
+    let mut known = Vec::new();
+    for name in names.filter(|it| it.replica == vault.replica) {
+        if candidates.is_empty() {
+            break;
+        }
+        let Some(Ok(runs)) = if_readable(vault.get(&name, &known).await)? else { return Ok(()) };
+        let named = BTreeSet::from_iter(parts_of(without(&runs, &known)).map(|it| it.name.hash));
+        candidates.retain(|it| !named.contains(&it.hash));
+        known = runs;
+    }
+    for orphan in candidates {
+        vault.remove(&vault.path(orphan.to_path())).await?;
     }
     Ok(())
 }

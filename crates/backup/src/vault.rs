@@ -9,14 +9,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
-use serde::{Deserialize, Serialize};
+use rand::TryRng;
+use rand::rngs::SysRng;
 use shell::objects::{self, Guard};
-use shell::version::Protocol;
-use store::lsm::{Run, RunHead, Table};
+use shell::version::{Frozen, Protocol};
 use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::names::{self, Hash, Listing, Name, PARTS, PartName, Voucher};
-use crate::parts::sealed_bytes;
+use crate::catalog::{Catalog, LocationCache, Needs};
+use crate::legacy::v4;
+use crate::names::{self, Hash, Listing, Name, Nonce, PARTS, PartName, Voucher};
 use crate::{BackupError, if_readable, progress};
 
 const KEY: Purpose = "harbourline backup";
@@ -49,21 +50,6 @@ pub enum Damage {
     Unvouched,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Catalog {
-    needs: Needs,
-    heads: Vec<RunHead>,
-}
-
-/// How much of the log a replica needed when it made a backup.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Needs {
-    /// Just before the oldest request that was undecided, whatever timeout that was made under.
-    pub ceiling: Timestamp,
-    /// How far its anchor covered the log.
-    pub anchor: Timestamp,
-}
-
 /// Members may share an object store: each keeps to its own folder.
 #[derive(Clone)]
 pub struct Vault {
@@ -89,6 +75,8 @@ pub struct Vault {
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
     pub(crate) abandoned: Vec<Abandoned>,
+    draw: Arc<dyn Fn() -> u64 + Send + Sync>,
+    pub(crate) location_cache: Arc<LocationCache>,
     /// It writes only what this allows, and reads every object by the version in its name.
     pub(crate) protocol: Protocol,
 }
@@ -118,6 +106,8 @@ impl Vault {
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
+            draw: Arc::new(|| SysRng.try_next_u64().expect("the system has random numbers")),
+            location_cache: Arc::default(),
             protocol: Protocol::default(),
         }
     }
@@ -131,6 +121,16 @@ impl Vault {
     /// A writer then stores only what the builds of that protocol can restore.
     pub fn under(self, protocol: Protocol) -> Self {
         Self { protocol, ..self }
+    }
+
+    /// For a simulation: the numbers that make each upload's name its own then come from `draw`, and not
+    /// from the system. They must not repeat, whatever happens to the disk.
+    pub fn drawing_from(self, draw: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
+        Self { draw: Arc::new(draw), ..self }
+    }
+
+    pub(crate) fn nonce(&self) -> Nonce {
+        (self.draw)().to_be_bytes()
     }
 
     /// A restore then passes over every backup of those histories, and a writer deletes its own.
@@ -177,10 +177,28 @@ impl Vault {
         Self { keeps_record: false, ..self }
     }
 
-    /// Whether a store that is restored from this backup counts as having made it, so that later keys vouch for it.
-    /// Where no record could name it, nothing tells it from a forgery, and it has become the replica's books either way.
-    pub(crate) fn adopts(&self, backup: &Name) -> bool {
-        self.last_made == Some(*backup) || !self.keeps_record || backup.replica != self.replica
+    /// The label of a store that is restored from this backup, whose catalog names those `earlier`.
+    ///
+    /// The store *adopts* them all, and so counts as having made them, if its record leads to this one. So it does
+    /// where no record could: nothing tells that from a forgery, and it has become the replica's books either way.
+    pub(crate) async fn label_for(
+        &self,
+        backup: Name,
+        mut earlier: Vec<Name>,
+    ) -> Result<Vec<u8>, BackupError> {
+        let mut recorded = Vec::from_iter(self.last_made);
+        if let Some(last) = self.last_made.filter(|it| *it != backup)
+            && let Some(Ok(catalog)) = if_readable(self.catalog(&last).await)?
+        {
+            recorded.extend(catalog.earlier);
+        }
+        if self.keeps_record && backup.replica == self.replica && !recorded.contains(&backup) {
+            return Ok(progress::label(backup));
+        }
+        recorded.retain(|it| it.offset <= backup.offset && *it != backup && !earlier.contains(it));
+        earlier.extend(recorded);
+        earlier.sort_by_key(|it| it.offset);
+        Ok(progress::label_as_made(backup, &earlier))
     }
 
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
@@ -287,30 +305,18 @@ impl Vault {
         Ok(listing)
     }
 
-    /// Whether the listing has the table's part, at its full size.
-    pub(crate) fn find(&self, listing: &Listing, replica: u8, table: &Table) -> Result<(), Damage> {
-        let name = self.part(replica, table);
-        match listing.parts.get(&name) {
-            None => Err(Damage::Missing(self.path(name.to_path()).into())),
-            Some(bytes) if *bytes != sealed_bytes(table) => Err(self.altered(name.to_path())),
-            Some(_) => Ok(()),
-        }
-    }
-
     /// Adds a catalog, and makes sure that the ledger's own store has both it and the objects `needed`.
     pub(crate) async fn put(
         &self,
         offset: Timestamp,
-        needs: Needs,
-        runs: &[Run],
+        catalog: &Catalog,
         needed: Vec<String>,
     ) -> Result<Result<Name, Damage>, BackupError> {
-        let (replica, key_epoch, version) = (self.replica, self.key_epoch, self.protocol.version());
+        // A store that has yet to read an upgrade again may already have parts from after it.
+        let version = self.protocol.version().max(catalog.least_version());
+        let (replica, key_epoch) = (self.replica, self.key_epoch);
         let name = Name { replica, offset, hash: Hash::default(), key_epoch, version };
-        let heads = Vec::from_iter(runs.iter().map(Run::head));
-        let catalog =
-            Catalog { needs: Needs { ceiling: needs.ceiling.min(offset), ..needs }, heads };
-        let catalog = postcard::to_stdvec(&catalog).expect("a catalog is plain data");
+        let catalog = v4::Catalog::encode(version, catalog);
         let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
         let name = Name { hash: hash(&ciphertext), ..name };
         let (serial, path) = (self.check().await?, self.path(name.to_path()));
@@ -387,41 +393,20 @@ impl Vault {
         self.objects.put(path, "".into()).await.map(drop)
     }
 
-    /// The runs of a catalog. It fetches the pages of those that are not `known`. The outer error says
-    /// nothing about the catalog: the object store may only be away.
-    pub(crate) async fn get(
-        &self,
-        name: &Name,
-        known: &[Run],
-    ) -> Result<Result<Vec<Run>, Damage>, BackupError> {
-        let altered = || self.altered(name.to_path());
-        let heads = match self.catalog(name).await? {
-            Ok(catalog) => catalog.heads,
-            Err(damage) => return Ok(Err(damage)),
-        };
-        let known = &Vec::from_iter(known.iter().map(|run| (run.head(), run)));
-        let runs = heads.into_iter().map(|head| async move {
-            if let Some((_, run)) = known.iter().find(|(it, _)| *it == head) {
-                return Ok(Ok(Run::clone(run)));
-            }
-            let pages = head.pages.iter().map(|page| self.get_part(name.replica, page));
-            let pages = try_join_all(pages).await?.into_iter().collect::<Result<Vec<_>, _>>();
-            Ok::<_, BackupError>(
-                pages.and_then(|files| head.into_run(&files).map_err(|_| altered())),
-            )
-        });
-        Ok(try_join_all(runs).await?.into_iter().collect())
-    }
-
     /// A backup that is damaged or unreadable lets none of the log go.
     pub(crate) async fn needs(&self, name: &Name) -> Result<Needs, BackupError> {
         let catalog = if_readable(self.catalog(name).await)?.and_then(Result::ok);
         Ok(catalog.map(|it| it.needs).unwrap_or_default())
     }
 
-    async fn catalog(&self, name: &Name) -> Result<Result<Catalog, Damage>, BackupError> {
-        let altered = |_| self.altered(name.to_path());
-        Ok(self.open(name).await?.and_then(|it| postcard::from_bytes(&it).map_err(altered)))
+    pub(crate) async fn catalog(
+        &self,
+        name: &Name,
+    ) -> Result<Result<Catalog, Damage>, BackupError> {
+        let decode = |plain: Vec<u8>| {
+            v4::Catalog::decode(name.version, &plain).ok_or_else(|| self.altered(name.to_path()))
+        };
+        Ok(self.open(name).await?.and_then(decode))
     }
 
     pub(crate) async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, BackupError> {

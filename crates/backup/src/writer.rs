@@ -11,12 +11,20 @@ use store::lsm::{Run, RunHead, Table, View};
 use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
-use crate::names::{Listing, Name, PartName, Voucher};
-use crate::vault::Needs;
+use crate::catalog::{Catalog, Locations, Needs, PartList, StoredRun, parts_of};
+use crate::names::{Hash, Listing, Name, PartName, Voucher};
+use crate::parts::Contents;
+use crate::uploads::Uploads;
 use crate::{BackupError, Damage, Vault, if_readable, progress, restore, retention};
 
 /// Beyond this many of its own catalogs, a writer forgets those that have been deleted.
 const MOST_REMEMBERED: usize = 1024;
+/// A catalog names every earlier one from the anchor on, and this many of those before it.
+const NAMED_BEFORE_THE_ANCHOR: usize = 16;
+/// A run with more parts has an index.
+const MOST_LISTED_INLINE: usize = 16;
+/// If so many of the newest catalogs do not open, every table is stored again.
+const MOST_TRIED_AS_NEWEST: usize = 4;
 /// A merged run is stored whatever its size, if it replaces this many.
 const MANY_RUNS: usize = 24;
 /// Objects read back for each backup, beside those that it has stored.
@@ -72,15 +80,10 @@ pub enum Advanced {
 pub struct Writer {
     limits: Limits,
     /// The runs of the store's last backup. `None` when it is time for a listing.
-    catalog: Option<Vec<Run>>,
-    /// The parts that the last listing had.
-    listed: BTreeSet<PartName>,
-    /// Those that have been read back, by this writer or for the newest backup.
-    sound: BTreeSet<PartName>,
-    /// Those that could not be read. They are still listed, but are not sound until they have been read back.
-    unreadable: BTreeSet<PartName>,
+    catalog: Option<Vec<StoredRun>>,
+    uploads: Uploads,
     pub(crate) exemptions: retention::Exemptions,
-    /// Runs whose parts are known to be among those, which saves looking for each.
+    /// Those of the last backup's runs whose parts are known to be sound, which saves looking for each.
     sound_runs: Vec<RunHead>,
     under_way: Option<Attempt>,
     is_restoring: bool,
@@ -118,9 +121,7 @@ impl Writer {
         Self {
             limits,
             catalog: None,
-            listed: BTreeSet::new(),
-            sound: BTreeSet::new(),
-            unreadable: BTreeSet::new(),
+            uploads: Uploads::default(),
             exemptions: Default::default(),
             sound_runs: Vec::new(),
             under_way: None,
@@ -161,8 +162,13 @@ impl Writer {
     }
 
     /// Those of the last backup, or if it has yet to read that, those of the store.
-    pub(crate) fn runs_in_use(&self, store: &LsmStore) -> Vec<Run> {
-        let local = || store.synced().runs().iter().map(|run| Run::clone(run)).collect();
+    pub(crate) fn runs_in_use(&self, vault: &Vault, store: &LsmStore) -> Vec<StoredRun> {
+        let unlisted = |run: &Arc<Run>| {
+            let (list, locations) =
+                (PartList::Inline(Vec::new()), Locations::new(vault.replica, &[]));
+            StoredRun::new(vault, Run::clone(run), list, &locations)
+        };
+        let local = || store.synced().runs().iter().map(unlisted).collect();
         self.catalog.clone().unwrap_or_else(local)
     }
 
@@ -174,13 +180,14 @@ impl Writer {
         store: &LsmStore,
         archived_through: Timestamp,
     ) -> Result<Option<(Name, Timestamp)>, BackupError> {
+        self.remove_orphans(vault, store).await?;
         let Some(tip) = progress::tip(store)? else { return Ok(None) };
         if tip.replica != vault.replica {
             self.give_way_to(vault, store, tip, archived_through).await?;
             return Ok(None);
         }
         let mut checked = self.look(vault, store, Some(tip)).await?;
-        let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
+        let is_sound = self.catalog.as_ref().is_some_and(|runs| self.can_restore(runs));
         let stands = is_sound
             && tip.key_epoch == vault.key_epoch
             && progress::tip(store)?.is_some()
@@ -193,6 +200,17 @@ impl Writer {
             return Ok(None);
         }
         Ok(if stands { Some((tip, vault.needs(&tip).await?.ceiling)) } else { None })
+    }
+
+    /// An earlier writer may have ended between its uploads and their catalog. Those parts cannot be used,
+    /// and hold the room that their tables need.
+    async fn remove_orphans(&self, vault: &Vault, store: &LsmStore) -> Result<(), BackupError> {
+        vault.check().await?;
+        let (listing, local) = (vault.list().await?, hashes_in(vault, &store.synced()));
+        vault.check_label().await?;
+        let own = listing.parts.keys().filter(|it| it.replica == vault.replica);
+        let unused = own.filter(|it| local.contains(&it.hash) && !self.uploads.knows(**it));
+        retention::remove_orphans(vault, &listing, unused.copied().collect()).await
     }
 
     /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it
@@ -217,9 +235,7 @@ impl Writer {
         if self.keeps_old_backups || !of(vault.replica).all(is_needless) {
             return Ok(());
         }
-        let wanted =
-            BTreeSet::from_iter(parts(vault, store.synced().runs().iter().map(Arc::as_ref)));
-        self.sound.retain(|part| wanted.contains(part));
+        let wanted = self.uploads.keep_only(&hashes_in(vault, &store.synced()));
         for name in of(vault.replica) {
             vault.remove(&vault.path(name.to_path())).await?;
         }
@@ -236,16 +252,14 @@ impl Writer {
     /// No backup is promised on a part that cannot be read, so the next one stores that table again.
     pub(crate) fn note_failure(&mut self, vault: &Vault, error: &BackupError) {
         if let BackupError::Unreadable(unreadable) = error {
-            let part = vault.part_at(unreadable.path.as_ref());
-            self.doubt(part);
-            self.unreadable.extend(part);
+            self.doubt(vault.part_at(unreadable.path.as_ref()));
         }
     }
 
     fn doubt(&mut self, part: Option<PartName>) {
-        if part.is_some_and(|part| self.sound.remove(&part)) {
-            self.sound_runs.clear();
-        }
+        let Some(part) = part else { return };
+        self.uploads.doubt(part);
+        self.sound_runs.clear();
     }
 
     /// Takes the place of [`Self::advance`] while the object store cannot even be opened.
@@ -268,7 +282,7 @@ impl Writer {
     ) -> Result<Advanced, BackupError> {
         let tip = progress::tip(store)?;
         if let Some(origin) = tip.filter(|_| !store.is_whole()) {
-            let fetched = restore::download(vault, store, origin.replica, self.limits).await?;
+            let fetched = restore::download(vault, store, origin, self.limits).await?;
             vault.or_store_damaged(fetched).await?;
             self.is_restoring = !store.is_whole();
             return Ok(Advanced::Partly);
@@ -278,8 +292,7 @@ impl Writer {
         let mut tip = own(tip);
         // One that the store was restored from, and has not adopted, may have been a forgery.
         if self.own_catalogs.is_empty() {
-            let made =
-                progress::all_made(&store.label()).into_iter().filter_map(|it| own(Some(it)));
+            let made = progress::all_made(&store.label()).into_iter();
             self.own_catalogs.extend(made.map(|it| (it, it.key_epoch)));
         }
         let mut attempt = self.under_way.take();
@@ -297,7 +310,10 @@ impl Writer {
         if let Some(Attempt { view, due }) = &mut attempt {
             self.is_uploading = true;
             if let Some(table) = due.pop() {
-                if let Err(damage) = self.store_table(vault, view, &table).await? {
+                let contents = (vault.hash_of(&table), Contents::Table(&table));
+                if let Err(damage) =
+                    self.uploads.store(vault, contents, || view.file(&table)).await?
+                {
                     vault.check().await?;
                     return Ok(Advanced::Found(damage));
                 }
@@ -394,24 +410,23 @@ impl Writer {
         let tip = progress::tip(store)?.and(tip);
         let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
         let ((backups, given_up), bytes) = (self.untidied, retention::bytes(runs));
-        let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
+        let listings = parts_of(runs).count().div_ceil(self.limits.listed_parts).max(1);
         let is_due = backups >= BACKUPS_PER_TIDYING * listings
             || self.exemptions.have_lapsed()
             || retention::has_shrunk(bytes + given_up, bytes, self.limits);
-        if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
+        if is_due && !self.keeps_old_backups && self.can_restore(runs) {
             let (local, listing) = (store.synced(), vault.list().await?);
-            let is_there = |table| vault.find(&listing, tip.replica, table);
-            let found = runs.iter().flat_map(Run::files).try_for_each(is_there);
+            let is_there = |part| vault.find(&listing, self.uploads.best_copy(part));
+            let found = parts_of(runs).try_for_each(is_there);
             if let Err(damage) = found {
                 self.take_stock(vault, &listing);
                 vault.check().await?;
                 return Ok(Err(damage));
             }
-            let wanted = parts(vault, runs.iter().chain(local.runs().iter().map(Arc::as_ref)));
-            let wanted = BTreeSet::from_iter(wanted);
-            self.sound.retain(|part| wanted.contains(part));
-            self.listed.retain(|part| wanted.contains(part));
-            self.unreadable.retain(|part| listing.parts.contains_key(part));
+            let mut wanted = hashes_in(vault, &local);
+            wanted.extend(parts_of(runs).map(|it| it.name.hash));
+            let mut wanted = self.uploads.keep_only(&wanted);
+            wanted.extend(parts_of(runs).map(|it| it.name));
             self.own_catalogs.retain(|own| listing.catalogs.iter().any(|it| it.0 == own.0));
             let exemptions = &mut self.exemptions;
             retention::tidy(vault, &listing, tip, runs, wanted, exemptions, self.limits).await?;
@@ -429,27 +444,29 @@ impl Writer {
         // Also before a first backup, which must not be stored beside one of another version.
         let listing = vault.list().await?;
         self.take_stock(vault, &listing);
-        self.catalog = Some(Vec::new());
-        let Some(tip) = tip else { return Ok(Ok(())) };
-        let runs = match read_tip(vault, store, tip, &[]).await? {
-            Ok(runs) => runs,
-            Err(damage) => {
-                // An old disk may name a backup that its replica has since tidied away.
-                let listed = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
-                return Ok(if tip.is_superseded_in(&listed) { Ok(()) } else { Err(damage) });
-            }
+        let mut own = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
+        own.retain(|it| it.replica == vault.replica);
+        let read = match tip {
+            Some(tip) => read_tip(vault, store, tip, &[]).await?,
+            None => Ok(Vec::new()),
         };
         // An old disk may name a backup whose parts have been found damaged since.
-        let is_newest = !listing
-            .catalogs
-            .iter()
-            .any(|(it, _)| it.replica == tip.replica && it.rank() > tip.rank());
-        let mut found = Ok(());
-        for table in runs.iter().flat_map(Run::files) {
-            let is_there = vault.find(&listing, tip.replica, table);
-            let part = vault.part(tip.replica, table);
-            if is_there.is_ok() && is_newest && !self.unreadable.contains(&part) {
-                self.sound.insert(part);
+        let is_newest =
+            read.is_ok() && tip.is_some_and(|tip| own.iter().all(|it| it.rank() <= tip.rank()));
+        if !is_newest {
+            self.inherit_from_newest(vault, &listing, own.clone()).await?;
+        }
+        let (runs, mut found) = match read {
+            Ok(runs) => (runs, Ok(())),
+            // An old disk may name a backup that its replica has since tidied away.
+            Err(_) if tip.is_some_and(|tip| tip.is_superseded_in(&own)) => (Vec::new(), Ok(())),
+            Err(damage) => (Vec::new(), Err(damage)),
+        };
+        for part in parts_of(&runs) {
+            let part = self.uploads.best_copy(part);
+            let is_there = vault.find(&listing, part);
+            if is_there.is_ok() && is_newest {
+                self.uploads.inherit(part.name, true);
             }
             found = found.and(is_there);
         }
@@ -457,16 +474,38 @@ impl Writer {
         Ok(found)
     }
 
+    /// Takes note of the parts of the newest of these catalogs that opens, so that their tables need no upload.
+    async fn inherit_from_newest(
+        &mut self,
+        vault: &Vault,
+        listing: &Listing,
+        mut names: Vec<Name>,
+    ) -> Result<(), BackupError> {
+        names.sort_by_key(Name::rank);
+        for name in names.iter().rev().take(MOST_TRIED_AS_NEWEST) {
+            if let Some(Ok(runs)) = if_readable(vault.get(name, &[]).await)? {
+                let listed = parts_of(&runs).filter(|part| vault.find(listing, *part).is_ok());
+                listed.for_each(|part| self.uploads.inherit(part.name, false));
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// No part is sound that the listing lacks, or that the last backup needs at another size.
     fn take_stock(&mut self, vault: &Vault, listing: &Listing) {
         self.sound_runs.clear();
-        self.listed =
-            listing.parts.keys().filter(|it| it.replica == vault.replica).copied().collect();
-        self.sound.retain(|part| self.listed.contains(part));
-        for table in self.catalog.iter().flatten().flat_map(Run::files) {
-            if vault.find(listing, vault.replica, table).is_err() {
-                self.sound.remove(&vault.part(vault.replica, table));
+        self.uploads.forget_unlisted(listing);
+        for part in parts_of(self.catalog.iter().flatten()) {
+            let part = self.uploads.best_copy(part);
+            if matches!(vault.find(listing, part), Err(Damage::Altered(_))) {
+                self.uploads.doubt(part.name);
             }
+        }
+        // An upload would only write the same name again.
+        if !vault.has_unique_names() {
+            let same = listing.parts.keys().filter(|it| **it == vault.new_part(it.hash));
+            same.for_each(|name| self.uploads.inherit(*name, false));
         }
     }
 
@@ -482,15 +521,14 @@ impl Writer {
         let is_due = progress::last_change(&view)? > tip.map_or(Timestamp::ZERO, |tip| tip.offset)
             // A catalog under the new keys vouches for the parts under the old.
             || tip.is_some_and(|tip| tip.key_epoch < vault.key_epoch)
-            || !self.is_sound(vault, catalog)
+            || !catalog.iter().all(|run| self.is_sound(run))
             || retention::has_shrunk(retention::bytes(catalog), local_bytes, self.limits);
         if !is_due {
             return Ok(None);
         }
         let (mut due, mut merged) = (Vec::new(), Vec::new());
-        for run in view.runs().iter().rev().filter(|run| !self.is_sound(vault, [&***run])) {
-            let unstored =
-                run.files().filter(|it| !self.sound.contains(&vault.part(vault.replica, it)));
+        for run in view.runs().iter().rev().filter(|run| !self.is_stored(vault, run)) {
+            let unstored = run.files().filter(|it| self.uploads.sound(vault.hash_of(it)).is_none());
             match self.stand_in(vault, run) {
                 None => due.extend(unstored.cloned()),
                 Some(old) => {
@@ -513,37 +551,57 @@ impl Writer {
     }
 
     /// The runs of the last backup that hold the same writes as `run`, if they are sound.
-    fn stand_in(&self, vault: &Vault, run: &Run) -> Option<&[Run]> {
+    fn stand_in(&self, vault: &Vault, run: &Run) -> Option<&[StoredRun]> {
         let catalog = self.catalog.as_deref()?;
-        let first = catalog.iter().position(|old| old.from == run.from)?;
-        let last = catalog.iter().position(|old| old.to == run.to)?;
-        catalog.get(first..=last).filter(|old| self.is_sound(vault, *old))
+        let first = catalog.iter().position(|old| old.run.from == run.from)?;
+        let last = catalog.iter().position(|old| old.run.to == run.to)?;
+        catalog.get(first..=last).filter(|old| old.iter().all(|it| self.is_stored(vault, &it.run)))
     }
 
-    fn is_sound<'a>(&self, vault: &Vault, runs: impl IntoIterator<Item = &'a Run>) -> bool {
-        let doubtful = runs.into_iter().filter(|run| !self.sound_runs.contains(&run.head()));
-        parts(vault, doubtful).all(|part| self.sound.contains(&part))
+    /// Whether each of its files has a sound part.
+    fn is_stored(&self, vault: &Vault, run: &Run) -> bool {
+        self.sound_runs.contains(&run.head())
+            || run.files().all(|table| self.uploads.sound(vault.hash_of(table)).is_some())
     }
 
-    async fn store_table(
+    /// Whether the very parts that a run of the last backup names are sound.
+    fn is_sound(&self, stored: &StoredRun) -> bool {
+        self.sound_runs.contains(&stored.run.head())
+            || stored.parts().all(|part| self.uploads.sound(part.name.hash) == Some(part.name))
+    }
+
+    /// Whether each part of the last backup is sound, or has a copy that is.
+    fn can_restore(&self, runs: &[StoredRun]) -> bool {
+        let doubtful = runs.iter().filter(|it| !self.sound_runs.contains(&it.run.head()));
+        parts_of(doubtful).all(|part| self.uploads.sound(part.name.hash).is_some())
+    }
+
+    /// Lists the parts of a run that [is stored](Self::is_stored), in an index if it is long.
+    async fn list_parts(
         &mut self,
         vault: &Vault,
-        view: &View,
-        table: &Table,
-    ) -> Result<Result<(), Damage>, BackupError> {
-        let part = vault.part(vault.replica, table);
-        let is_stored = self.listed.remove(&part)
-            && matches!(if_readable(vault.get_part(vault.replica, table).await)?, Some(Ok(_)));
-        if !is_stored {
-            vault.put_part(table, &view.file(table)?).await?;
-            // No backup is given up for one that has not been read back.
-            if let Err(damage) = vault.get_part(vault.replica, table).await? {
-                return Ok(Err(damage));
-            }
+        run: Run,
+    ) -> Result<Result<StoredRun, Damage>, BackupError> {
+        let (head, mut before) = (run.head(), self.catalog.iter().flatten());
+        if let Some(same) = before.find(|it| it.run.head() == head && self.is_sound(it)) {
+            return Ok(Ok(same.clone()));
         }
-        self.sound.insert(part);
-        self.unreadable.remove(&part);
-        Ok(Ok(()))
+        let part_of = |table| self.uploads.sound(vault.hash_of(table)).expect("the run is stored");
+        let names = Vec::from_iter(run.files().map(part_of).filter(|it| it.suffix.is_some()));
+        let locations = Locations::new(vault.replica, &names);
+        // An index without a suffix would pass for a part of format 4, which has none.
+        let list = if names.len() <= MOST_LISTED_INLINE || !vault.has_unique_names() {
+            PartList::Inline(names)
+        } else {
+            let index = postcard::to_stdvec(&names).expect("a name is plain data");
+            let bytes = index.len() as u64;
+            let contents = (vault.hash_of_index(&index), Contents::Index { bytes });
+            match self.uploads.store(vault, contents, || Ok(index)).await? {
+                Ok(name) => PartList::Index { name, bytes },
+                Err(damage) => return Ok(vault.check().await.map(|_| Err(damage))?),
+            }
+        };
+        Ok(Ok(StoredRun::new(vault, run, list, &locations)))
     }
 
     async fn store_catalog(
@@ -553,17 +611,25 @@ impl Writer {
         view: &View,
         last: Option<Name>,
     ) -> Result<Result<Name, Damage>, BackupError> {
-        let stored = |run: &Arc<Run>| match self.is_sound(vault, [&**run]) {
-            true => vec![Run::clone(run)],
-            false => {
-                self.stand_in(vault, run).expect("the plan has stored all the others").to_vec()
+        let mut runs = Vec::new();
+        for run in view.runs() {
+            let stored = if self.is_stored(vault, run) {
+                vec![Run::clone(run)]
+            } else {
+                let old = self.stand_in(vault, run).expect("the plan has stored all the others");
+                old.iter().map(|it| it.run.clone()).collect()
+            };
+            for run in stored {
+                match self.list_parts(vault, run).await? {
+                    Ok(stored) => runs.push(stored),
+                    Err(damage) => return Ok(Err(damage)),
+                }
             }
-        };
-        let runs = Vec::from_iter(view.runs().iter().flat_map(stored));
+        }
         let before = self.catalog.as_deref().unwrap_or_default();
         let files_only_in = |one, other| {
-            let files = retention::without(one, other).flat_map(Run::files);
-            BTreeMap::from_iter(files.map(|it| (vault.part(vault.replica, it), it.bytes())))
+            let parts = parts_of(retention::without(one, other));
+            BTreeMap::from_iter(parts.map(|it| (it.name, it.bytes())))
         };
         let (old, new) = (files_only_in(before, &runs), files_only_in(&runs, before));
         let given_up =
@@ -576,17 +642,25 @@ impl Writer {
             Some(origin) => vault.needs(&origin).await?.ceiling,
             None => self.ceiling,
         };
-        let needs = Needs { ceiling, anchor: self.anchor };
-        let tip = match vault.put(progress::reach(view)?, needs, &runs, needed).await? {
+        let offset = progress::reach(view)?;
+        let mut earlier = Vec::from_iter(self.own_catalogs.iter().map(|it| it.0));
+        let outdated = earlier.iter().take_while(|it| it.offset < self.anchor).count();
+        let catalog = Catalog {
+            needs: Needs { ceiling: ceiling.min(offset), anchor: self.anchor },
+            runs: runs.iter().map(StoredRun::entry).collect(),
+            earlier: earlier[outdated.saturating_sub(NAMED_BEFORE_THE_ANCHOR)..].to_vec(),
+            nonce: vault.nonce(),
+        };
+        let tip = match vault.put(offset, &catalog, needed).await? {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };
         self.own_catalogs.retain(|it| it.0 != tip);
-        let earlier = Vec::from_iter(self.own_catalogs.iter().map(|it| it.0));
+        earlier.retain(|it| *it != tip);
         store.set_label(&progress::label_as_made(tip, &earlier))?;
         self.own_catalogs.push((tip, tip.key_epoch));
         self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
-        self.sound_runs = runs.iter().map(Run::head).collect();
+        self.sound_runs = runs.iter().map(|it| it.run.head()).collect();
         self.catalog = Some(runs);
         Ok(Ok(tip))
     }
@@ -598,22 +672,20 @@ impl Writer {
         store: &LsmStore,
         tip: Name,
     ) -> Result<Result<(), Damage>, BackupError> {
-        let runs = self.catalog.as_deref().unwrap_or_default();
-        if let Err(damage) = read_tip(vault, store, tip, runs).await? {
+        let runs = self.catalog.clone().unwrap_or_default();
+        if let Err(damage) = read_tip(vault, store, tip, &runs).await? {
             return Ok(Err(damage));
         }
-        let count = count_parts(runs);
+        let count = parts_of(&runs).count();
         for _ in 0..CHECKED_AT_ONCE.min(count) {
             self.checked = if self.checked < count { self.checked + 1 } else { 1 };
-            let table = runs.iter().flat_map(Run::files).nth(self.checked - 1);
-            let table = table.expect("it is among those counted");
-            if let Err(damage) = vault.get_part(tip.replica, table).await? {
+            let part = parts_of(&runs).nth(self.checked - 1).expect("it is among those counted");
+            let part = self.uploads.best_copy(part);
+            if let Err(damage) = vault.get_part(part).await? {
                 vault.check().await?;
-                let table = table.clone();
                 self.note(vault, &damage);
-                // Or a listing after a restart would take it for sound.
                 if matches!(damage, Damage::Altered(_)) {
-                    replace_altered(vault, &store.synced(), &table).await?;
+                    discard_altered(vault, &store.synced(), part.name).await?;
                 }
                 return Ok(Err(damage));
             }
@@ -627,8 +699,8 @@ async fn read_tip(
     vault: &Vault,
     store: &LsmStore,
     tip: Name,
-    known: &[Run],
-) -> Result<Result<Vec<Run>, Damage>, BackupError> {
+    known: &[StoredRun],
+) -> Result<Result<Vec<StoredRun>, Damage>, BackupError> {
     let runs = vault.get(&tip, known).await;
     if matches!(runs, Ok(Err(_)) | Err(BackupError::Unreadable(_))) {
         // A share that has just gone away is no reason to give up a backup.
@@ -638,26 +710,23 @@ async fn read_tip(
     runs
 }
 
-/// Writes over a part, since a deletion may land after the part has been stored again. It deletes only one
-/// that the disk no longer has, or whose room may be needed because the object store answers and yet has not taken the copy.
-async fn replace_altered(vault: &Vault, view: &View, table: &Table) -> Result<(), BackupError> {
+/// Deletes a part, or a listing after a restart would take it for sound. Its copy may need the room too.
+///
+/// Where the copy would have the same name, the deletion could land after it. The part is then written
+/// over, unless the disk no longer has the table, or the object store answers and yet does not take it.
+async fn discard_altered(vault: &Vault, view: &View, name: PartName) -> Result<(), BackupError> {
     let mut local = view.runs().iter().flat_map(|run| run.files());
-    if let Some(local) = local.find(|it| it.hash() == table.hash()) {
-        if vault.put_part(local, &view.file(local)?).await.is_ok() {
+    if !vault.has_unique_names()
+        && let Some(table) = local.find(|it| vault.hash_of(it) == name.hash)
+    {
+        if vault.put_part(name, &view.file(table)?).await.is_ok() {
             return Ok(());
         }
         vault.check().await?;
     }
-    Ok(vault.remove(&vault.path(vault.part(vault.replica, table).to_path())).await?)
+    Ok(vault.remove(&vault.path(name.to_path())).await?)
 }
 
-fn parts<'a>(
-    vault: &Vault,
-    runs: impl IntoIterator<Item = &'a Run>,
-) -> impl Iterator<Item = PartName> {
-    runs.into_iter().flat_map(Run::files).map(|table| vault.part(vault.replica, table))
-}
-
-fn count_parts(runs: &[Run]) -> usize {
-    runs.iter().map(|run| run.tables.len() + run.pages.len()).sum()
+fn hashes_in(vault: &Vault, view: &View) -> BTreeSet<Hash> {
+    view.runs().iter().flat_map(|run| run.files()).map(|table| vault.hash_of(table)).collect()
 }

@@ -84,7 +84,7 @@ pub mod backups {
     }
 
     fn vault(objects: &Arc<InMemory>) -> Vault {
-        Vault::new(objects.clone(), member("a"), 0, &keys(member("a")))
+        Vault::new(objects.clone(), member("a"), 0, &keys(member("a"))).drawing_from(|| 0)
     }
 
     fn context() -> Vec<u8> {

@@ -9,7 +9,7 @@ use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -220,6 +220,12 @@ impl Damaged {
             block_on(real.put(&self.path, self.sound.into())).expect("memory does not fail");
         }
     }
+}
+
+/// These stand for the random numbers in the names of one node's uploads, since they never repeat either.
+pub fn serial_numbers() -> impl Fn() -> u64 + Send + Sync {
+    let drawn = AtomicU64::default();
+    move || drawn.fetch_add(1, Relaxed)
 }
 
 /// Each object takes up a byte for its name.

@@ -398,10 +398,9 @@ fn a_log_for_which_no_witness_can_vouch_goes_on_once_the_operator_follows_the_gu
     passing([10_580_000_657, 52_080_000_416, 52_080_000_912], 1);
 }
 
-/// This stands for the run of bug 942 only until the dice shift.
+/// The dice have shifted since this seed failed. The backups' own tests stage its cause.
 #[test]
-#[should_panic(expected = "known issue 942")]
 fn a_member_with_new_keys_comes_back_though_the_log_was_resumed_from_before_its_vouched_backups() {
     let failures = sweep(&[58_081_000_516], NonZeroUsize::MIN, |_| {}).failures;
-    assert!(failures.is_empty(), "known issue 942: {failures:#?}");
+    assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use shell::version::{Frozen, Version};
+use store::lsm::RunHead;
 use stream::Timestamp;
 
+use crate::catalog::{self, PartList};
 use crate::names;
 
 pub const VERSION: Version = Version(4);
@@ -43,4 +45,36 @@ pub fn read_label(label: &[u8]) -> Option<(names::Name, Option<Vec<names::Name>>
     let (tip, rest) = postcard::take_from_bytes::<Name>(label).ok()?;
     let earlier = postcard::from_bytes::<Vec<Name>>(rest).ok();
     Some((tip.thaw(), earlier.map(|names| names.into_iter().map(Name::thaw).collect())))
+}
+
+/// A part is named for its contents alone.
+pub fn part_name(replica: u8, hash: names::Hash) -> names::PartName {
+    names::PartName { replica, hash, version: VERSION, suffix: None }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Catalog {
+    ceiling: Timestamp,
+    anchor: Timestamp,
+    heads: Vec<RunHead>,
+}
+
+impl Frozen for Catalog {
+    const LAST: Version = VERSION;
+    type Today = catalog::Catalog;
+
+    fn thaw(self) -> catalog::Catalog {
+        let Self { ceiling, anchor, heads } = self;
+        catalog::Catalog {
+            needs: catalog::Needs { ceiling, anchor },
+            runs: heads.into_iter().map(|head| (head, PartList::Inline(Vec::new()))).collect(),
+            earlier: Vec::new(),
+            nonce: names::Nonce::default(),
+        }
+    }
+
+    fn freeze(catalog::Catalog { needs, runs, .. }: &catalog::Catalog) -> Self {
+        let heads = runs.iter().map(|(head, _)| head.clone()).collect();
+        Self { ceiling: needs.ceiling, anchor: needs.anchor, heads }
+    }
 }

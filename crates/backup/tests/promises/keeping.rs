@@ -963,18 +963,16 @@ fn an_altered_part_is_replaced_in_a_full_store_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 927")]
 fn a_part_that_was_deleted_to_make_room_for_its_copy_outlasts_that_deletion() {
     let (objects, mut replica) = with_an_altered_part_in_a_full_store();
     let late = find_damage_while_deletions_are_late(&objects, &mut replica);
     objects.quota_bytes.store(u64::MAX, Relaxed);
     assert!((0..20).any(|_| replica.work(0) == Ok(3)));
     late.iter().for_each(|path| objects.remove(path));
-    assert_eq!(replica.node.restorable(), Some(3), "known issue 927");
+    assert_eq!(replica.node.restorable(), Some(3));
 }
 
 #[test]
-#[should_panic(expected = "known issue 927")]
 fn a_part_that_an_old_disk_stores_again_outlasts_its_deletion_by_the_tidying() {
     let (objects, mut replica, _) = twins();
     replica.work(3).unwrap();
@@ -989,7 +987,38 @@ fn a_part_that_an_old_disk_stores_again_outlasts_its_deletion_by_the_tidying() {
     assert!((0..20).any(|_| replica.work(0) == Ok(3003)));
     assert_eq!(replica.node.restorable(), Some(3003));
     objects.remove(&part);
-    assert_eq!(replica.node.restorable(), Some(3003), "known issue 927");
+    assert_eq!(replica.node.restorable(), Some(3003));
+}
+
+#[test]
+fn uploads_that_a_restart_has_left_without_a_catalog_give_way_in_a_full_store() {
+    for has_a_backup in [false, true] {
+        let (objects, mut replica, _) = twins();
+        replica.archived_through = Timestamp::ZERO;
+        replica.work(has_a_backup.into()).unwrap();
+        let (before, reach) = (objects.ending_in("part").len(), 999 + u64::from(has_a_backup));
+        replica.node.read(999);
+        while objects.ending_in("part").len() == before {
+            let Replica { keeper, node, .. } = &mut replica;
+            block_on(keeper.take_turn(
+                Duration::ZERO,
+                Ok(&node.vault),
+                &node.store,
+                Timestamp::MAX,
+            ))
+            .unwrap();
+        }
+        let needed: u64 = replica.node.store.synced().runs().iter().map(|run| run.bytes()).sum();
+        // This stands for all that many such attempts would have left.
+        let left = objects.all().into_iter().max_by_key(|it| it.last_modified).unwrap().location;
+        let (stem, ending) = left.as_ref().rsplit_once('-').unwrap();
+        let again = format!("{stem}-f{}", &ending[1..]);
+        objects.write(&again.into(), vec![0; needed as usize]);
+        objects.quota_bytes.store(needed * 3 / 2, Relaxed);
+        replica.restart();
+        assert!(replica.work(0).unwrap_err().contains("full"));
+        assert_eq!((replica.work(0), replica.node.restorable()), (Ok(reach), Some(reach)));
+    }
 }
 
 /// Bug 925.

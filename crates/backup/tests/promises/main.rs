@@ -4,6 +4,7 @@ mod ageing;
 mod keeping;
 mod node;
 mod objects;
+mod uploading;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -691,4 +692,81 @@ fn a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher() {
         resumed.vault = resumed.vault.without(&[range]);
         assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}, {is_found_at_a_start}");
     }
+}
+
+/// A replica loses its disk, is restored and gets new keys. The log is then resumed from before the backup that it
+/// restored, and just after a forgery. Returns what the member can restore under the new keys.
+fn after_a_restore_a_rotation_and_a_resumption(
+    objects: &Arc<Objects>,
+    mut restored: Node,
+    reads_the_rotation: bool,
+) -> Option<u64> {
+    let mut thief = Node::new(objects, 0);
+    thief.read(7);
+    thief.back_up();
+    let mut resumed = Node::new(objects, 0);
+    if reads_the_rotation {
+        restored.rotate();
+        restored.work(1);
+    } else {
+        let label = restored.store.label();
+        let vouchers = harbourline_backup::voucher_for_last_backup(&label, &node::keys(1));
+        resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap_or_default());
+    }
+    resumed.rotate();
+    resumed.vault = resumed.vault.without(&[Abandoned::between(Timestamp(8), Timestamp(100))]);
+    resumed.restorable()
+}
+
+#[test]
+fn new_keys_vouch_for_the_backups_from_before_the_one_that_a_replica_was_restored_from() {
+    for way in ["by its record", "without a record", "twice", "from its twin", "past a damaged one"]
+    {
+        for reads_the_rotation in [true, false] {
+            let objects = Objects::new();
+            let mut node = Node::new(&objects, u8::from(way == "from its twin"));
+            node.work(4);
+            match way {
+                "from its twin" | "without a record" => {
+                    node = Node::new(&objects, 0);
+                    node.vault = node.vault.without_record();
+                    node.restore_lazily();
+                }
+                "past a damaged one" => {
+                    objects.remove(&work_once(&objects, &mut node)[0]);
+                    node.lose_its_disk_but_not_its_record();
+                }
+                _ => node.lose_its_disk_but_not_its_record(),
+            }
+            assert_eq!(position(&node.store), 12);
+            if way == "twice" {
+                node.work(1);
+                node.lose_its_disk_but_not_its_record();
+            }
+            let found =
+                after_a_restore_a_rotation_and_a_resumption(&objects, node, reads_the_rotation);
+            assert_eq!(found, Some(6), "{way}, {reads_the_rotation}");
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_restores_its_twins_backup_still_vouches_for_those_that_its_record_leads_to() {
+    let objects = Objects::new();
+    let (mut node, mut twin) = (Node::new(&objects, 0), Node::new(&objects, 1));
+    node.work(3);
+    twin.read(12);
+    twin.back_up();
+    node.lose_its_disk_but_not_its_record();
+    assert_eq!(after_a_restore_a_rotation_and_a_resumption(&objects, node, true), Some(6));
+}
+
+#[test]
+fn a_forgery_that_is_restored_but_not_adopted_earns_no_voucher_for_those_that_it_names() {
+    let objects = Objects::new();
+    let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+    node.work(1);
+    thief.work(4);
+    node.lose_its_disk_but_not_its_record();
+    assert_eq!(after_a_restore_a_rotation_and_a_resumption(&objects, node, true), None);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use envelope::{Keychain, SecretKeys, Seed};
 use futures::executor::block_on;
@@ -50,6 +51,8 @@ impl Node {
 
     pub fn with_seed(objects: &Arc<Objects>, replica: u8, seed: u64) -> Self {
         let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys(seed));
+        let drawn = objects.drawn.clone();
+        let vault = vault.drawing_from(move || drawn.fetch_add(1, Relaxed));
         let disk = Arc::default();
         Self {
             store: open(&disk, &vault),

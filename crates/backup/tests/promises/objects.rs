@@ -32,6 +32,8 @@ pub struct Objects {
     pub are_parts_late: AtomicBool,
     /// How many objects the listings have named.
     pub listed: Arc<AtomicU64>,
+    /// It takes the place of the nodes' random numbers, so that each test always takes the same course.
+    pub drawn: Arc<AtomicU64>,
 }
 
 impl Objects {
@@ -46,6 +48,7 @@ impl Objects {
             late_deletions: Mutex::default(),
             are_parts_late: false.into(),
             listed: Arc::default(),
+            drawn: Arc::default(),
         })
     }
 

@@ -15,11 +15,14 @@ pub struct Protocol(Version);
 pub enum Feature {
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
+    /// Each upload of a backup's part has a name of its own, which the catalog records.
+    UniquePartNames,
 }
 
 impl Feature {
     fn since(self) -> Version {
         match self {
+            Self::UniquePartNames => Version(5),
             Self::StoredProtocol => Version(5),
         }
     }

@@ -177,7 +177,8 @@ impl ParticipantNode {
             disk_full_until: Duration::ZERO,
             distrusts_backups: false,
             backups: backups.clone(),
-            vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
+            vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member))
+                .drawing_from(crate::objects::serial_numbers()),
             holder: None,
             operator_vouches: false,
             phase: Phase::Down,

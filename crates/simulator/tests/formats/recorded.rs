@@ -97,7 +97,9 @@ impl Digests {
             }
         }
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
-        let vault = Vault::new(objects.clone(), me, 0, &keys(me)).under(core.context().protocol());
+        let vault = Vault::new(objects.clone(), me, 0, &keys(me))
+            .under(core.context().protocol())
+            .drawing_from(|| 0);
         while block_on(writer.advance(&vault, &store)).unwrap() == Advanced::Partly {}
         // The name of a catalog holds the hash of its bytes, and so of every table's.
         for object in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {

@@ -1,0 +1,106 @@
+//! Which part holds each table, as far as one writer knows.
+//!
+//! **Invariant.** No catalog is given a part whose deletion has been asked for, since nothing can call a
+//! deletion back. Each upload has a name that is drawn by chance, which an old disk cannot repeat. The only
+//! other parts that a writer uses are those of the replica's newest catalog, which no tidying has deleted.
+//! And it forgets a name before it asks for its deletion.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use store::StoreError;
+
+use crate::names::{Hash, Listing, PartName};
+use crate::parts::{Contents, Part};
+use crate::{BackupError, Damage, Vault, if_readable};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// This writer has drawn the name, and no catalog has it. An upload that has failed is repeated under it.
+    Begun,
+    /// It was there already, and may be used once it has been read back.
+    Found,
+    /// It has been read back, by this writer or for the newest backup.
+    Sound,
+}
+
+#[derive(Default)]
+pub struct Uploads {
+    by_hash: BTreeMap<Hash, (PartName, State)>,
+    /// Those that were damaged or unreadable. They may still be listed, but are not sound until they have been read back.
+    doubted: BTreeSet<PartName>,
+}
+
+impl Uploads {
+    /// The sound part with these contents.
+    pub fn sound(&self, hash: Hash) -> Option<PartName> {
+        self.by_hash.get(&hash).filter(|it| it.1 == State::Sound).map(|it| it.0)
+    }
+
+    /// The part itself, unless another copy is the sound one.
+    pub fn best_copy<'a>(&self, part: Part<'a>) -> Part<'a> {
+        Part { name: self.sound(part.name.hash).unwrap_or(part.name), ..part }
+    }
+
+    pub fn knows(&self, name: PartName) -> bool {
+        self.by_hash.get(&name.hash).is_some_and(|it| it.0 == name)
+    }
+
+    /// Takes note of a part that the newest catalog names, and that the listing has.
+    pub fn inherit(&mut self, name: PartName, was_read_back: bool) {
+        let is_sound = was_read_back && !self.doubted.contains(&name);
+        let known = self.by_hash.entry(name.hash).or_insert((name, State::Found));
+        if is_sound && known.1 != State::Sound {
+            *known = (name, State::Sound);
+        }
+    }
+
+    pub fn doubt(&mut self, name: PartName) {
+        match self.by_hash.get(&name.hash).filter(|it| it.0 == name) {
+            Some((_, State::Begun)) => return,
+            Some(_) => _ = self.by_hash.remove(&name.hash),
+            None => {}
+        }
+        self.doubted.insert(name);
+    }
+
+    pub fn forget_unlisted(&mut self, listing: &Listing) {
+        let is_listed = |name: &PartName| listing.parts.contains_key(name);
+        self.by_hash.retain(|_, (name, state)| *state == State::Begun || is_listed(name));
+        self.doubted.retain(is_listed);
+    }
+
+    /// Forgets all but the parts with these contents, and returns their names. Any other may then be deleted.
+    pub fn keep_only(&mut self, wanted: &BTreeSet<Hash>) -> BTreeSet<PartName> {
+        self.by_hash.retain(|hash, _| wanted.contains(hash));
+        self.by_hash.values().map(|it| it.0).collect()
+    }
+
+    /// Returns a sound part with these contents, which it uploads from `file` if there is none.
+    pub async fn store<File: AsRef<[u8]>>(
+        &mut self,
+        vault: &Vault,
+        (hash, contents): (Hash, Contents<'_>),
+        file: impl FnOnce() -> Result<File, StoreError>,
+    ) -> Result<Result<PartName, Damage>, BackupError> {
+        let read_back = |name| vault.get_part(Part { name, contents });
+        let (name, is_stored) = match self.by_hash.get(&hash).copied() {
+            Some((name, State::Found)) => match if_readable(read_back(name).await)? {
+                Some(Ok(_)) => (name, true),
+                _ => (vault.new_part(hash), false),
+            },
+            Some((name, state)) => (name, state == State::Sound),
+            None => (vault.new_part(hash), false),
+        };
+        if !is_stored {
+            self.by_hash.insert(hash, (name, State::Begun));
+            vault.put_part(name, file()?.as_ref()).await?;
+            // No backup is given up for one that has not been read back.
+            if let Err(damage) = read_back(name).await? {
+                return Ok(Err(damage));
+            }
+        }
+        self.by_hash.insert(hash, (name, State::Sound));
+        self.doubted.remove(&name);
+        Ok(Ok(name))
+    }
+}
