@@ -1,12 +1,22 @@
-# Bug 928: a missing anchor that no catalog records is not reported after a start
+# Bug 928: a missing anchor that no catalog recorded was not reported after a start
 
-**This bug is open.** It is what is left of [925](925-a-missing-anchor-is-not-reported-after-a-start.md).
+It was left over from [925](925-a-missing-anchor-is-not-reported-after-a-start.md).
 
-**How it shows.** The anchor moves on after the replica's last backup, and the one before it is still stored. Something other than the node deletes the new anchor's catalog, and the node starts again.
-It takes the earlier backup for its anchor and reports nothing, although the log may have been pruned beyond that. The parts and vouchers stay, so the catalog can be put back.
+**How it showed.** The anchor moved on after the replica's last backup. Something other than the node deleted the new anchor's catalog, and the node started again.
+It took the earlier backup for its anchor and reported nothing, although the log had been pruned beyond that.
 
-**What causes it.** Only the next catalog records that the anchor has moved.
+**What caused it.** Only the next catalog records that the anchor has moved.
 
-**What was considered.** The node could store a record before it promises a new anchor. A full store would refuse that, and only the promise gives it room again. Or the sequencer could tell a node what it had last promised, which changes the protocol. Neither has been tried.
+**What was considered.** The node could store a record before it promises a new anchor. A full store would refuse that, and only the promise gives it room again. The sequencer could repeat the last promise, but promises are not replicated, so a new leader knows none.
 
-**Which test shows it.** `a_missing_anchor_that_is_later_than_the_catalogs_record_is_reported_after_a_start`, in `backup/tests/promises/keeping.rs`, is expected to fail.
+**How it was fixed.** What matters is what has been pruned, and the archive itself records that. The leader's status now tells each member its last envelope that is gone. The keeper raises `BACKUP_FAILING` unless a catalog of any of the member's replicas lies between that and the archive's end.
+
+- It is in the status, and not in the answer to a subscription, since only the leader reads the marker. A running node is then covered too.
+- The marker alone would give false alarms, since it passes envelopes that are kept apart. The name of the first kept object would too, for an idle member. So the leader reads which envelope came before that object, once, and only if the member's promise does not already cover it.
+- A member that a note of a gap names is told nothing. After a lost store it has nothing to put back, and `ARCHIVE_GAP` is the alarm for that.
+- The alarm waits for a second turn, since a new leader may name too early an end of the archive for a moment.
+
+**What it cost.** A status has up to eight more bytes. A replica whose own anchor does not cover what is pruned lists the catalogs with each backup. No stored format changed.
+
+**Which tests show it.** The former expected failure and the test after it, in `backup/tests/promises/keeping.rs`, whose stand-in for the sequencer now prunes as far as it is promised. `a_member_is_told_its_last_envelope_that_is_pruned_and_none_that_is_kept_apart` has the sequencer's side.
+The simulator fails any run in which the alarm is raised although the store has lost nothing.

@@ -171,13 +171,29 @@ impl Anchors {
         if recorded <= self.present().unwrap_or(Timestamp::ZERO) || archived_through < recorded {
             return Ok(());
         }
-        let (listed, offsets) = (vault.catalogs().await?, recorded..=archived_through);
-        if !listed.iter().any(|it| it.replica == vault.replica && offsets.contains(&it.offset)) {
-            // A share that is not mounted lacks every object.
-            vault.check().await?;
+        if !has_catalog(vault, Some(vault.replica), recorded..=archived_through).await? {
             self.damage = Some(Damage::AnchorMissing(recorded, archived_through));
         }
         Ok(())
+    }
+
+    /// Whether some backup of the member's lies at these offsets, which lead from its last pruned envelope to the
+    /// archive's end. No catalog need have recorded the anchor for which that was pruned, and it may be a twin's.
+    pub async fn cover(
+        &mut self,
+        vault: &Vault,
+        offsets: RangeInclusive<Timestamp>,
+    ) -> Result<bool, BackupError> {
+        let (pruned, archived) = offsets.clone().into_inner();
+        let has_own = self.present() >= Some(pruned) && self.damage.is_none();
+        let is_covered = pruned == Timestamp::ZERO
+            || offsets.is_empty()
+            || has_own
+            || has_catalog(vault, None, offsets).await?;
+        if !is_covered {
+            self.damage.get_or_insert(Damage::AnchorMissing(pruned, archived));
+        }
+        Ok(is_covered)
     }
 
     fn move_to(&mut self, anchor: Backup) {
@@ -276,6 +292,22 @@ impl Anchors {
             .map(|it| it.name.offset);
         anchors.chain([self.newest_within]).collect()
     }
+}
+
+/// Whether this replica, or else any, has a catalog at one of these offsets.
+async fn has_catalog(
+    vault: &Vault,
+    replica: Option<u8>,
+    offsets: RangeInclusive<Timestamp>,
+) -> Result<bool, BackupError> {
+    let counts =
+        |it: &Name| offsets.contains(&it.offset) && replica.is_none_or(|own| own == it.replica);
+    let is_listed = vault.catalogs().await?.iter().any(counts);
+    if !is_listed {
+        // A share that is not mounted lacks every object.
+        vault.check().await?;
+    }
+    Ok(is_listed)
 }
 
 fn tables_only_in(runs: &[StoredRun], others: &[StoredRun]) -> Vec<(PartName, Table)> {

@@ -21,6 +21,8 @@ pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
 /// A replica without a backup soon tries again, though never in a tight loop.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CATALOGS_AT_ONCE: usize = 16;
+/// For a moment, a new leader may name too early an end of the archive.
+const TURNS_BEFORE_THE_ALARM: u32 = 2;
 
 /// What the shell must do after one turn.
 #[derive(Debug, PartialEq, Eq)]
@@ -56,6 +58,9 @@ pub struct Keeper {
     /// The histories whose backups that listing left out.
     abandoned: Vec<Abandoned>,
     archived_through: Timestamp,
+    pruned_through: Timestamp,
+    /// In how many turns in a row no backup within the archive has covered what is pruned.
+    exposed_turns: u32,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
     /// Whether the object store failed the last turn.
@@ -75,15 +80,24 @@ impl Keeper {
             anchors: None,
             abandoned: Vec::new(),
             archived_through: Timestamp::ZERO,
+            pruned_through: Timestamp::ZERO,
+            exposed_turns: 0,
             ceiling: None,
             has_failed: false,
         }
     }
 
-    /// Before each turn: how far the sequencers' archive reaches. It is only for a node that has caught up,
-    /// since any other may not know that one of its backups has been abandoned, and would name that as its anchor.
-    pub fn follow_log(&mut self, archived_through: Timestamp) {
-        self.archived_through = archived_through;
+    /// Before each turn: how far the sequencers' archive reaches, and how far it has pruned the member's envelopes.
+    /// It is only for a node that has caught up, since any other may not know that one of its backups has been
+    /// abandoned, and would name that as its anchor.
+    pub fn follow_log(&mut self, archived_through: Timestamp, pruned_through: Timestamp) {
+        (self.archived_through, self.pruned_through) = (archived_through, pruned_through);
+    }
+
+    /// The alarm to raise if the member could not come back after a loss of the sequencers' disks.
+    pub fn exposure(&self) -> Option<Damage> {
+        let damage = Damage::AnchorMissing(self.pruned_through, self.archived_through);
+        (self.exposed_turns >= TURNS_BEFORE_THE_ALARM).then_some(damage)
     }
 
     /// The node has read to the head of the log, and the vault of each later turn has the keys that this took.
@@ -198,6 +212,9 @@ impl Keeper {
             let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(vault, store));
             anchors.rule_out(&self.writer.exemptions.doomed);
             anchors.advance(vault, self.archived_through, tip, &scrubbed).await?;
+            let is_covered =
+                anchors.cover(vault, self.pruned_through..=self.archived_through).await?;
+            self.exposed_turns = if is_covered { 0 } else { self.exposed_turns.saturating_add(1) };
         }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.exemptions.anchor = anchors.present();

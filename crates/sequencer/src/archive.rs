@@ -40,13 +40,13 @@ use tokio::sync::OnceCell;
 
 pub use self::ends::End;
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
-use self::kept::Direction;
+use self::kept::{Beginnings, Direction};
 pub use self::key::Key;
 use self::key::Place;
 use self::layout::{Chunk, Directory};
 pub(crate) use self::notes::Note;
 pub(crate) use self::pruning::is_covered;
-pub use self::pruning::{Backups, Findings, Pruning};
+pub use self::pruning::{Backups, Findings, PrunedThrough, Pruning};
 use self::records::{FailedRead, if_found, if_sound};
 pub use self::rekeying::{Rekeyed, rekey};
 use crate::checked;
@@ -144,6 +144,7 @@ struct Archive<'a> {
     serial: u64,
     directories: &'a Directories,
     failed_read: &'a FailedRead,
+    beginnings: &'a Beginnings,
     /// Where this replica's own segments begin.
     local: &'a Boundary,
     lineage: &'a Lineage,

@@ -238,6 +238,11 @@ impl Sender {
         *self.link.disk_wait() += wait;
     }
 
+    /// See [`Outbox::pruned_through`].
+    pub fn pruned_through(&self) -> Timestamp {
+        self.link.outbox().pruned_through()
+    }
+
     /// See [`Outbox::archived_through`].
     pub fn archived_through(&self) -> Timestamp {
         self.link.outbox().archived_through()

@@ -133,6 +133,7 @@ pub struct Outbox {
     reported_lag: Duration,
     leaderless_for: Duration,
     archived_through: Timestamp,
+    pruned_through: Timestamp,
     backed_up: Promise,
     is_promise_due: bool,
     /// Until it has been sent. One that is lost is made good by the next.
@@ -174,6 +175,7 @@ impl Outbox {
             reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
             archived_through: Timestamp::ZERO,
+            pruned_through: Timestamp::ZERO,
             backed_up: Promise::default(),
             is_promise_due: false,
             synced: None,
@@ -262,6 +264,11 @@ impl Outbox {
     /// In what this node is much slower than most members, if in anything.
     pub fn limp(&self) -> Option<Limp> {
         self.detector.limp()
+    }
+
+    /// See [`Status::pruned_through`].
+    pub fn pruned_through(&self) -> Timestamp {
+        self.pruned_through
     }
 
     /// See [`Status::archived_through`].
@@ -552,6 +559,7 @@ impl Outbox {
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
         self.archived_through = status.archived_through;
+        self.pruned_through = status.pruned_through;
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled

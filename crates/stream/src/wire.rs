@@ -197,6 +197,8 @@ pub struct Status {
     pub typical_delay: Option<Duration>,
     /// If the sequencers lost their disks, the log could go on from here, or from later.
     pub archived_through: Timestamp,
+    /// The archive has pruned this member's envelopes at least up to here.
+    pub pruned_through: Timestamp,
 }
 
 /// How much new work any one sender should give a reader.

@@ -24,6 +24,8 @@ struct Replica {
     keeper: Keeper,
     now: Duration,
     archived_through: Timestamp,
+    /// The sequencer prunes the log as far as any anchor that it has been promised.
+    pruned_through: Timestamp,
     /// As it was last promised.
     anchor: u64,
     /// What the sequencer was last told.
@@ -40,6 +42,7 @@ impl Replica {
             keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER),
             now: Duration::ZERO,
             archived_through: Timestamp::MAX,
+            pruned_through: Timestamp::ZERO,
             anchor: 0,
             told: 0,
             ceiling: Timestamp::MAX,
@@ -58,7 +61,7 @@ impl Replica {
         }
         self.now += Duration::from_secs(1);
         loop {
-            self.keeper.follow_log(self.archived_through);
+            self.keeper.follow_log(self.archived_through, self.pruned_through);
             let turn = self.keeper.take_turn(
                 self.now,
                 Ok(&self.node.vault),
@@ -69,6 +72,7 @@ impl Replica {
                 Turn::Again => continue,
                 Turn::BackedUp { promise, .. } => {
                     self.anchor = promise.anchor.0;
+                    self.pruned_through = promise.anchor.max(self.pruned_through);
                     (promise.through.0, Ok(promise.through.0))
                 }
                 Turn::Refused { promise, why, .. } => (promise.through.0, Err(why)),
@@ -1092,7 +1096,6 @@ fn no_anchor_is_reported_missing_while_nothing_but_the_replica_deletes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 928")]
 fn a_missing_anchor_that_is_later_than_the_catalogs_record_is_reported_after_a_start() {
     let (objects, mut replica, _) = twins();
     replica.archived_through = Timestamp(4);
@@ -1100,10 +1103,32 @@ fn a_missing_anchor_that_is_later_than_the_catalogs_record_is_reported_after_a_s
     replica.archived_through = Timestamp(7);
     replica.work(0).unwrap();
     assert_eq!(replica.anchor, 6);
-    objects.remove(&objects.ending_in("backup")[1]);
+    let catalog = objects.ending_in("backup").remove(1);
+    let sound = objects.read(&catalog);
+    objects.remove(&catalog);
     replica.restart();
     (0..40).for_each(|_| _ = replica.work(3).unwrap());
-    assert!(replica.keeper.take_older_damage().is_some(), "known issue 928");
+    assert!(replica.keeper.take_older_damage().is_some());
+    assert_eq!(replica.keeper.exposure(), Some(Damage::AnchorMissing(Timestamp(6), Timestamp(7))));
+    objects.write(&catalog, sound);
+    replica.work(3).unwrap();
+    assert_eq!((replica.keeper.exposure(), restorable_after_a_loss(&mut replica)), (None, Some(6)));
+}
+
+#[test]
+fn a_twins_backup_covers_what_was_pruned_for_it_until_its_catalog_goes() {
+    let (objects, mut replica, mut twin) = twins();
+    twin.work(6).unwrap();
+    let catalog = objects.ending_in("backup").remove(0);
+    (replica.pruned_through, replica.archived_through) = (Timestamp(5), Timestamp(7));
+    [3, 6, 3].into_iter().for_each(|entries| _ = replica.work(entries).unwrap());
+    assert_eq!(replica.keeper.exposure(), None);
+    objects.remove(&catalog);
+    (0..2).for_each(|_| _ = replica.work(0).unwrap());
+    assert!(replica.keeper.exposure().is_some());
+    replica.archived_through = Timestamp(9);
+    replica.work(0).unwrap();
+    assert_eq!(replica.keeper.exposure(), None);
 }
 
 /// Bug 704. A node that has just started has yet to learn how far its requests are decided.

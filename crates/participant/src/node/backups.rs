@@ -201,7 +201,7 @@ async fn back_up(
     loop {
         if shared.is_serving() {
             keeper.note_caught_up();
-            keeper.follow_log(serving.link.archived_through());
+            keeper.follow_log(serving.link.archived_through(), serving.link.pruned_through());
         }
         // It is read before the flush, so that the backup is at least as late as it is.
         let Context { keyring, abandoned, .. } = serving.state.context();
@@ -265,7 +265,7 @@ async fn back_up(
                     (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
                     health.backup_key_epoch = keyring.key_epoch();
                 });
-                warn(None);
+                warn(keeper.exposure().map(|damage| damage.to_string()));
                 spread = interval;
             }
         }

@@ -8,7 +8,7 @@ use shell::objects::{Guard, WrongStore};
 use shell::version::Protocol;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
-use super::kept::Direction;
+use super::kept::{Beginnings, Direction};
 use super::records::FailedRead;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
 use crate::ConnectionId;
@@ -118,6 +118,7 @@ pub struct Session {
     key: Key,
     directories: Directories,
     failed_read: FailedRead,
+    beginnings: Beginnings,
 }
 
 impl Session {
@@ -127,6 +128,7 @@ impl Session {
             key,
             directories: Directories::default(),
             failed_read: FailedRead::default(),
+            beginnings: Beginnings::default(),
         }
     }
 
@@ -136,7 +138,7 @@ impl Session {
     }
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
-        let Self { guard, key, directories, failed_read } = self;
+        let Self { guard, key, directories, failed_read, beginnings } = self;
         let Local { boundary: local, lineage, protocol } = &*job.local;
         let key = &key.writing(protocol.version());
         let under = |serial| Archive {
@@ -146,6 +148,7 @@ impl Session {
             serial,
             directories,
             failed_read,
+            beginnings,
             local,
             lineage,
         };

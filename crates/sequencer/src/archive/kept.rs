@@ -8,7 +8,7 @@
 //! it has absorbed is. Each says which envelope came before it, so a reader is never served past one that is missing.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use futures::future::join_all;
 use futures::stream::iter;
@@ -70,7 +70,47 @@ struct KeptEnvelopes {
 /// For each member, where its new object begins, and what it holds.
 type Gathered = BTreeMap<MemberId, (Timestamp, KeptEnvelopes)>;
 
+/// For each member, where its first object begins, and its last envelope before that. It saves reading that object again.
+pub(super) type Beginnings = Mutex<BTreeMap<MemberId, (Timestamp, Timestamp)>>;
+
 impl Archive<'_> {
+    /// Takes each member's last envelope in the segments that are `gone` back to the last that is not kept either.
+    pub(super) async fn without_kept(
+        &self,
+        mut gone: BTreeMap<MemberId, Timestamp>,
+        listed: &[Kept],
+        anchors: &Backups,
+    ) -> Result<BTreeMap<MemberId, Timestamp>, Error> {
+        let firsts = listed.chunk_by(|one, next| one.member == next.member).map(|all| all[0]);
+        let each = firsts.filter(|first| gone.contains_key(&first.member)).map(async |first| {
+            // The member's anchor then covers whatever it was, so the object need not be read.
+            let previous = match is_covered(anchors, first.member, first.after) {
+                true => None,
+                false => self.envelope_before(first).await?,
+            };
+            Ok::<_, Error>((first.member, previous.unwrap_or_default()))
+        });
+        let each = iter(Vec::from_iter(each)).buffered(REQUESTS_IN_FLIGHT);
+        for (member, previous) in each.try_collect::<Vec<_>>().await? {
+            gone.entry(member).and_modify(|last| *last = previous.min(*last));
+        }
+        Ok(gone)
+    }
+
+    /// Returns `None` if the object cannot say.
+    async fn envelope_before(&self, first: Kept) -> Result<Option<Timestamp>, Error> {
+        let beginnings = || self.beginnings.lock().expect("no holder of this lock panics");
+        if let Some(known) = beginnings().get(&first.member).filter(|it| it.0 == first.after) {
+            return Ok(Some(known.1));
+        }
+        let found = match if_found(self.get_value::<KeptEnvelopes>(&first.path()).await) {
+            Err(Error::Unreadable(_)) => None,
+            found => found?.flatten().map(|it| it.previous),
+        };
+        beginnings().extend(found.map(|previous| (first.member, (first.after, previous))));
+        Ok(found)
+    }
+
     pub(super) async fn list_kept(&self) -> Result<Vec<Kept>, Error> {
         let objects: Vec<_> = self.store.list(Some(&KEPT.into())).try_collect().await?;
         let mut kept =

@@ -36,6 +36,9 @@ pub(super) const REQUESTS_IN_FLIGHT: usize = 32;
 /// archive counts as covered for ever.
 pub type Backups = BTreeMap<MemberId, Timestamp>;
 
+/// For each member, an envelope of its own up to which the archive has been pruned.
+pub type PrunedThrough = Arc<BTreeMap<MemberId, Timestamp>>;
+
 /// What a leader knows that lets it prune.
 #[derive(Clone, Default)]
 pub struct Pruning {
@@ -61,6 +64,8 @@ pub struct Findings {
     pub has_more: bool,
     /// It did, and what is left is overdue.
     pub is_overdue: bool,
+    /// Each member checks that a backup covers this. Those whom a gap has set back are left out.
+    pub pruned_through: PrunedThrough,
 }
 
 pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> bool {
@@ -117,8 +122,12 @@ impl Archive<'_> {
         if let Some(last) = segments[..count].last() {
             pruned = last.directory.end();
         }
-        let kept_before;
-        (findings.exposed, kept_before) = self.review_gaps(pruning).await?;
+        let (mut lost, kept_before) = self.review_gaps(anchors).await?;
+        let mut gone = marked.last_envelopes;
+        gone.retain(|member, _| anchors.contains_key(member) && !lost.contains_key(member));
+        findings.pruned_through = self.without_kept(gone, &kept, anchors).await?.into();
+        lost.retain(|member, last| !is_covered(backups, *member, *last));
+        findings.exposed = lost.into_keys().collect();
         if pruned.at > marked.at {
             was_full |= self.put_marker(&pruned, kept_before).await?;
             self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
@@ -309,13 +318,13 @@ impl Archive<'_> {
         self.put_boundary(GAPS, &lost).await
     }
 
-    /// Forgets the gaps that anchors cover. Returns the members that the others leave without any backup,
+    /// Forgets the gaps that anchors cover. Returns each member's last envelope in the others that its anchor lacks,
     /// and where the last of those gaps ends.
     async fn review_gaps(
         &self,
-        Pruning { backups, anchors, .. }: &Pruning,
-    ) -> Result<(Vec<MemberId>, Timestamp), Error> {
-        let (mut exposed, mut end) = (Vec::new(), Timestamp::ZERO);
+        anchors: &Backups,
+    ) -> Result<(BTreeMap<MemberId, Timestamp>, Timestamp), Error> {
+        let (mut all, mut end) = (BTreeMap::new(), Timestamp::ZERO);
         for time in self.list(GAPS).await? {
             let mut lost = match self.get_value::<Boundary>(&path(GAPS, time)).await? {
                 Some(gap) => gap.last_envelopes,
@@ -332,12 +341,11 @@ impl Archive<'_> {
             } else {
                 end = time;
             }
-            lost.retain(|member, last| !is_covered(backups, *member, *last));
-            exposed.extend(lost.into_keys());
+            for (member, last) in lost {
+                all.entry(member).and_modify(|it| *it = last.max(*it)).or_insert(last);
+            }
         }
-        exposed.sort_unstable();
-        exposed.dedup();
-        Ok((exposed, end))
+        Ok((all, end))
     }
 
     /// Whether a segment that ends here would only be deleted again.

@@ -19,7 +19,7 @@ use super::history::History;
 use super::list;
 use super::refill::Refill;
 use super::shares::Shares;
-use crate::archive::{Backups, Findings, Pruning, Review, Stored, Task, is_covered};
+use crate::archive::{Backups, Findings, PrunedThrough, Pruning, Review, Stored, Task, is_covered};
 use crate::consensus::StoreAccess;
 use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
@@ -80,6 +80,8 @@ pub struct Archiving {
     archived_through: Timestamp,
     /// The archive has a checkpoint here or later, from which the log could go on.
     pub checkpointed_through: Timestamp,
+    /// It is as the last pruning found it.
+    pub pruned_through: PrunedThrough,
     /// Of the segments in memory that are archived.
     archived_weight: usize,
     /// This replica may have the only copy of the log up to here, as the store was replaced then.
@@ -124,6 +126,7 @@ impl Archiving {
             serial: None,
             archived_through: Timestamp::ZERO,
             checkpointed_through: Timestamp::ZERO,
+            pruned_through: PrunedThrough::default(),
             archived_weight: 0,
             replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
@@ -295,6 +298,9 @@ impl Archiving {
         self.marked_through = self.marked_through.max(self.review_began_from);
         if findings.as_ref().is_ok_and(|it| it.has_more) {
             self.review_at = Some(now);
+        }
+        if let Ok(findings) = &findings {
+            self.pruned_through.clone_from(&findings.pruned_through);
         }
         (self.findings, self.unreadable) = (findings, unreadable);
         let earlier = self.serial.replace(serial);

@@ -28,6 +28,7 @@ use super::roll::Roll;
 use super::shares::{Shares, Written};
 use super::unread::{PATIENCE, Unread};
 use crate::Retention;
+use crate::archive::PrunedThrough;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 use crate::quotas::{Charge, Quotas};
 
@@ -138,6 +139,8 @@ pub struct Leader {
     open_segment_began_at: Option<Timestamp>,
     /// See [`Status::archived_through`].
     pub archived_through: Timestamp,
+    /// See [`Status::pruned_through`].
+    pub pruned_through: PrunedThrough,
     idle_entry_at: Duration,
     backlog: Backlog,
     /// Changes to the registry that a resumed log had lost, and has yet to order again.
@@ -177,6 +180,7 @@ impl Leader {
             open_segment_weight: history.open.weight(),
             open_segment_began_at: history.open.began_at(),
             archived_through: Timestamp::ZERO,
+            pruned_through: PrunedThrough::default(),
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
             replay: VecDeque::new(),
@@ -667,6 +671,7 @@ impl Leader {
             lag: inlet.lag,
             typical_delay: self.delays.median(),
             archived_through: self.archived_through,
+            pruned_through: self.pruned_through.get(&inlet.member).copied().unwrap_or_default(),
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);

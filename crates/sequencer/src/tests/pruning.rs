@@ -66,6 +66,35 @@ fn a_member_is_told_how_far_the_archive_reaches_and_never_more() {
     assert!(began < told && told <= away_at);
 }
 
+#[test]
+fn a_member_is_told_its_last_envelope_that_is_pruned_and_none_that_is_kept_apart() {
+    for has_later_ones in [false, true] {
+        let mut world = World::new(3, SMALL, 0);
+        let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+        world.say(active, "pruned");
+        trade(&mut world, active, 1);
+        let pruned = world.members[late].read.last().unwrap().timestamp;
+        assert!(world.members[late].outbox.pruned_through() < pruned);
+        let anchor = world.members[late].position.offset;
+        trade(&mut world, active, 1);
+        if has_later_ones {
+            world.say(active, "kept apart");
+        }
+        trade(&mut world, active, 1);
+        let through = world.members[late].position.offset;
+        world.members[late].outbox.backed_up(Promise { through, anchor });
+        trade(&mut world, active, 3);
+        assert!(pruned_through(&world) > through);
+
+        // The member starts again and has lost its anchor, and another replica leads.
+        world.members[late].outbox.backed_up(Promise { through, anchor: Timestamp::ZERO });
+        let leader = world.leader();
+        world.lose_power(leader);
+        trade(&mut world, active, 5);
+        assert_eq!(world.members[late].outbox.pruned_through(), pruned);
+    }
+}
+
 /// Its backup is given up with the sequencers' disks, and it then has only an older one.
 #[test]
 fn a_backup_beyond_the_archives_end_lets_nothing_be_lost_that_its_anchor_lacks() {

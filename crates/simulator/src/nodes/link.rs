@@ -129,6 +129,10 @@ impl Link {
         self.outbox.archived_through()
     }
 
+    pub fn pruned_through(&self) -> Timestamp {
+        self.outbox.pruned_through()
+    }
+
     pub fn backed_up(&mut self, env: &mut Environment, promise: impl Into<stream::Promise>) {
         self.outbox.backed_up(promise);
         self.pump(env);

@@ -440,7 +440,8 @@ impl ParticipantNode {
                 }
                 if reading.core.has_caught_up() {
                     keeper.note_caught_up();
-                    keeper.follow_log(reading.link.archived_through());
+                    keeper
+                        .follow_log(reading.link.archived_through(), reading.link.pruned_through());
                 }
                 let (store, now) = (reading.store.clone(), env.now());
                 let Context { keyring, abandoned, .. } = reading.core.context();
@@ -522,6 +523,9 @@ impl ParticipantNode {
                 env.schedule.step_after(RENEW_EVERY, self.process, Step::Hold);
             }
             (Done::Backup(keeper, Ok(turn)), Phase::Reading(reading)) => {
+                if let Some(exposure) = keeper.exposure().filter(|_| !env.objects.has_lost) {
+                    return Err(self.halted(exposure));
+                }
                 reading.keeper = Some(*keeper);
                 match turn {
                     Turn::Again => {}
