@@ -1,6 +1,7 @@
 //! How a node reaches its object store. The `objects` crate can be the other end.
 
 mod barrier;
+mod key_file;
 mod label;
 mod listing;
 mod paced;
@@ -13,11 +14,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
+use self::key_file::KeyFile;
 pub use self::label::{Guard, LABEL, Label, WrongStore};
 pub use self::listing::{Entry, entries};
 use self::paced::Paced;
@@ -173,11 +175,19 @@ impl ObjectStoreConfig {
                     s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
                 }
                 if let Some(path) = credentials {
-                    let S3Credentials { key_id, secret } = S3Credentials::load(path)?;
+                    let key_file = Arc::new(KeyFile::open(path)?);
                     if *proves_answers {
-                        s3 = s3.with_http_connector(Tenant::new(&key_id, &secret));
+                        s3 = s3.with_http_connector(Tenant::new(key_file.clone()));
                     }
-                    s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
+                    s3 = s3.with_credentials(key_file);
+                }
+                if !proves_answers {
+                    // A bucket under Object Lock takes no upload without a checksum. And some servers lack
+                    // bulk deletion, which gains nothing here, since nodes delete one object at a time.
+                    if s3.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+                        s3 = s3.with_checksum_algorithm(Checksum::SHA256);
+                    }
+                    s3 = s3.with_disable_bulk_delete(true);
                 }
                 let store = s3.build().map_err(unusable)?;
                 Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))
@@ -213,6 +223,54 @@ mod tests {
             proves_answers: false,
         };
         (config, listener, folder)
+    }
+
+    /// Answers the request, which must have no body, with a success. Returns its head.
+    async fn head_of<T>(
+        listener: &TcpListener,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> String {
+        let serve = async {
+            let (line, mut head) = (listener.accept().await.unwrap().0, String::new());
+            let mut line = BufReader::new(line);
+            while line.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+            let answer = b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close\r\n\r\n";
+            line.write_all(answer).await.unwrap();
+            head
+        };
+        let (head, outcome) = tokio::join!(serve, request);
+        assert!(outcome.is_ok(), "{head}");
+        head
+    }
+
+    #[tokio::test]
+    async fn an_upload_has_the_checksum_that_object_lock_demands() {
+        let (config, listener, _folder) = bucket_on_loopback().await;
+        let head =
+            head_of(&listener, config.open().unwrap().put(&"object".into(), "".into())).await;
+        assert!(head.contains("\nx-amz-checksum-"), "{head}");
+    }
+
+    #[tokio::test]
+    async fn a_deletion_needs_no_bulk_call() {
+        let (config, listener, _folder) = bucket_on_loopback().await;
+        let head = head_of(&listener, config.open().unwrap().delete(&"object".into())).await;
+        assert!(head.starts_with("DELETE /ledger/object "), "{head}");
+    }
+
+    #[tokio::test]
+    async fn a_renewed_key_is_used_without_a_restart() {
+        let (config, listener, folder) = bucket_on_loopback().await;
+        let store = config.open().unwrap();
+        std::fs::write(folder.path().join("key"), "renewed:secret").unwrap();
+        let (object, mut pace) =
+            ("object".into(), tokio::time::interval(Duration::from_millis(50)));
+        let renewal = async {
+            while !head_of(&listener, store.put(&object, "".into())).await.contains("=renewed/") {
+                pace.tick().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), renewal).await.unwrap();
     }
 
     #[tokio::test]

@@ -30,6 +30,7 @@ use object_store::client::{
     HttpResponseBody, HttpService,
 };
 
+use super::key_file::KeyFile;
 use super::timeouts::IdleTimeouts;
 
 const CHALLENGE: HeaderName = HeaderName::from_static("harbourline-challenge");
@@ -111,24 +112,20 @@ pub fn made_as_of(request: &HeaderMap) -> Option<SystemTime> {
 /// A node's end.
 #[derive(Clone)]
 pub(super) struct Tenant {
-    key: ProofKey,
-    credential: Arc<AwsCredential>,
+    key_file: Arc<KeyFile>,
     server_time_ns: Arc<AtomicU64>,
 }
 
 impl Tenant {
-    pub(super) fn new(key_id: &str, secret: &str) -> Self {
-        let (key, server_time_ns) = (ProofKey::new(secret), Arc::default());
-        let (key_id, secret_key) = (key_id.to_owned(), secret.to_owned());
-        let credential = AwsCredential { key_id, secret_key, token: None }.into();
-        Self { key, credential, server_time_ns }
+    pub(super) fn new(key_file: Arc<KeyFile>) -> Self {
+        Self { key_file, server_time_ns: Arc::default() }
     }
 
     /// It signs the request again, so that nobody can take the time out.
-    fn date(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+    fn date(&self, request: &mut HttpRequest, credential: &AwsCredential) -> Result<(), HttpError> {
         request.headers_mut().insert(AS_OF, self.server_time_ns.load(Relaxed).into());
         let digest = request.headers().get(BODY_DIGEST).and_then(|it| hex::decode(it).ok());
-        let signer = AwsAuthorizer::new(&self.credential, "s3", REGION);
+        let signer = AwsAuthorizer::new(credential, "s3", REGION);
         let signed = signer.try_authorize(request, digest.as_deref());
         signed.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))
     }
@@ -156,15 +153,16 @@ struct Challenger {
 #[async_trait]
 impl HttpService for Challenger {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let credential = self.tenant.key_file.current();
         if [Method::POST, Method::PUT].contains(request.method()) {
-            self.tenant.date(&mut request)?;
+            self.tenant.date(&mut request, &credential)?;
         }
         let mut nonce = [0; 16];
         aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
         request.headers_mut().insert(CHALLENGE, hex::encode(nonce).try_into().expect("it is hex"));
         let challenge = Challenge::of(request.headers()).expect("it has just been given one");
         let (mut answer, body) = self.client.execute(request).await?.into_parts();
-        let proved = self.tenant.key.verify(&challenge, &answer);
+        let proved = ProofKey::new(&credential.secret_key).verify(&challenge, &answer);
         self.tenant.server_time_ns.fetch_max(proved.as_ref().map_or(0, |it| it.time_ns), Relaxed);
         // These say why wrong credentials were refused, for which there can be no proof.
         let is_failure = answer.status.is_server_error()
