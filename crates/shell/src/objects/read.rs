@@ -12,9 +12,11 @@ use object_store::client::{HttpError, HttpResponse};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 
+const CODE: &str = "OBJECT_UNREADABLE";
+
 /// A read has failed. That says nothing about the object, however often it happens.
 #[derive(Debug, thiserror::Error)]
-#[error("OBJECT_UNREADABLE: the object {path} cannot be read ({cause})")]
+#[error("{CODE}: the object {path} cannot be read ({cause})")]
 pub struct Unreadable {
     pub path: Path,
     cause: Box<Error>,
