@@ -31,3 +31,4 @@ It now uses only its own uploads and the parts of the newest catalog that opens 
 **What is left.** Until `govern upgrade`, a ledger of format 4 must write names that the previous release can find, so it keeps the rules of 926, and this bug. Its parts go on being used after the upgrade, and their names are then never written again.
 
 **Which tests show it.** The two former expected failures in `backup/tests/promises/keeping.rs`, and `backup/tests/promises/uploading.rs`.
+Without suffixes those two fail, and three of the new ones. Without the reading of other copies and the deletion of orphans, three fail, `an_altered_part_is_replaced_in_a_full_store_too` among them.

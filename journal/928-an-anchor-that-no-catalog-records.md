@@ -12,7 +12,7 @@ It took the earlier backup for its anchor and reported nothing, although the log
 **How it was fixed.** What matters is what has been pruned, and the archive itself records that. The leader's status now tells each member its last envelope that is gone. The keeper raises `BACKUP_FAILING` unless a catalog of any of the member's replicas lies between that and the archive's end.
 
 - It is in the status, and not in the answer to a subscription, since only the leader reads the marker. A running node is then covered too.
-- The marker alone would give false alarms, since it passes envelopes that are kept apart. The name of the first kept object would too, for an idle member. So the leader reads which envelope came before that object, once, and only if the member's promise does not already cover it.
+- The marker alone would give false alarms, since it passes envelopes that are kept apart. The name of the first kept object would too, for an idle member. So the leader reads which envelope came before that object, once, and only if the member's promise does not already cover it. My first attempt read it after the round of pruning had absorbed it, and so never told anything. The test caught that.
 - A member that a note of a gap names is told nothing. After a lost store it has nothing to put back, and `ARCHIVE_GAP` is the alarm for that.
 - The alarm waits for a second turn, since a new leader may name too early an end of the archive for a moment.
 

@@ -118,14 +118,17 @@ impl Archive<'_> {
         let mut pruned = marked.clone();
         let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
         let kept = self.review_kept(kept, anchors, &pruned).await?;
+        let mut gone = marked.last_envelopes;
+        gone.retain(|member, _| anchors.contains_key(member));
+        // This comes first, since a new kept object may absorb the one that has to be read.
+        let mut gone = self.without_kept(gone, &kept, anchors).await?;
         let (count, mut was_full) = self.keep_apart(&segments, pruning, &kept).await?;
         if let Some(last) = segments[..count].last() {
             pruned = last.directory.end();
         }
         let (mut lost, kept_before) = self.review_gaps(anchors).await?;
-        let mut gone = marked.last_envelopes;
-        gone.retain(|member, _| anchors.contains_key(member) && !lost.contains_key(member));
-        findings.pruned_through = self.without_kept(gone, &kept, anchors).await?.into();
+        gone.retain(|member, _| !lost.contains_key(member));
+        findings.pruned_through = gone.into();
         lost.retain(|member, last| !is_covered(backups, *member, *last));
         findings.exposed = lost.into_keys().collect();
         if pruned.at > marked.at {
