@@ -33,6 +33,9 @@ A burst's drain ends with its last commit or abort, and not with its last trade'
 A `kill` for the length of the trace was the first idea. Reading the driver showed three flaws: no other fault would have a calm time to be compared with, a node that stood still would be excused for as long as
 it lasted, and the members could return in time to rescue a slow recovery. So it is a field of the participant. `72e20d23` ignores that field, so a comparison with it needs the `kill`.
 
+The first version let a fault on a site, or on `all`, strike such members too. A `cut` then waited for one to recover, and failed the run, and a `kill` would have started it again.
+One run with all of the options together found that. Faults now pass over them.
+
 ## Width
 
 Two things in the driver would not have scaled, and were found by reading. It reserved room for 4,096 mandates for each party, and with `--cluster` it searched a list for each party and instrument.
@@ -52,7 +55,7 @@ In a wide market most sales open a holding, so memory does grow with the run, un
 ## What the ledger does on them
 
 The nodes were in effect those of `72e20d23`, in the development profile. **The machine was shared**: each cluster had three cores, which others' builds used too, at a load average of 20 to 250.
-Each row is one run. They show that the workloads run and how the ledger behaves, and are no baseline for speed. Every guarantee held in every run.
+Each row is one run. They show that the workloads run and how the ledger behaves, and are no baseline for speed. Every guarantee held in each of these runs.
 Unless a row says otherwise, the options were `--participants 6 --contracts 20000 --rate 200 --seconds 20`.
 
 | further options | result |
@@ -64,8 +67,12 @@ Unless a row says otherwise, the options were `--participants 6 --contracts 2000
 | `--parties 3000 --instruments 100000` | p99 189 ms |
 | `--wave 10000:4000:20000` | 75.5% of the best value, the last after 5.8 s |
 | `--wave 80000:30000`, with 100 other trades a second | 55.9% within 60 s, where gross settlement without a time limit reaches about 86%. Some 1,900 trades that the closing balances could pay for ran out of time |
+| `--wave 260000:200000:150000`, with 50 other trades a second | 1.0% of the best value settled within 60 s, and 6.8% in all. That was 39% of the wave's trades, since the smallest go first |
 | `--down 2 --sites 3 --fault 12000:kill:site/leader:4000` | The site was ready 1.0 s after the fault's end. 105 trades timed out |
 
-Both slow rows came when the median trade took over 100 ms. A node paces a funded backlog by whether trades are decided within 120 ms, which is the likely cause. That was not confirmed.
+The slow deliveries and waves came when the median trade took over 100 ms. A node paces a funded backlog by whether trades are decided within 120 ms, which is the likely cause. That was not confirmed.
+
+In the largest wave, 93,504 trades ran out of time although their parties had held enough for the last 10 s. All but 11 said `OVERLOADED_UNTIL_DEADLINE`. Those said `EXPIRED`, which looks like bug 941 or 957.
+The run had `--seed 31 --contracts 300000 --seconds 330`, and the cause was not traced.
 
 `turned_away_share` counts a trade that is refused at its expiry, so it is at least 2% with `--counterparty`.

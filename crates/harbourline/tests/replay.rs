@@ -208,9 +208,9 @@ fn a_member_that_is_down_throughout_settles_nothing_and_still_has_its_books_chec
 }
 
 #[test]
-fn sites_are_a_round_trip_apart_and_a_lost_site_takes_all_of_its_nodes() {
+fn sites_are_a_round_trip_apart_and_a_lost_site_takes_all_of_its_running_nodes() {
     let (dir, mut bench) = (scratch(), small_bench("3"));
-    bench.args(["--sites", "3", "--round-trip-ms", "60", "--replicas", "2"]);
+    bench.args(["--sites", "3", "--round-trip-ms", "60", "--replicas", "2", "--down", "3"]);
     bench.args(["--fault", "2900:pause:site/leader:300"]).arg("--dir").arg(dir.path());
     let Results { report, .. } = Results::of(&mut bench, dir.path());
     assert!(report["committed_wait_ms"]["p50"].as_f64() > Some(60.0));

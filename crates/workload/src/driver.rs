@@ -132,7 +132,7 @@ pub async fn replay(
         audit.then(|| (Audit::start(trace.clone(), scratch.clone()), venue.audited_sources()));
     testbed.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
     let absentees = Absentees::of(&testbed, &trace.world)?;
-    let mut faults = Faults::prepare(&testbed, &trace).await?;
+    let mut faults = Faults::prepare(&testbed, &trace, &absentees).await?;
     if let Some(supervisor) = testbed.supervisor() {
         supervisor.start_all().await?;
     }

@@ -126,6 +126,8 @@ struct Plan {
 pub(crate) struct Faults<'a> {
     testbed: &'a Testbed,
     plans: Vec<Plan>,
+    /// These nodes are down throughout, so no fault strikes them, or starts them again.
+    absent: &'a [NodeIndex],
     roles: Roles,
     holds: Mutex<Vec<Holds>>,
     last_release: Mutex<Option<Instant>>,
@@ -140,7 +142,11 @@ pub(crate) struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     /// Call this before the cluster starts, as sites, a cut, a slow link or an audit change where its nodes dial.
-    pub async fn prepare(testbed: &'a Testbed, trace: &Trace) -> Result<Self, ReplayError> {
+    pub async fn prepare(
+        testbed: &'a Testbed,
+        trace: &Trace,
+        absentees: &'a Absentees<'_>,
+    ) -> Result<Self, ReplayError> {
         let plan = |&fault: &Fault| Plan {
             fault,
             target_name: fault.target.name(&trace.world),
@@ -150,6 +156,7 @@ impl<'a> Faults<'a> {
         let mut faults = Self {
             testbed,
             plans: trace.faults.iter().map(plan).collect(),
+            absent: &absentees.nodes,
             roles: Roles::default(),
             holds: Mutex::new(vec![Holds::default(); nodes.len()]),
             last_release: Mutex::default(),
@@ -307,7 +314,8 @@ impl<'a> Faults<'a> {
         let is_struck = |node| self.is_struck(node);
         let nodes = self.roles.resolve(target, plan.candidates.clone(), is_struck);
         let site = takes_site.then(|| self.testbed.site_of(nodes[0])).flatten();
-        let nodes = site.map_or(nodes, |site| self.testbed.at_site(site));
+        let mut nodes = site.map_or(nodes, |site| self.testbed.at_site(site));
+        nodes.retain(|node| !self.absent.contains(node));
         let leader_changes = self.roles.leader_changes();
         let lost_bytes = self.strike(fault, &nodes).await?;
         let end = moment(began_ms + fault.for_ms);

@@ -13,7 +13,7 @@ use crate::trace::{Target, World};
 
 pub(crate) struct Absentees<'a> {
     testbed: &'a Testbed,
-    nodes: Vec<NodeIndex>,
+    pub(super) nodes: Vec<NodeIndex>,
 }
 
 impl<'a> Absentees<'a> {

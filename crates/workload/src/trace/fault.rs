@@ -66,6 +66,9 @@ impl Fault {
             )));
         };
         let target = Target::parse(node, world)?;
+        if target.participant().is_some_and(|id| world.down.contains(&id)) {
+            return Err(bad_fault(format!("`{node}` is down throughout. Name another node.")));
+        }
         if target.is_group() && !action.strikes_groups() {
             return Err(bad_fault(format!(
                 "the group `{node}` takes only pause, kill and cut. Name one node instead."

@@ -171,6 +171,7 @@ fn a_broken_line_is_refused_with_its_code_and_number() {
     use TraceCode::*;
     let good = trade("t1", "a b 1");
     let holding = r#"{"type":"holding","owner":"a","instrument":"EUR","amount":3,"contracts":1}"#;
+    let down = r#"{"type":"participant","name":"p003","down":true}"#;
     let long_memo = format!(r#""amount":1,"memo":"{}""#, "m".repeat(MAX_MEMO_BYTES + 1));
     let cases = [
         (Malformed, "{\"type\":\"trade\"".to_owned()),
@@ -196,6 +197,8 @@ fn a_broken_line_is_refused_with_its_code_and_number() {
         (BadFault, fault("explode", "p001")),
         (BadFault, fault("wipe", "sequencers")),
         (BadFault, fault("kill", "p003")),
+        (BadFault, format!("{down}\n{}", fault("kill", "p003"))),
+        (BadFault, fault("wipe", "site/0")),
         (BadFault, fault("kill", "p002/2")),
         (BadFault, fault("kill", "p001").replace(":9", ":-9")),
         (OutOfOrder, good.clone() + &fault("kill", "all").replace(":5", ":4")),

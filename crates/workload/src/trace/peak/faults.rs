@@ -86,6 +86,7 @@ fn busiest(world: &World, trades: &dyn Trades) -> Result<ParticipantId, TraceErr
         |host| world.instruments().iter().filter(move |it| world[it.issuer].participant == host);
     world
         .participant_ids()
+        .filter(|host| !world.down.contains(host))
         .filter(|&host| issued(host).all(|it| it.kind != InstrumentKind::Cash))
         .min_by_key(|&host| (issued(host).next().is_some(), Reverse(counts[host.index()])))
         .ok_or_else(|| {
@@ -110,8 +111,8 @@ fn add_random(faults: &mut Vec<Fault>, world: &World, length_ms: f64, mut rng: C
 }
 
 fn shuffled_deck(world: &World, rng: &mut ChaCha8Rng) -> Vec<(Action, Target)> {
-    // The first participants host the cash issuers and the busiest banks.
-    let participant_rank = zipf(world.participants().len() as u32);
+    // The first participants host the cash issuers and the busiest banks. Those that are down come last.
+    let participant_rank = zipf((world.participants().len() - world.down.len()) as u32);
     let replicas = world[CASH_ISSUER].replicas;
     let mut deck = Vec::new();
     // A store finds a bad byte only when it next reads it, and until then the canary search cannot.

@@ -340,10 +340,15 @@ fn a_wide_market_has_a_steady_head_and_a_long_tail_that_moves() {
 }
 
 #[test]
-fn members_that_are_down_hold_cash_and_are_in_no_trade() {
-    let trace = generate(Peak { down: 2, ..small() });
+fn members_that_are_down_hold_cash_and_are_in_no_trade_or_fault() {
+    let (faults, participants) = (vec!["0:pause:busiest:1".into()], Some(4));
+    let faulty = Peak { faults, participants, random_faults: true, seconds: 300.0, ..small() };
+    let trace = generate(Peak { down: 2, rate: Some(5.0), ..faulty });
     let (world, down) = (&trace.world, &trace.world.down);
-    assert_eq!((world.participants().len(), down.len()), (5, 2));
+    assert_eq!((world.participants().len(), down.len()), (6, 2));
+    assert!(
+        down.is_disjoint(&trace.faults.iter().filter_map(|it| it.target.participant()).collect())
+    );
     let holders = world.holdings.iter().map(|it| world[it.owner].participant);
     assert!(down.is_subset(&holders.collect()));
     assert!(down.is_disjoint(&trace.trades.iter().flat_map(|it| it.hosts(world)).collect()));
