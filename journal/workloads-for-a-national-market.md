@@ -69,6 +69,11 @@ Unless a row says otherwise, the options were `--participants 6 --contracts 2000
 | `--wave 80000:30000`, with 100 other trades a second | 55.9% within 60 s, where gross settlement without a time limit reaches about 86%. Some 1,900 trades that the closing balances could pay for ran out of time |
 | `--wave 260000:200000:150000`, with 50 other trades a second | 1.0% of the best value settled within 60 s, and 6.8% in all. That was 39% of the wave's trades, since the smallest go first |
 | `--down 2 --sites 3 --fault 12000:kill:site/leader:4000` | The site was ready 1.0 s after the fault's end. 105 trades timed out |
+| The same with `--sequencers 6 --replicas 2` and a loss of 6 s, on later nodes that allow six | The site was ready after 1.3 s. 119 trades timed out. Of those due during the loss that needed no lost member, all committed |
+| 3 participants, 3,000 parties and a million instruments, on release nodes of `72e20d23` with `--cluster` | The nodes were up after a minute and a half. The p99 was 153 ms. The driver took 2.5 GiB, probably since each of its clients holds the whole directory |
+
+With a million instruments, six participants in the development profile were not ready in time, and `bench` gave up after three minutes (bug 993).
+Neither 100,000 parties nor a wave of a million has been replayed.
 
 The slow deliveries and waves came when the median trade took over 100 ms. A node paces a funded backlog by whether trades are decided within 120 ms, which is the likely cause. That was not confirmed.
 
