@@ -104,6 +104,7 @@ impl Branches {
         for is_paid in [is_paid_first, !is_paid_first] {
             let others = if is_paid { &rivals } else { &holders };
             world.cuts = others.iter().flat_map(|it| [(leader, *it), (*it, leader)]).collect();
+            world.cuts.extend(holders.iter().flat_map(|a| rivals.iter().map(|b| (*a, *b))));
             let sender = world.join_from_the_beginning(2, leader);
             if is_paid {
                 world.say(sender, "paid");
@@ -117,6 +118,7 @@ impl Branches {
                 world.revert(leader, &mut earlier);
             }
         }
+        world.cuts.retain(|(from, to)| [from, to].contains(&&leader));
         Self { world, leader, holders, rivals }
     }
 
@@ -180,7 +182,7 @@ fn the_committed_branch_of_a_term_goes_on_after_all_have_restarted() {
 
 #[test]
 fn a_late_acknowledgement_of_a_forgotten_entry_commits_no_other_with_its_id() {
-    for late_ms in [15, 25, 40] {
+    for late_ms in [40, 70, 100] {
         let (mut world, mut earlier, member) = with_snapshots(4);
         let leader = world.leader();
         (1..4).for_each(|turn| world.machines[(leader + turn) % 4].late_ms = late_ms);
