@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use stream::Position;
 
 use super::Consensus;
-use super::entries::to_raft;
+use super::entries::{from_raft, to_raft};
 use super::message::{Body, Call, PeerMessage};
 use crate::config::MAX_REPLICAS;
 use crate::entry::{Entry, LogId, Stamp};
@@ -36,7 +36,7 @@ const FOUNDING_TERM: u64 = 1;
 pub struct Digest([u8; 4]);
 
 impl Digest {
-    fn of(stamp: Stamp) -> Self {
+    pub fn of(stamp: Stamp) -> Self {
         Self(*stamp.chain.first_chunk().expect("it has 16 bytes"))
     }
 }
@@ -136,8 +136,10 @@ impl Consensus {
         self.has(id) && self.digest_at(id.index) != digest
     }
 
+    /// An entry that has been overwritten in this turn is still in the store, and does not count.
     fn has(&self, id: LogId) -> bool {
         self.node.store().term(id.index) == Ok(id.term)
+            && id.index < self.node.raft.raft_log.unstable.offset
             && self.node.raft.raft_log.match_term(id.index, id.term)
     }
 
@@ -174,6 +176,20 @@ impl Consensus {
         };
         let before = digest.is_some_and(|digest| self.has_other_than(after, digest));
         before.then_some(after).or_else(|| Some(entries.iter().find(differs)?.id))
+    }
+
+    /// Whether an append is of another branch than what has arrived in this very turn, which only Raft has so far.
+    pub(super) fn contradicts_unwritten(&self, call: &Call) -> bool {
+        let Call::Append { after, digest, entries, .. } = call else { return false };
+        let unwritten = self.node.raft.raft_log.unstable_entries();
+        let own = |id: LogId| {
+            let entry = unwritten.get(id.index.checked_sub(unwritten.first()?.index)? as usize)?;
+            (entry.term == id.term).then(|| from_raft(entry.clone()))
+        };
+        let base = self.snapshot.as_ref().map(|it| it.checkpoint).filter(|it| it.id == *after);
+        let before = own(*after).and_then(|it| it.stamp()).or(base.map(|it| it.stamp));
+        before.zip(*digest).is_some_and(|(stamp, digest)| Digest::of(stamp) != digest)
+            || entries.iter().any(|theirs| own(theirs.id).is_some_and(|own| own != *theirs))
     }
 
     /// Whether a later leader's entry may take the place of its own with this id, as in any conflict. One that
@@ -405,7 +421,7 @@ impl Consensus {
             Body::Raft { call: Call::Appended { index, digest }, .. }
                 if self.leading() == Some(term) =>
             {
-                *index <= self.last_index()
+                *index <= self.node.store().last().index
                     && !self.has_other_than(LogId { term, index: *index }, *digest)
                     && self.is_lead_confirmed()
             }

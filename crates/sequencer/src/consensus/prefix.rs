@@ -45,14 +45,17 @@ impl Consensus {
     /// Returns whether Raft may be given `message` now.
     pub(super) fn check_prefix(&mut self, from: u8, message: &PeerMessage) -> bool {
         let Body::Raft { term, call } = &message.body else { return true };
-        if !self.seat.is_count_even() || *term != self.term() {
-            return true;
-        }
+        let end = self.prefix_rule.ends[usize::from(from)];
         match call {
+            _ if !self.seat.is_count_even() => true,
             // A candidate that was put back could otherwise win one term twice, with two different logs.
-            Call::Canvass { pre_vote: false, .. } => self.node.raft.vote != raft_id(from),
-            Call::Vote { pre_vote: false, granted: true, .. }
-                if message.end.is_some_and(|end| self.diverges(end)) =>
+            Call::Canvass { pre_vote: false, .. } => {
+                *term != self.term() || self.node.raft.vote != raft_id(from)
+            }
+            // Pre-votes go by the same rule, or a candidate that cannot win would keep interrupting one that can.
+            Call::Vote { pre_vote, granted: true, .. }
+                if *term == self.term() + u64::from(*pre_vote)
+                    && end.is_some_and(|end| self.diverges(end)) =>
             {
                 let vote = DivergingVote { voter: from, term: *term, call: call.clone() };
                 self.prefix_rule.diverging_vote = Some(vote);
@@ -93,7 +96,7 @@ impl Consensus {
     fn count_diverging_vote(&mut self, now: Now) {
         let raft = &self.node.raft;
         let has_voted = |replica| raft.prs().votes().get(&raft_id(replica)) == Some(&true);
-        if raft.state == StateRole::Candidate
+        if matches!(raft.state, StateRole::Candidate | StateRole::PreCandidate)
             && self.is_ruled_out_by(has_voted)
             && let Some(DivergingVote { voter, term, call }) =
                 self.prefix_rule.diverging_vote.take()

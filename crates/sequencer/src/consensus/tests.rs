@@ -1,5 +1,6 @@
 //! The parts of the restart rule whose absence takes too rare a run of luck to show in a storm.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stream::Timestamp;
@@ -30,6 +31,10 @@ struct Subject {
     /// The last entry that it has handed over as committed.
     committed: LogId,
     is_disk_stuck: bool,
+    /// While this is set, messages arrive within one turn.
+    is_busy: bool,
+    /// Where its peers say that their logs end.
+    peers_end: Option<(LogId, contact::Digest)>,
 }
 
 impl Subject {
@@ -52,13 +57,38 @@ impl Subject {
             retirement: Retirement::default(),
         };
         let consensus = Consensus::new(recovered, 0);
-        Self { consensus, passes: [0; 4], nonce: 0, committed: LAST, is_disk_stuck: false }
+        Self {
+            consensus,
+            passes: [0; 4],
+            nonce: 0,
+            committed: LAST,
+            is_disk_stuck: false,
+            is_busy: false,
+            peers_end: None,
+        }
     }
 
     fn rejoined(term: u64) -> Self {
         let mut subject = Self::started();
         (0..2).for_each(|_| subject.answer_round(term, LAST));
         subject
+    }
+
+    fn one_of_four() -> Self {
+        let mut subject = Self::started_among(4);
+        (0..2).for_each(|_| subject.answer_round(1, LAST));
+        subject.is_readmitted();
+        subject.consensus.doubt.assure(true);
+        subject
+    }
+
+    /// Replica 1 leads `term`, and sends these of the entries of its `branch`.
+    fn is_sent_part(&mut self, term: u64, branch: &[Entry], part: Range<usize>, commit: u64) {
+        let before = branch[..part.start].last();
+        let after = before.map_or(LAST, |entry| entry.id);
+        let digest = before.and_then(Entry::stamp).map(contact::Digest::of);
+        let call = Call::Append { after, digest, commit, entries: branch[part].to_vec() };
+        self.hear(1, self.passes[1], Body::Raft { term, call });
     }
 
     /// The Raft messages that it sends, once its disk has caught up.
@@ -89,7 +119,7 @@ impl Subject {
             assurance: Assurance::None,
             lapse: None,
             stretch: Default::default(),
-            end: None,
+            end: self.peers_end,
             is_out_of_touch: false,
             shown,
             issued: 0,
@@ -99,7 +129,7 @@ impl Subject {
             body,
         };
         self.consensus.receive(NOW, from, message, true);
-        self.settle()
+        if self.is_busy { Vec::new() } else { self.settle() }
     }
 
     fn answer_round(&mut self, term: u64, synced: LogId) {
@@ -300,4 +330,51 @@ fn a_heartbeat_commits_no_other_entry_than_the_one_that_was_acknowledged() {
     subject.hear(2, subject.passes[2], Body::Raft { term: 3, call });
     assert_eq!(subject.committed_once_synced(), LAST);
     assert!(subject.consensus.unanswered().is_some(), "it goes through the restart rule");
+}
+
+/// Replica 1 has made these two entries after `LAST`, in term 2, beginning at this time.
+fn branch(at: u64) -> [Entry; 2] {
+    let mut previous = Stamp::default().in_new_epoch(lineage::epoch_id(0, 1));
+    [2, 3].map(|index| {
+        let (stamp, data) = Draft::new(previous, Timestamp(at)).finish(false);
+        previous = stamp;
+        Entry { id: LogId { term: 2, index }, data: data.into() }
+    })
+}
+
+#[test]
+fn appends_of_two_branches_that_arrive_in_one_turn_are_not_joined() {
+    for part in [0..2, 1..2] {
+        let mut subject = Subject { is_busy: true, ..Subject::one_of_four() };
+        subject.is_sent_part(2, &branch(10), 0..1, LAST.index);
+        subject.is_sent_part(2, &branch(20), part, LAST.index);
+        subject.settle();
+        assert!(subject.consensus.entries_after(0).eq(&branch(10)[..1]));
+    }
+}
+
+#[test]
+fn an_entry_that_was_overwritten_in_this_turn_is_no_evidence_of_a_fork() {
+    let mut subject = Subject::one_of_four();
+    subject.is_sent_part(2, &branch(10), 0..1, LAST.index);
+    subject.is_sent_part(3, &branch(20), 0..0, LAST.index);
+    subject.is_busy = true;
+    subject.is_sent_part(3, &branch(20), 0..1, NEXT.index);
+    subject.is_sent_part(3, &branch(20), 1..2, NEXT.index);
+    subject.settle();
+    assert!(subject.consensus.check_may_run().is_ok());
+    assert!(subject.consensus.entries_after(0).eq(&branch(20)));
+}
+
+#[test]
+fn a_replica_that_the_prefix_rule_would_not_elect_begins_no_new_term() {
+    let mut subject = Subject::one_of_four();
+    subject.is_sent_part(2, &branch(10), 0..2, LAST.index);
+    subject.consensus.node.campaign().unwrap();
+    for (voter, at, term) in [(1, 20, 2), (2, 20, 2), (3, 10, 3)] {
+        subject.peers_end = branch(at)[0].stamp().map(|it| (NEXT, contact::Digest::of(it)));
+        let call = Call::Vote { pre_vote: true, granted: true, lease: Default::default() };
+        subject.hear(voter, subject.passes[usize::from(voter)], Body::Raft { term: 3, call });
+        assert_eq!(subject.consensus.term(), term);
+    }
 }

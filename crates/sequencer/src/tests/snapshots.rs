@@ -27,6 +27,9 @@ fn no_commit_is_lost_whenever_a_snapshot_shows_in_the_clocks_or_the_generation()
 #[test]
 fn an_even_count_loses_no_commit_though_nothing_shows_the_snapshot() {
     sweep("UNSEEN", 24, |seed| put_back(FIRST_EVEN_SEED + seed, Sign::None));
+    for seed in [1021, 1238, 1832, 1_200_103] {
+        put_back(FIRST_EVEN_SEED + seed, Sign::None);
+    }
 }
 
 /// What shows that the machine has been put back.

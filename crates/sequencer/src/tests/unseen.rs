@@ -182,10 +182,10 @@ fn the_committed_branch_of_a_term_goes_on_after_all_have_restarted() {
 
 #[test]
 fn a_late_acknowledgement_of_a_forgotten_entry_commits_no_other_with_its_id() {
-    for late_ms in [40, 70, 100] {
+    for sync_ms in [20, 40, 70] {
         let (mut world, mut earlier, member) = with_snapshots(4);
         let leader = world.leader();
-        (1..4).for_each(|turn| world.machines[(leader + turn) % 4].late_ms = late_ms);
+        (1..4).for_each(|turn| world.machines[(leader + turn) % 4].sync_ms = sync_ms);
         for _ in 0..5 {
             world.send(member, submission(Class::Starts, "forgotten", &[2]));
             world.run_ms(2);
