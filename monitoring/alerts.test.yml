@@ -85,6 +85,7 @@ tests:
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_DIFFER"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_UNCOMPARED"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="KEYS_STOLEN"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="a", code="CERTIFICATE_EXPIRING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="IDENTITY_PROVIDER_FAILING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="VERSION_MISMATCH"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="NODE_SLOW"}', values: 1x40 }
@@ -125,6 +126,7 @@ tests:
           - { labels: '{alertname="SPARE_FULL", instance="s0"}', value: 1 }
           - { labels: '{alertname="LOG_DAMAGED", instance="s0"}', value: 1 }
           - { labels: '{alertname="QUOTA_LOW", instance="s0"}', value: 1 }
+          - { labels: '{alertname="CERTIFICATE_EXPIRING", instance="a"}', value: 1 }
           - { labels: '{alertname="IDENTITY_PROVIDER_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="SEQUENCER_SLOW", instance="s0"}', value: 1 }
           - { labels: '{alertname="SYNC_SLOW", instance="s0"}', value: 1 }

@@ -144,6 +144,13 @@ groups:
           summary: "{{ $labels.instance }} has no recent backup."
           runbook: docs/runbook.md#backup_failing
 
+      - alert: CERTIFICATE_EXPIRING
+        expr: harbourline_alarm{code="CERTIFICATE_EXPIRING"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The API's certificate at {{ $labels.instance }} expires within 30 days, or is not valid."
+          runbook: docs/runbook.md#certificate_expiring
+
       - alert: IDENTITY_PROVIDER_FAILING
         expr: harbourline_alarm{code="IDENTITY_PROVIDER_FAILING"} == 1
         for: 5m

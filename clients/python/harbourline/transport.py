@@ -63,6 +63,8 @@ class Transport:
         self._tls = ssl.create_default_context(cafile=authority)
         self._name = name
         self._token = token
+        # The replicas whose certificates have failed since any was last accepted.
+        self._distrusted: set[int] = set()
         # Probes use the last request's, so that `token` is never called from another thread.
         self._headers: dict[str, str] = {}
         self._probing = [self._link(host, SLOWEST_SECONDS) for host in self._hosts]
@@ -82,6 +84,7 @@ class Transport:
                     raise
                 except OSError as error:
                     raise NotDialled(f"{host} does not answer ({error})") from None
+                self._distrusted.clear()
                 link.request("POST", path, body, headers)
                 with link.getresponse() as response:
                     while True:
@@ -94,9 +97,11 @@ class Transport:
             what = f"{host} is not vouched for by the authority given ({error.verify_message})."
             if error.verify_code == _NAME_MISMATCH:
                 what = f"{host} is another member's API, or `participant` is wrong or missing"
-                if len(self._hosts) > 1:
-                    self._selection.move_on_from(replica)
-                    raise NotDialled(what) from None
+            else:
+                self._distrusted.add(replica)
+            self._selection.move_on_from(replica)
+            if len(self._hosts) > max(1, len(self._distrusted)):
+                raise NotDialled(what) from None
             raise Problem("INVALID_PROFILE", what) from None
         except (OSError, HTTPException) as error:
             self._selection.move_on_from(replica)

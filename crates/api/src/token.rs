@@ -8,7 +8,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use shell::Fingerprint;
+use shell::{Fingerprint, RENEWAL_NOTICE};
 
 const ISSUER: &str = "harbourline";
 const AUDIENCE: &str = "harbourline.v1.Ledger";
@@ -79,6 +79,20 @@ pub struct Revocations(Arc<RwLock<BTreeSet<Fingerprint>>>);
 /// Of what was signed, since whoever has a token may be able to make other signatures of it that hold.
 pub fn id_of(token: &str) -> Fingerprint {
     Fingerprint::of("harbourline token id", &token.rsplit_once('.').map_or(token, |it| it.0))
+}
+
+/// Returns a token's expiry if its holder should be warned of that: in its last month, but only in
+/// the last tenth of its life, since a brief token is meant to run out. It checks no signature.
+pub fn near_expiry(token: &str, now: SystemTime) -> Option<SystemTime> {
+    #[derive(Deserialize)]
+    struct Life {
+        #[serde(default)]
+        iat: u32,
+        exp: u32,
+    }
+    let Life { iat, exp } = jsonwebtoken::dangerous::insecure_decode(token).ok()?.claims;
+    let notice = RENEWAL_NOTICE.min(Duration::from_secs(exp.saturating_sub(iat).into()) / 10);
+    Some(UNIX_EPOCH + Duration::from_secs(exp.into())).filter(|expiry| *expiry <= now + notice)
 }
 
 /// A claim that is given twice is refused, since the token's issuer may have vetted only the other.
@@ -187,6 +201,7 @@ struct Payload<'a> {
     aud: &'static str,
     /// So that two tokens with the same claims can be revoked apart.
     jti: String,
+    iat: u64,
     #[serde(flatten)]
     claims: &'a Claims,
 }
@@ -232,7 +247,13 @@ impl TokenKey {
 
     pub fn issue(&self, claims: &Claims) -> String {
         let jti = hex::encode(rand::random::<[u8; 8]>());
-        let payload = Payload { iss: ISSUER, aud: AUDIENCE, jti, claims };
+        let payload = Payload {
+            iss: ISSUER,
+            aud: AUDIENCE,
+            jti,
+            iat: jsonwebtoken::get_current_timestamp(),
+            claims,
+        };
         EncodingKey::from_secret(&self.secret)
             .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
             .expect("claims are plain JSON, and the key suits the algorithm")
@@ -388,6 +409,15 @@ mod tests {
             let payload = RawValue::from_string(format!("{{{more}, {}", &sound[1..])).unwrap();
             let token = jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &signer);
             assert_eq!(key.verify(&token.unwrap()).unwrap_err().code, Code::Unauthenticated);
+        }
+    }
+
+    #[test]
+    fn a_holder_is_warned_a_month_ahead_or_in_the_last_tenth_of_a_brief_life() {
+        for (life, quiet_at, warned_at) in [(365 * 24, 334 * 24, 336 * 24), (24, 21, 22)] {
+            let token = key().issue(&Claims::new(Parties::All, Parties::All, life * HOUR));
+            let after = |hours: u32| near_expiry(&token, SystemTime::now() + hours * HOUR);
+            assert!(after(quiet_at).is_none() && after(warned_at).is_some(), "{life}");
         }
     }
 

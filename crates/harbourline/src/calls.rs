@@ -7,7 +7,7 @@ pub mod render;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use client::{Client, Holdings, Profile, ReadAt};
 use ledger::{Amount, Code, Instrument, Offset, Party, Problem};
@@ -31,6 +31,8 @@ pub struct Caller {
     /// How long to wait for an answer, such as 500ms or 2m
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "SPAN")]
     timeout: Duration,
+    #[arg(from_global)]
+    json: bool,
 }
 
 pub struct Connection {
@@ -52,6 +54,10 @@ impl Caller {
         command: impl AsyncFnOnce(Connection) -> Result<(), Failure>,
     ) -> Result<ExitCode, Failure> {
         let profile = self.load_profile()?;
+        // A script may take all of standard error for JSON.
+        if let Some(warning) = token_warning(&profile).filter(|_| !self.json) {
+            eprintln!("warning[{TOKEN_EXPIRING}]: {warning}");
+        }
         block_on(async {
             let client = Client::connect(&profile).await?.with_timeout(self.timeout);
             let party = self.party.or(profile.party);
@@ -81,6 +87,16 @@ impl Caller {
         }
         Ok(file)
     }
+}
+
+pub const TOKEN_EXPIRING: &str = "TOKEN_EXPIRING";
+
+pub fn token_warning(profile: &Profile) -> Option<String> {
+    let now = SystemTime::now();
+    let expiry = api::token::near_expiry(&profile.token, now)?;
+    let (verb, time) =
+        (if expiry <= now { "expired" } else { "expires" }, humantime::format_rfc3339(expiry));
+    Some(format!("the profile's token {verb} at {time}; put a new one in it"))
 }
 
 /// Which holdings to read, and as of when.

@@ -14,6 +14,8 @@ pub enum Alarm {
     BooksDiffer,
     /// A peer's statements of those contracts have not come, or not all, for several rounds.
     BooksUncompared,
+    /// The certificate of a participant's API is in its last month, or is not valid at all.
+    CertificateExpiring,
     IdentityProviderFailing,
     /// A trade has committed that this member's keys approved, and this node did not.
     KeysStolen,
@@ -37,12 +39,13 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::BooksUncompared,
+        Self::CertificateExpiring,
         Self::IdentityProviderFailing,
         Self::KeysStolen,
         Self::LogDamaged,
@@ -63,6 +66,7 @@ impl Alarm {
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::BooksUncompared => "BOOKS_UNCOMPARED",
+            Self::CertificateExpiring => "CERTIFICATE_EXPIRING",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
             Self::LogDamaged => "LOG_DAMAGED",

@@ -21,7 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::secret::Secret;
-use crate::{Connection, Credentials, NodeError, Reception};
+use crate::{Connection, Credentials, NodeError, Reception, Validity};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About what one takes of the thread.
@@ -31,7 +31,11 @@ const HANDSHAKE_WORK: Duration = Duration::from_micros(400);
 const MAX_STRANGERS: usize = 1024;
 
 /// Offers HTTP/1.1 as well as HTTP/2, which a gRPC server's own TLS does not.
-pub struct ApiTls(TlsAcceptor);
+pub struct ApiTls {
+    acceptor: TlsAcceptor,
+    /// It is that of the chain in the certificate's file.
+    pub validity: Option<Validity>,
+}
 
 /// Chooses a certificate by the name that the caller asks for (SNI).
 struct Certificates<F> {
@@ -82,8 +86,9 @@ impl ApiTls {
     ) -> Result<Self, NodeError> {
         let pem = input::read_text(certificate);
         let pem = pem.map_err(|error| NodeError::bad_key_file(certificate, error))?;
-        let chain: Result<_, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
         let chain = chain.map_err(|error| NodeError::bad_key_file(certificate, error))?;
+        let validity = Validity::of(&chain);
         let secret = PrivateKeyDer::from_pem_slice(Secret::read(key)?.text.as_bytes());
         let secret = secret.map_err(|error| NodeError::bad_key_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -100,7 +105,7 @@ impl ApiTls {
                 provider,
             }));
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { acceptor: Arc::new(config).into(), validity })
     }
 
     /// The connections whose handshakes succeed, without end. A slow one holds up no other.
@@ -111,7 +116,7 @@ impl ApiTls {
         let reception = Reception::new(listener, MAX_STRANGERS).paced(HANDSHAKE_WORK);
         let sockets = stream::unfold(reception, async |mut it| Some((it.accept().await, it)));
         let shake_hands = move |socket| {
-            let handshake = timeout(HANDSHAKE_TIMEOUT, self.0.accept(socket));
+            let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
             async move { handshake.await.ok()?.ok() }
         };
         // The reception bounds them, and must be asked for the next in order to make room for it.

@@ -20,6 +20,7 @@ mod seats;
 pub mod secret;
 pub mod tls;
 mod usage;
+mod validity;
 pub mod version;
 
 pub use alarm::Alarm;
@@ -36,3 +37,4 @@ pub use reception::{Connection, Reception, Visit};
 pub use seats::Seats;
 pub use tls::TlsFiles;
 pub use usage::{Disk, Usage};
+pub use validity::{RENEWAL_NOTICE, Validity};

@@ -13,6 +13,7 @@ mod doubt;
 mod error_codes;
 mod exchange;
 mod exhaustion;
+mod expiries;
 mod following;
 mod grpc;
 mod helpers;

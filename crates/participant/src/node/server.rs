@@ -2,13 +2,13 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use access::{Accounts, Guard, Identify, Issuers, Provider};
 use api::token::TokenKey;
 use api::v1::ledger_server::LedgerServer;
 use shell::secret::Secret;
-use shell::{Alarm, ApiTls, Health, NodeError};
+use shell::{Alarm, ApiTls, Health, NodeError, Validity};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tonic::service::Routes;
@@ -35,6 +35,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * COMMON_PLACES as u32;
 /// For health and reflection, which ask for no token.
 const MAX_OPEN_REQUEST_BYTES: usize = 4 << 10;
 
+const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
 pub async fn serve(
     config: &ApiConfig,
     seed_file: &Path,
@@ -54,6 +56,9 @@ pub async fn serve(
         tokio::spawn(async move { provider.keep_fresh(report).await });
     }
     let tls = ApiTls::load_with(&config.certificate, &config.key, from_seeds(seed_file))?;
+    if let Some(validity) = tls.validity {
+        tokio::spawn(watch_certificate(validity, shared.clone()));
+    }
     let (reporter, health) = tonic_health::server::health_reporter();
     tokio::spawn(report_health(reporter, shared.health()));
     let reflection = || {
@@ -88,6 +93,15 @@ pub async fn serve(
         .serve_with_incoming(tls.connections(listener))
         .await
         .map_err(|error| NodeError::transient("API_FAILED", format!("{error}; restart the node")))
+}
+
+async fn watch_certificate(validity: Validity, shared: Arc<Shared>) {
+    loop {
+        let what =
+            validity.warning(SystemTime::now()).map(|it| format!("its API's certificate {it}"));
+        shared.set_alarm(Alarm::CertificateExpiring, what);
+        tokio::time::sleep(CERTIFICATE_CHECK_INTERVAL).await;
+    }
 }
 
 async fn report_health(reporter: HealthReporter, mut health: watch::Receiver<Health>) {

@@ -9,6 +9,7 @@ use serde_json::json;
 use shell::Alarm;
 
 use crate::calls::render::align_right;
+use crate::calls::{TOKEN_EXPIRING, token_warning};
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::{Output, table};
@@ -49,6 +50,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         findings.extend(silent_members(&cluster, &statuses));
     }
     findings.extend(statuses.iter().flat_map(troubles));
+    findings.extend(expiring_tokens(&cluster));
     let (verdict, sentence, exit_code) = match findings.len() {
         _ if is_halted => ("halted", "No trade can settle.", 3),
         0 => ("well", "All is well.", 0),
@@ -159,6 +161,19 @@ fn silent_members(cluster: &Cluster, statuses: &[NodeStatus]) -> Vec<Finding> {
         subject: Some(member.name.clone()),
         message: "new trades that need it are turned away, and those in flight time out".to_owned(),
     }))
+}
+
+/// It looks at those of the profiles in the cluster's folder that the caller may read.
+fn expiring_tokens(cluster: &Cluster) -> impl Iterator<Item = Finding> {
+    let profiles = cluster.participants.iter().flat_map(|host| {
+        let parties = host.parties.iter().map(|party| cluster.party_profile(party));
+        parties.chain([cluster.participant_profile(&host.name)])
+    });
+    profiles.filter_map(|file| {
+        let message = token_warning(&client::Profile::load(&file).ok()?)?;
+        let subject = file.strip_prefix(cluster.dir()).ok().map(|it| it.display().to_string());
+        Some(Finding { code: TOKEN_EXPIRING.to_owned(), subject, message })
+    })
 }
 
 fn troubles(status: &NodeStatus) -> Vec<Finding> {
