@@ -11,7 +11,7 @@ Users need more than reading, too. Until governors say so, the old binary must b
 | question | option | verdict |
 | --- | --- | --- |
 | what a new build writes before `govern upgrade` | Convert at opening into a new folder, and keep the old one for going back (argued). | This was the plan. It covers disks, but not the object store, which is shared and is pruned on the word of new backups. An old binary that came back to a lost disk would find nothing that it could restore. Holding pruning back until the upgrade would fill the archive for as long as governors take. |
-| | Mark each object with the oldest version that can hold its value (argued). | It needs no plumbing. But a sequencer's files would then say 4 for ever, and an old binary would open them after the upgrade. It is used only where that is wanted: for a store's label, parts, sealed trades and receipts. |
+| | Mark each object with the oldest version that can hold its value (argued). | It needs no plumbing. But a sequencer's files would then say 4 for ever, and an old binary would open them after the upgrade. It is used only where that is wanted: for a store's label, sealed trades and receipts. |
 | | Write in the version that governance has put in force (built). | Chosen. Going back needs no step at all, and there is no conversion for a crash to interrupt. The price is that a frozen type must be written as well as read, and that a fix which needs a new form stays off until the upgrade. |
 | how the upgrade is logged | A new kind of registry change (argued). | An old reader would pass it over, as it does whatever it cannot decode. |
 | | An ordinary change with the next mark (built). | Chosen. Format 4 already stops at one. The protocol is the highest mark so far, so no change can lower it. |

@@ -10,7 +10,7 @@ use harbourline_simulator::{
     FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS,
     MOVING_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
     QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
-    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, seeds_of_every_kind, sweep,
+    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -26,6 +26,19 @@ fn exercising(seeds: Range<u64>, count: usize, named: &[(Group, &'static str)]) 
     for (group, name) in named {
         assert!(tally.get(*group, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn every_guarantee_holds_while_a_ledger_of_the_oldest_format_is_upgraded() {
+    exercising(
+        UPGRADE_SEEDS,
+        60,
+        &[
+            (Group::Calls, "upgrades"),
+            (Group::Faults, "torn write"),
+            (Group::Recovery, "segments read from the archive"),
+        ],
+    );
 }
 
 #[test]

@@ -18,10 +18,10 @@ const CRATES: [&str; 11] = [
     "tree",
 ];
 
-fn sources(path: &Path) -> Vec<String> {
+fn sources(path: &Path) -> Vec<(PathBuf, String)> {
     match path.file_stem() {
         Some(stem) if stem == "tests" => Vec::new(),
-        _ if path.is_file() => vec![fs::read_to_string(path).unwrap()],
+        _ if path.is_file() => vec![(path.to_owned(), fs::read_to_string(path).unwrap())],
         _ => fs::read_dir(path).unwrap().flat_map(|it| sources(&it.unwrap().path())).collect(),
     }
 }
@@ -60,8 +60,27 @@ fn no_encoded_type_has_changed_within_this_version() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let of_crate = |name: &str| {
         let sources = sources(&crates.join(name).join("src"));
-        let found = Vec::from_iter(sources.iter().flat_map(|source| declarations(source)));
+        let found = Vec::from_iter(sources.iter().flat_map(|(_, source)| declarations(source)));
         Vec::from_iter(found.iter().map(|declaration| format!("{name}: {declaration}")))
     };
     assert_unchanged("declarations.txt", &CRATES.into_iter().flat_map(of_crate).collect());
+}
+
+/// Other code asks the protocol what it allows, or has a frozen type choose the form.
+#[test]
+fn only_the_version_module_and_the_legacy_readers_name_a_version_number() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let folders = fs::read_dir(&crates).unwrap().map(|it| it.unwrap().path().join("src"));
+    let has_a_number = |source: &str| {
+        let code = source.split("\nmod tests {").next().unwrap_or_default();
+        code.split("Version(").skip(1).any(|rest| rest.starts_with(char::is_numeric))
+    };
+    let files = folders.flat_map(|it| sources(&it)).filter(|(_, source)| has_a_number(source));
+    let is_a_home =
+        |path: &Path| path.file_stem().is_some_and(|it| it == "version" || it == "legacy");
+    let (at_home, elsewhere): (Vec<_>, Vec<_>) = files
+        .map(|(path, _)| path.strip_prefix(&crates).unwrap().to_owned())
+        .partition(|path| path.ancestors().any(is_a_home));
+    assert!(!at_home.is_empty(), "versions are no longer written as this test expects");
+    assert!(elsewhere.is_empty(), "{elsewhere:?}");
 }
