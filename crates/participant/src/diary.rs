@@ -46,6 +46,8 @@ const RESCAN_SHARE: u32 = 16;
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
 /// After a message could not be made.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A message that has not come back is repeated no sooner than this, however little time is left.
+const MIN_REPEAT_AFTER: Duration = Duration::from_millis(500);
 /// With this many attempts held back by overload, the node takes no new coordination at all.
 const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
@@ -83,8 +85,8 @@ enum Kind {
 /// What a look at a case comes to.
 enum Finding {
     Nothing,
-    /// With a ticket, it is an attempt.
-    Message(Submission, Work, Option<Ticket>),
+    /// With a ticket, it is an attempt. The offset is the trade's deadline.
+    Message(Submission, Work, Option<Ticket>, Offset),
     /// An older attempt has just been turned away.
     MustWait(Ticket),
 }
@@ -203,8 +205,9 @@ impl Diary {
             let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
             let since = self.strike(&case).unwrap_or(now);
             self.line.leave(&case);
-            let (submission, work, ticket) = match self.look(db, &desk, &case, has_turn, rng) {
-                Ok(Finding::Message(submission, work, ticket)) => (submission, work, ticket),
+            let finding = self.look(db, &desk, &case, has_turn, rng);
+            let (submission, work, ticket, end) = match finding {
+                Ok(Finding::Message(message, work, ticket, end)) => (message, work, ticket, end),
                 Ok(Finding::MustWait(ticket)) => {
                     sends += self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
                     if sends >= SENDS_PER_BATCH {
@@ -219,8 +222,11 @@ impl Diary {
                 }
                 Err(DeskError::Store(error)) => return Err(error),
             };
-            // Its coming back changes the case. Only its expiry shows that it was lost.
-            let lost_at = submission.expires_at;
+            // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
+            // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
+            let sent_at = now.max(self.reporter.congestion.through);
+            let patience = MIN_REPEAT_AFTER.max(end.since(sent_at) / 2);
+            let lost_at = submission.expires_at.min(sent_at.plus(patience));
             let is_attempt = ticket.is_some();
             let sent =
                 send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
@@ -308,8 +314,7 @@ impl Diary {
         let found = dossier.assess(db, desk.context(), has_turn, now)?;
         if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
             // Its last turn may have been lost.
-            self.waitlists.join(resource.clone(), (need, case.1.clone()));
-            self.waitlists.stir(&resource);
+            self.waitlists.join(resource, (need, case.1.clone()));
         }
         let ticket = matches!(found.next, Some((_, Chore::Assemble))).then(|| Ticket {
             filed_at: dossier.life.filed_at,
@@ -328,12 +333,13 @@ impl Diary {
         match found.next {
             Some((due, chore)) if due <= now => {
                 if let Some((submission, work)) = desk.do_chore(&dossier, chore, rng)? {
-                    return Ok(Finding::Message(submission, work, ticket));
+                    return Ok(Finding::Message(submission, work, ticket, dossier.deadline()));
                 }
             }
             // The core has yet to hear that the funds have come, or that they have gone.
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
-                return Ok(Finding::Message(desk.recount(&dossier)?, Work::Unpaced, None));
+                let recount = desk.recount(&dossier)?;
+                return Ok(Finding::Message(recount, Work::Unpaced, None, dossier.deadline()));
             }
             Some((due, _)) => self.put(case.clone(), due, Kind::News),
             None => {}

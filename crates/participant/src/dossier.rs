@@ -261,12 +261,19 @@ impl Dossier {
         Ok((ready, unready))
     }
 
-    /// No attempt is released before this.
+    /// The earliest of the trade's times that the node has heard of.
+    pub fn deadline(&self) -> Offset {
+        self.heard.values().map(|it| it.term.end()).fold(self.life.term.end(), Offset::min)
+    }
+
+    /// No attempt is released before this. A pause takes at most half of the time that is left.
     fn rested_at(&self) -> Offset {
         let doublings = self.life.attempts.len().saturating_sub(1).min(16);
         let pause = BACKOFF.1.min(BACKOFF.0 * (1 << doublings));
         let last = self.life.attempts.last().and_then(|it| it.outcome);
-        last.map_or(Offset::ZERO, |(_, aborted_at)| aborted_at.plus(pause))
+        last.map_or(Offset::ZERO, |(_, aborted_at)| {
+            aborted_at.plus((self.deadline().since(aborted_at) / 2).clamp(BACKOFF.0, pause))
+        })
     }
 
     /// Once, and once more for each counterparty that has since said that it has not heard. Only a

@@ -93,7 +93,10 @@ impl Waitlists {
 
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
     pub fn join(&mut self, resource: Resource, place: Place) {
-        self.lists.entry(resource).or_insert_with(|| Waitlist::new(None)).head.insert(place);
+        let list = self.lists.entry(resource.clone()).or_insert_with(|| Waitlist::new(None));
+        list.head.insert(place);
+        // The funds may be there already, and then no credit will come to stir the list.
+        self.stir(&resource);
     }
 
     pub fn leave(&mut self, resource: &Resource, place: &Place) {
@@ -116,7 +119,7 @@ impl Waitlists {
         }
     }
 
-    pub fn stir(&mut self, resource: &Resource) {
+    fn stir(&mut self, resource: &Resource) {
         if let Some(list) = self.lists.get_mut(resource).filter(|it| !it.is_stirred) {
             list.is_stirred = true;
             self.stirred.push_back(resource.clone());
