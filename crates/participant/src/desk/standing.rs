@@ -9,7 +9,7 @@ use ledger::{
 };
 use seal::{Authority, SidesDigest, TermsHash};
 
-use super::{Answer, Desk};
+use super::{Answer, Desk, DeskError};
 use crate::schema::{Case, LIVES, Life, Side, TRADES, UpdatePlace};
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
@@ -30,16 +30,25 @@ impl Desk<'_> {
         terms: TermsHash,
         authority: Authority,
     ) -> Answer<Standing> {
+        let life = || LIVES.get(self.db, &(key.submitter.clone(), key.clone()));
+        let taken = |problem| match life()? {
+            Some(life) if life.state == InstructionState::Cancelled => Err(cancelled().into()),
+            _ => Err(DeskError::Problem(problem)),
+        };
         match TRADES.get(self.db, key)? {
-            Some(record) if record.attempts > 0 => Err(used_the_other_way(key).into()),
-            Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
+            Some(record) if record.attempts > 0 => taken(used_the_other_way(key)),
+            Some(record) if record.terms != Some(terms) => taken(conflict(key)),
             Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
-            None => Ok(match LIVES.get(self.db, &(key.submitter.clone(), key.clone()))? {
-                Some(life) if life.term.retries() => Standing::Barred(given_a_time(key)),
+            None => Ok(match life()? {
+                Some(life) if life.term.retries() => {
+                    Standing::Barred(self.claimed(key, &life, given_a_time))
+                }
                 Some(life) if life.state == InstructionState::Cancelled => {
                     Standing::Barred(cancelled())
                 }
-                Some(_) if authority == Authority::Mandates => Standing::Barred(conflict(key)),
+                Some(life) if authority == Authority::Mandates => {
+                    Standing::Barred(self.claimed(key, &life, conflict))
+                }
                 _ => Standing::Absent,
             }),
         }
@@ -67,12 +76,8 @@ impl Desk<'_> {
             ((side.party.clone(), side.key.clone()), Side::of(&side.legs, SidesDigest::of(side)));
         if let Some(life) = LIVES.get(self.db, &case)? {
             if life.term.retries() != term.retries() {
-                return Err(if term.retries() {
-                    conflict(&side.key)
-                } else {
-                    given_a_time(&side.key)
-                }
-                .into());
+                let if_open = if term.retries() { conflict } else { given_a_time };
+                return Err(self.claimed(&side.key, &life, if_open).into());
             }
             return self.standing(&case, &life, life.side.as_ref().map(|filed| *filed == hash));
         }
@@ -96,7 +101,9 @@ impl Desk<'_> {
     pub(super) fn standing_of_coordination(&self, it: &Coordination) -> Answer<Standing> {
         let case = (it.key.submitter.clone(), it.key.clone());
         match LIVES.get(self.db, &case)? {
-            Some(life) if !life.term.retries() => Err(conflict(&it.key).into()),
+            Some(life) if !life.term.retries() => {
+                Err(self.claimed(&it.key, &life, conflict).into())
+            }
             Some(life) => self.standing(
                 &case,
                 &life,
@@ -112,7 +119,9 @@ impl Desk<'_> {
         Ok(Standing::Sequenced(match (is_same, self.fate(life)?) {
             (Some(false), _)
             | (_, Some(InstructionState::Failed(Code::IdConflict)))
-            | (None, Some(InstructionState::Settled)) => return Err(conflict(&case.1).into()),
+            | (None, Some(InstructionState::Settled)) => {
+                return Err(self.claimed(&case.1, life, conflict).into());
+            }
             (None, None | Some(InstructionState::InFlight)) => return Ok(Standing::Absent),
             (_, None | Some(InstructionState::InFlight)) => TradeState::Pending,
             (_, Some(InstructionState::Cancelled)) => return Err(cancelled().into()),
@@ -120,6 +129,16 @@ impl Desk<'_> {
             (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
             (_, Some(_)) => self.last_attempt(case, life)?.unwrap_or(TradeState::Refused),
         }))
+    }
+
+    /// The problem for other terms under an id that the party has claimed. Only an instruction that has
+    /// not been cancelled or run out of time may still settle.
+    fn claimed(&self, key: &TradeKey, life: &Life, otherwise: fn(&TradeKey) -> Problem) -> Problem {
+        match life.fate(self.offset) {
+            Some(InstructionState::Cancelled) => cancelled(),
+            Some(InstructionState::Expired | InstructionState::OVERLOADED) => out_of_time(key),
+            _ => otherwise(key),
+        }
     }
 
     /// The trade with which an instruction has settled or failed. After a theft, the id may show another.
@@ -147,6 +166,14 @@ impl Desk<'_> {
 
 fn cancelled() -> Problem {
     Problem::new(Code::Cancelled, "The instruction has been cancelled")
+}
+
+fn out_of_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "What was first given under the id {id} of {submitter} ran out of time without settling, \
+         and the id stays used. Take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
 }
 
 fn conflict(key: &TradeKey) -> Problem {
