@@ -69,7 +69,7 @@ codes! {
     Unavailable "UNAVAILABLE" true "The outcome is not known. Try again under the same id.",
     Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
     // The trade is over, and nothing moved.
-    Expired "EXPIRED" false "The trade was not sequenced before its expiry. Submit it under a new id.",
+    Expired "EXPIRED" false "The expiry or the earliest settle-by time has passed, and the trade did not settle. This code does not say why. Submit it under a new id.",
     OverloadedUntilDeadline "OVERLOADED_UNTIL_DEADLINE" false "The ledger was overloaded until the expiry or the settle-by time had passed, and the trade did not settle. Send it under a new id.",
     NoMandate "NO_MANDATE" false "A sender or receiver has no mandate on file that gives the submitter the right to do this, or that has room for this much. Have it granted, then submit under a new id.",
     InstructionMismatch "INSTRUCTION_MISMATCH" false "The sides' instructions do not agree. Compare them, then instruct under a new id.",
