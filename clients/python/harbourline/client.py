@@ -17,6 +17,7 @@ from .messages import (
     Balance,
     Comparison,
     Contract,
+    Deadline,
     InstructionStatus,
     Json,
     Leg,
@@ -31,6 +32,8 @@ from .messages import (
 from .transport import SILENCE_SECONDS, NotDialled, Transport, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
+# The most by which a client's reckoning of the ledger's time is taken to run ahead.
+CLOCK_TOLERANCE = timedelta(seconds=1)
 # The calls that change something.
 CHANGES = {
     "/v1/submit",
@@ -127,11 +130,12 @@ class Client:
         sides: Sequence[str] = (),
         sides_secret: str = "",
         expires_at: int = 0,
-        settle_by: int = 0,
+        settle_by: int | timedelta = 0,
     ) -> TradeStatus:
         """Gives this party's side of a trade, and returns once that is in the log.
 
-        With `settle_by`, the trade waits until then for funds or a node that are missing.
+        With `settle_by`, the trade waits until then for funds or a node that are missing. A
+        repeat must give the same offset, or the same span from now, and keeps the first time.
 
         With `sides`, which lists every party that sends or receives in the whole trade, it commits
         only if exactly those have instructed it, each with the same `sides` and `sides_secret`.
@@ -147,14 +151,19 @@ class Client:
         return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
     def coordinate(
-        self, trade_id: str, sides: Sequence[str], *, expires_at: int = 0, settle_by: int = 0
+        self,
+        trade_id: str,
+        sides: Sequence[str],
+        *,
+        expires_at: int = 0,
+        settle_by: int | timedelta = 0,
     ) -> TradeStatus:
         """Submits a trade once all `sides` have instructed, and returns its outcome.
 
         With `settle_by` it returns at once, and the node sees it through. Follow the updates.
         """
         request: Json = {"coordinator": self.party, "trade_id": trade_id, "sides": list(sides)}
-        return self._hand_in("/v1/coordinate", request, expires_at, settle_by, waits=not settle_by)
+        return self._hand_in("/v1/coordinate", request, expires_at, settle_by, waits=settle_by == 0)
 
     def cancel(self, coordinator: str, trade_id: str) -> InstructionStatus:
         """Withdraws an instruction, or raises `TOO_LATE` if its trade is in flight or settled."""
@@ -280,28 +289,54 @@ class Client:
         return self._persist(path, request, lambda answer: True)
 
     def _hand_in(
-        self, path: str, request: Json, expires_at: int, settle_by: int = 0, *, waits: bool
+        self,
+        path: str,
+        request: Json,
+        expires_at: int,
+        settle_by: int | timedelta = 0,
+        *,
+        waits: bool,
     ) -> TradeStatus:
         """Sends the request with its deadline, which it chooses if the caller gave none.
 
         A refusal is final only if no earlier send of the id had a later expiry, and a clock that
         was behind gives one that is too early. So a refusal at an expiry of this client's choosing
         is passed on only once the clock, read afresh, agrees that the whole lifetime has passed.
+
+        A deadline of this client's choosing gives way to the one that an earlier such call got.
         """
 
         def will_do(answer: Json) -> bool:
             return not waits or parse(TradeStatus, answer).is_final
 
-        def send(expires_at: int) -> TradeStatus:
+        def send(expires_at: int, settle_by: int = 0) -> TradeStatus:
             times = {"expires_at": expires_at} | ({"settle_by": settle_by} if settle_by else {})
             answer = self._persist(path, request | times | {"wait": waits}, will_do)
             return parse(TradeStatus, answer)
 
+        def send_by_default(expires_at: int) -> TradeStatus:
+            try:
+                return send(expires_at)
+            except Problem as problem:
+                if not problem.standing_deadline:
+                    raise
+                return send(problem.standing_deadline.at)
+
+        if isinstance(settle_by, timedelta):
+            try:
+                return send(expires_at, self.offset(settle_by))
+            except Problem as problem:
+                standing = problem.standing_deadline
+                if not (standing and _may_have_span(standing, settle_by)):
+                    raise
+                return send(expires_at, standing.at)
         if expires_at or settle_by:
-            return send(expires_at)
+            return send(expires_at, settle_by)
         expires_at, began = self.offset(LIFETIME), time.monotonic()
-        # A refusal before the expiry is of an instruction that has ended, which none can revive.
-        while (status := send(expires_at)).status == "refused" and status.offset >= expires_at:
+        while (status := send_by_default(expires_at)).status == "refused":
+            # A refusal before the expiry is of an instruction that has ended for good.
+            if status.offset < expires_at:
+                break
             try:
                 afresh = self.offset(LIFETIME)
             except Problem as problem:
@@ -361,6 +396,13 @@ class Client:
             yield page
             if not (token := page["next_page_token"]):
                 return
+
+
+def _may_have_span(deadline: Deadline, span: timedelta) -> bool:
+    """Whether a call can have reckoned it as `span` ahead, and reached the log within LIFETIME."""
+    microsecond = timedelta(microseconds=1)
+    took = span // microsecond - (deadline.at - deadline.given_at)
+    return -CLOCK_TOLERANCE // microsecond <= took <= LIFETIME // microsecond
 
 
 def _in_doubt(last: Exception, request: Json) -> Problem:

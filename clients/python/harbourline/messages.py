@@ -14,6 +14,14 @@ Right = Literal["receive", "send", "issue", "redeem"]
 T = TypeVar("T")
 
 
+@dataclass(frozen=True)
+class Deadline:
+    """An expiry or a settle-by time, and the offset at which the node took it."""
+
+    at: int
+    given_at: int
+
+
 @dataclass(eq=False)
 class Problem(Exception):
     """Why a call failed, or why a trade did not commit. docs/errors.md lists the codes."""
@@ -23,6 +31,7 @@ class Problem(Exception):
     retryable: bool = False
     retry_after_ms: int = 0
     earliest_offset: int = 0
+    standing_deadline: Deadline | None = None
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"

@@ -297,6 +297,20 @@ class ClientTest(unittest.TestCase):
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
 
+    def test_a_repeat_keeps_its_deadline_and_another_deadline_is_refused(self) -> None:
+        sender, legs = client("bank-c"), [Leg("bank-c", "bank-b", "EUR", 1)]
+        for trade_id, time_given in ("again", {}), ("again-within", {"settle_by": HOUR}):
+            for _ in range(2):
+                status = sender.instruct("bank-c", trade_id, legs, **time_given)
+                self.assertEqual(status.status, "pending")
+            self.addCleanup(sender.cancel, "bank-c", trade_id)
+        stands = sender.instruction("bank-c", "again-within").settle_by
+        for other in HOUR / 2, 2 * HOUR, stands + 1:
+            with self.assertRaises(Problem) as caught:
+                sender.instruct("bank-c", "again-within", legs, settle_by=other)
+            standing = caught.exception.standing_deadline
+            self.assertEqual(standing and standing.at, stands)
+
     def test_a_profile_is_read_with_a_byte_order_mark(self) -> None:
         saved = CLUSTER / "clients/saved-on-windows.toml"
         for encoding in "utf-8-sig", "utf-16":

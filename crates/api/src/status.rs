@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem};
+use ledger::{Code, Deadline, Offset, Problem};
 use prost::Message;
 use tonic::Status;
 use tonic::codegen::http;
@@ -85,6 +85,9 @@ impl From<Problem> for v1::Problem {
             message: problem.message,
             retry_after_ms: delay_ms.try_into().unwrap_or(u32::MAX),
             earliest_offset: problem.earliest_offset.unwrap_or_default().0,
+            standing_deadline: problem
+                .standing_deadline
+                .map(|it| v1::Deadline { at: it.at.0, given_at: it.given_at.0 }),
         }
     }
 }
@@ -92,7 +95,10 @@ impl From<Problem> for v1::Problem {
 impl From<v1::Problem> for Problem {
     /// A code from a newer node keeps its name in the message, and whether a retry can help.
     fn from(problem: v1::Problem) -> Self {
-        let v1::Problem { code, message, retryable, retry_after_ms, earliest_offset } = problem;
+        let v1::Problem { code, message, retryable, retry_after_ms, earliest_offset, .. } = problem;
+        let standing_deadline = problem
+            .standing_deadline
+            .map(|it| Deadline { at: Offset(it.at), given_at: Offset(it.given_at) });
         let earliest_offset = (earliest_offset > 0).then_some(Offset(earliest_offset));
         let retry_after =
             (retry_after_ms > 0).then(|| Duration::from_millis(retry_after_ms.into()));
@@ -101,7 +107,7 @@ impl From<v1::Problem> for Problem {
             Err(_) if retryable => (Code::Internal, format!("{code}: {message}")),
             Err(_) => (Code::InvalidRequest, format!("{code}: {message}")),
         };
-        Self { code, message, retry_after, earliest_offset }
+        Self { code, message, retry_after, earliest_offset, standing_deadline }
     }
 }
 

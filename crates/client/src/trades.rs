@@ -6,8 +6,8 @@ use api::v1::exchange_request::Call;
 use api::{convert_all, term_fields, v1};
 use bytes::Bytes;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
-    TradeStatus,
+    Code, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+    TradeState, TradeStatus,
 };
 use parking_lot::Mutex;
 use seal::Registry;
@@ -16,6 +16,9 @@ use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::retry::Backoff;
 use crate::{Client, DEFAULT_LIFETIME};
+
+/// The most by which a client's reckoning of the ledger's time is taken to run ahead.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// When a call that hands in a trade returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +98,7 @@ impl Client {
     pub async fn settle(&self, order: impl Into<Order>) -> Result<TradeStatus, Problem> {
         let (order, expires_at) = (order.into(), persist(|| self.expiry()).await?);
         let send = |expires_at| self.settle_with_expiry(&order, expires_at);
-        self.give_time(order.key(), DEFAULT_LIFETIME, expires_at, send).await
+        self.give_time(order.key(), None, expires_at, send).await
     }
 
     /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).
@@ -104,10 +107,14 @@ impl Client {
     /// was behind gives one that is too early. So a refusal is passed on only once the clock, read
     /// afresh, agrees that the node has read through all of `span`. Otherwise `send` is called again,
     /// with the deadline that it should have had.
+    ///
+    /// An earlier call with the same span got another deadline, which the node does not change. `send` is
+    /// then called again with that one, so a repeat is safe. An earlier call with another span is an
+    /// `ID_CONFLICT`. No span stands for [`DEFAULT_LIFETIME`], or else for whichever deadline stands.
     pub async fn give_time<F>(
         &self,
         key: &TradeKey,
-        span: Duration,
+        span: impl Into<Option<Duration>>,
         mut deadline: Offset,
         send: impl Fn(Offset) -> F,
     ) -> Result<TradeStatus, Problem>
@@ -115,8 +122,19 @@ impl Client {
         F: Future<Output = Result<TradeStatus, Problem>>,
     {
         let (began, mut backoff) = (Instant::now(), Backoff::default());
+        let named = span.into();
+        let is_meant = |it: &Deadline| named.is_none_or(|span| may_have_span(*it, span));
+        let span = named.unwrap_or(DEFAULT_LIFETIME);
         loop {
-            let status = send(deadline).await?;
+            let status = match send(deadline).await {
+                Err(Problem { standing_deadline: Some(it), .. })
+                    if it.at != deadline && is_meant(&it) =>
+                {
+                    deadline = it.at;
+                    continue;
+                }
+                answer => answer?,
+            };
             let is_refusal = matches!(status.state, TradeState::Refused | TradeState::Overloaded);
             // One that comes before the deadline is of an instruction that has ended, which none can revive.
             if !is_refusal || status.offset < deadline {
@@ -347,6 +365,13 @@ impl Client {
         self.observe(answer.offset);
         answer.try_into()
     }
+}
+
+/// Whether the deadline can have been reckoned as `span` ahead, by a call that then took up to
+/// [`DEFAULT_LIFETIME`] to reach the log.
+fn may_have_span(Deadline { at, given_at }: Deadline, span: Duration) -> bool {
+    let left = at.since(given_at);
+    (left.saturating_sub(CLOCK_TOLERANCE)..=left + DEFAULT_LIFETIME).contains(&span)
 }
 
 fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {

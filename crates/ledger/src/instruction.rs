@@ -152,6 +152,14 @@ impl Term {
     }
 }
 
+/// An expiry or a settle-by time that a node has taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Deadline {
+    pub at: Offset,
+    /// When the node took it.
+    pub given_at: Offset,
+}
+
 /// An expiry and nothing more.
 impl From<Offset> for Term {
     fn from(expires_at: Offset) -> Self {

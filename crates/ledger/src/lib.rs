@@ -18,7 +18,7 @@ pub use contract::{
     Balance, Comparison, Contract, ContractId, ContractRun, LotName, ReconciliationReport,
 };
 pub use instruction::{
-    Allegement, Attempt, Coordination, Instruction, InstructionChange, InstructionState,
+    Allegement, Attempt, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
     InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,
 };
 pub use mandate::{

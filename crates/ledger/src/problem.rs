@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Offset;
+use crate::{Deadline, Offset, TradeKey};
 
 macro_rules! codes {
     ($($variant:ident $name:literal $retryable:literal $advice:literal,)*) => {
@@ -122,6 +122,8 @@ pub struct Problem {
     /// With [`Code::HistoryPruned`], the lowest offset for which the node can still answer the call.
     /// With [`Code::OffsetAbandoned`], the last offset that the lost history is known to share with the log.
     pub earliest_offset: Option<Offset>,
+    /// With [`Code::IdConflict`], the time that stands, if the call differs from an earlier one only in its time.
+    pub standing_deadline: Option<Deadline>,
 }
 
 impl Problem {
@@ -134,6 +136,16 @@ impl Problem {
     pub fn of_attempt(code: Code) -> Self {
         let advice = Code::Postponed.advice();
         Self { message: advice.into(), ..code.into() }
+    }
+
+    pub fn other_deadline(TradeKey { submitter, id }: &TradeKey, standing: Deadline) -> Self {
+        let message = format!(
+            "What was given under the id {id} of {submitter} stands until {}, and this call cannot \
+             change that time. To retry, give the same time. Take a new id only once it is cancelled \
+             or has run out.",
+            standing.at
+        );
+        Self { message, standing_deadline: Some(standing), ..Code::IdConflict.into() }
     }
 
     pub fn history_pruned(earliest: Offset) -> Self {
@@ -164,6 +176,12 @@ impl Problem {
 
 impl From<Code> for Problem {
     fn from(code: Code) -> Self {
-        Self { code, message: code.advice().to_owned(), retry_after: None, earliest_offset: None }
+        Self {
+            code,
+            message: code.advice().to_owned(),
+            retry_after: None,
+            earliest_offset: None,
+            standing_deadline: None,
+        }
     }
 }

@@ -16,6 +16,7 @@
 mod backups;
 mod calls;
 mod certificates;
+mod coordinations;
 mod cursors;
 mod exchange;
 mod feed;

@@ -14,15 +14,15 @@ use backup::Periods;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset, Party,
-    Term, TradeKey,
+    Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset,
+    Party, Term, TradeKey,
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use shell::version::Protocol;
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Side, Timer};
+pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Role, Side, Timer};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
 pub use self::roster::{read_roster, write_roster};
@@ -113,6 +113,8 @@ pub const LIVES: Table<Case, Life> = Table::new(b's');
 /// What the party has instructed, or `None` if it only coordinates. A row goes when it settles, or
 /// else with the change that ended it.
 pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
+/// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
+pub const DEADLINES: Table<(Case, Role), Deadline> = Table::new(b'$');
 /// Each party's changes of state, numbered from 0.
 pub const CHANGES: Table<(Party, u64), InstructionChange> = Table::new(b'n');
 /// How many of those there have been.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::fmt::Display;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use client::{Order, Wait};
+use client::{DEFAULT_LIFETIME, Order, Wait};
 use ledger::{
     Code, InstructionState, Leg, Offset, Problem, Term, Trade, TradeId, TradeKey, TradeState,
     TradeStatus,
@@ -19,9 +19,9 @@ pub struct Sending {
     /// Answer once the node has taken it, rather than with the outcome
     #[arg(long)]
     no_wait: bool,
-    /// How long it may take to be sequenced
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "SPAN")]
-    expires_in: Duration,
+    /// How long it may take to be sequenced [default: 30s]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
+    expires_in: Option<Duration>,
     /// The last offset at which it may be sequenced. For a retry, give that of the first try
     #[arg(long, value_name = "OFFSET", conflicts_with = "expires_in")]
     expires_at: Option<u64>,
@@ -52,7 +52,7 @@ impl Instructing {
     ) -> Result<(), Failure> {
         let (client, key) = (&connection.client, order.key());
         let deadline = match (self.settle_within, self.settle_by) {
-            (Some(span), _) => Deadline::Within(span),
+            (Some(span), _) => Deadline::Within(Some(span)),
             (_, Some(time)) => {
                 Deadline::At(Offset::ZERO.plus(time.duration_since(UNIX_EPOCH).unwrap_or_default()))
             }
@@ -68,8 +68,8 @@ impl Instructing {
             Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
         };
         let (settle_by, taken) = deadline.hand_in(key, connection, &send).await?;
-        let advise =
-            |problem| advise(problem, key, format_args!("--settle-by {}", exact_time(settle_by)));
+        let option = |time| format!("--settle-by {}", exact_time(time));
+        let advise = |problem| advise(problem, key, settle_by, option);
         let taken = taken.map_err(advise)?;
         if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
             return show(key, Some(settle_by), &taken, output);
@@ -133,8 +133,8 @@ impl Sending {
             false => client.settle_with_expiry(&order, expires_at).await,
         };
         let (expires_at, status) = deadline.hand_in(key, connection, &send).await?;
-        let status =
-            status.map_err(|it| advise(it, key, format_args!("--expires-at {expires_at}")))?;
+        let status = status
+            .map_err(|it| advise(it, key, expires_at, |time| format!("--expires-at {time}")))?;
         show(key, Some(expires_at), &status, output)
     }
 }
@@ -142,7 +142,8 @@ impl Sending {
 /// An expiry or a settle-by time, as the caller gave it.
 enum Deadline {
     At(Offset),
-    Within(Duration),
+    /// Without a span, the caller has named no time.
+    Within(Option<Duration>),
 }
 
 impl Deadline {
@@ -155,7 +156,7 @@ impl Deadline {
     ) -> Result<(Offset, Result<TradeStatus, Problem>), Problem> {
         let last = Cell::new(match self {
             Self::At(offset) => offset,
-            Self::Within(span) => client.now().await?.plus(span),
+            Self::Within(span) => client.now().await?.plus(span.unwrap_or(DEFAULT_LIFETIME)),
         });
         let send = |deadline| {
             last.set(deadline);
@@ -173,10 +174,17 @@ impl Deadline {
     }
 }
 
-/// Adds the options with which to try again. Every problem that leaves the outcome open gets them.
-fn advise(mut problem: Problem, key: &TradeKey, deadline: impl Display) -> Problem {
-    if problem.retryable() {
-        problem.message += &format!(" Give --id {} {deadline}.", key.id);
+/// Adds the options with which to try again. Every problem that leaves the outcome open gets them,
+/// and so does one that names the time which stands.
+fn advise(
+    mut problem: Problem,
+    key: &TradeKey,
+    sent: Offset,
+    option: fn(Offset) -> String,
+) -> Problem {
+    let standing = problem.standing_deadline.map(|it| it.at);
+    if let Some(deadline) = standing.or(problem.retryable().then_some(sent)) {
+        problem.message += &format!(" Give --id {} {}.", key.id, option(deadline));
     }
     problem
 }

@@ -97,6 +97,28 @@ async fn a_back_office_sees_what_an_instruction_waits_for_and_cancels_it() {
 }
 
 #[tokio::test]
+async fn a_command_with_a_span_can_be_repeated_but_cannot_change_its_deadline() {
+    let test = TestCluster::start().await;
+    let payment = ["50 EUR from bank-a to bank-b"];
+    let commands = [
+        ("instruct --coordinator bank-a --id t1 --settle-within", &payment, &["1m", "2h"][..]),
+        ("coordinate --id t1 --settle-within", &["bank-a"], &["1m", "2h"]),
+        ("instruct --coordinator bank-a --id t2 --no-wait --expires-in", &payment, &["1m", "2h"]),
+        ("coordinate --id t3 --no-wait --expires-in", &["bank-b"], &["1m"]),
+    ];
+    for (words, rest, other_spans) in commands {
+        let within = |span| command(&test, &format!("{words} {span} --as bank-a"), rest);
+        let first = success(&mut within("1h"));
+        assert_eq!(success(&mut within("1h"))["settle_by"], first["settle_by"]);
+        for span in other_spans {
+            assert_eq!(failure(&mut within(span)).0, "ID_CONFLICT", "{words} {span}");
+        }
+    }
+    let without_a_time = "instruct --coordinator bank-a --id t2 --no-wait --as bank-a";
+    assert_eq!(success(&mut command(&test, without_a_time, &payment))["status"], "pending");
+}
+
+#[tokio::test]
 async fn a_script_gets_json_and_exit_codes() {
     let test = market().await;
     let run = |words: &str, legs: &[&str]| success(&mut command(&test, words, legs));

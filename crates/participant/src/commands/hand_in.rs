@@ -65,7 +65,8 @@ impl HandIn {
     }
 
     /// For an errand whose expiry is [the node's default](Self::default_expiry).
-    pub fn with_default_expiry(self) -> Self {
+    pub fn with_default_expiry(mut self) -> Self {
+        self.errand.has_default_expiry = true;
         Self { before_refusal: Some(ReadBarrier::for_trade(self.errand.key())), ..self }
     }
 }

@@ -14,10 +14,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    Attempt, Code, Coordination, Instruction, InstructionChange, InstructionState, MAX_ATTEMPTS,
-    Offset, Outcome, Party, Term, TradeKey,
+    Attempt, Code, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
+    MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
+use shell::version::Feature;
 use store::StoreError;
 use stream::Delivery;
 
@@ -26,7 +27,9 @@ use super::{Step, Topic};
 use crate::dossier::{Assessment, Dossier, lacks, may_be_dropped};
 use crate::notice::{SharedLegs, Word};
 use crate::overload;
-use crate::schema::{CHANGES, Case, INSTRUCTIONS, LIVES, Life, Side, TRADES, Timer, WAITLISTS};
+use crate::schema::{
+    CHANGES, Case, DEADLINES, INSTRUCTIONS, LIVES, Life, Role, Side, TRADES, Timer, WAITLISTS,
+};
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -99,8 +102,11 @@ impl Step<'_> {
             _ if term.end() < now => return Ok(None),
             Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
             Some(life) if life.term.retries() != term.retries() => return Ok(None),
-            Some(life) if life.term.end() <= term.end() => return Ok(Some(life)),
             Some(life) => {
+                self.keep_deadlines(case, &life, Deadline { at: term.end(), given_at: now });
+                if life.term.end() <= term.end() {
+                    return Ok(Some(life));
+                }
                 self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
                 Life { term, ..life }
             }
@@ -113,6 +119,17 @@ impl Step<'_> {
         };
         self.set_expiry((term.end(), case.clone(), Timer::Life));
         Ok(Some(life))
+    }
+
+    /// The party adds its second role to `life`, with the time `added`.
+    fn keep_deadlines(&mut self, case: &Case, life: &Life, added: Deadline) {
+        if self.context.protocol().allows(Feature::RoleDeadlines) {
+            let first = Deadline { at: life.term.end(), given_at: life.filed_at };
+            let (side, submitter) =
+                if life.side.is_some() { (first, added) } else { (added, first) };
+            DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
+            DEADLINES.insert(&mut self.db, &(case.clone(), Role::Submitter), &submitter);
+        }
     }
 
     pub(super) fn on_turn(
@@ -345,6 +362,11 @@ impl Step<'_> {
         if state.is_final() {
             self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
+            if life.has_both_roles() && self.context.protocol().allows(Feature::RoleDeadlines) {
+                for role in Role::ALL {
+                    DEADLINES.delete(&mut self.db, &(case.clone(), role));
+                }
+            }
         }
         if state == InstructionState::Settled {
             INSTRUCTIONS.delete(&mut self.db, case);

@@ -19,7 +19,7 @@ use super::request::{stale, unsound};
 use super::standing::Standing;
 use super::{Answer, Desk, outline};
 use crate::dossier::may_be_dropped;
-use crate::schema::CONTRIBUTORS;
+use crate::schema::{CONTRIBUTORS, Case, Role};
 use crate::{Notice, Word, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
@@ -29,6 +29,8 @@ const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
 pub struct Errand {
     key: TradeKey,
     expires_at: Offset,
+    /// The caller named no time, so the node chose the expiry.
+    pub(crate) has_default_expiry: bool,
     task: Task,
     /// Until the node has read past this, what the errand last sent may yet be sequenced.
     sent_until: Option<Offset>,
@@ -72,6 +74,15 @@ impl Errand {
         !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
     }
 
+    /// Who hands it in, under which id, and as what.
+    fn role(&self) -> (Case, Role) {
+        let (party, role) = match &self.task {
+            Task::Instruct(side, _) => (&side.party, Role::Side),
+            Task::Submit { .. } | Task::Coordinate(..) => (&self.key.submitter, Role::Submitter),
+        };
+        ((party.clone(), self.key.clone()), role)
+    }
+
     /// Whether it is a coordination, or its coordinator's own instruction.
     fn is_of_the_coordinator(&self) -> bool {
         match &self.task {
@@ -102,7 +113,7 @@ impl Errand {
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
-        Self { key: key.clone(), expires_at, task, sent_until: None }
+        Self { key: key.clone(), expires_at, has_default_expiry: false, task, sent_until: None }
     }
 }
 
@@ -195,7 +206,12 @@ impl Desk<'_> {
         };
         let is_on_its_way = errand.sent_until.is_some_and(|until| self.offset < until);
         match standing {
-            Standing::Sequenced(state) => return progress(state, None, true),
+            Standing::Sequenced(state) => {
+                if !state.is_final() && errand.sends_notice() && !errand.has_default_expiry {
+                    self.check_deadline(&errand.role(), errand.expires_at)?;
+                }
+                return progress(state, None, true);
+            }
             // An error would say that the send did not go out.
             Standing::Barred(problem) if !is_on_its_way => return Err(problem.into()),
             Standing::Barred(_) | Standing::Absent => {}

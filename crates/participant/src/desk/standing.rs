@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use ledger::{
-    Attempt, Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term,
-    TradeKey, TradeState,
+    Attempt, Code, Coordination, Deadline, Instruction, InstructionState, Offset, Outcome, Problem,
+    Term, TradeKey, TradeState,
 };
 use seal::{Authority, SidesDigest, TermsHash};
 
 use super::{Answer, Desk, DeskError};
-use crate::schema::{Case, LIVES, Life, Side, TRADES, UpdatePlace};
+use crate::schema::{Case, DEADLINES, LIVES, Life, Role, Side, TRADES, UpdatePlace};
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
@@ -129,6 +129,26 @@ impl Desk<'_> {
             (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
             (_, Some(_)) => self.last_attempt(case, life)?.unwrap_or(TradeState::Refused),
         }))
+    }
+
+    /// A repeat of what is still open must give the time that its party gave in that role, or the earlier
+    /// one that its status shows. Any other would be taken for an amendment, and there is none.
+    pub(super) fn check_deadline(
+        &self,
+        row @ (case, _): &(Case, Role),
+        given: Offset,
+    ) -> Answer<()> {
+        let Some(life) = LIVES.get(self.db, case)?.filter(|it| it.term.end() != given) else {
+            return Ok(());
+        };
+        let standing = match DEADLINES.get(self.db, row)? {
+            Some(own) if own.at == given => return Ok(()),
+            Some(own) => own,
+            // It was filed under a protocol that kept only the earlier of the two times.
+            None if life.has_both_roles() && life.term.end() < given => return Ok(()),
+            None => Deadline { at: life.term.end(), given_at: life.filed_at },
+        };
+        Err(Problem::other_deadline(&case.1, standing).into())
     }
 
     /// The problem for other terms under an id that the party has claimed. Only an instruction that has

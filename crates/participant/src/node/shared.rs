@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::coordinations::OpenCoordinations;
 use super::cursors::Cursors;
 use super::flusher::Flusher;
 use super::metrics::{METRICS, count_stop};
@@ -41,6 +42,7 @@ pub struct Shared {
     pub periods: watch::Sender<Option<Periods>>,
     pub signals: Arc<Signals>,
     pub cursors: Cursors,
+    pub coordinations: OpenCoordinations,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
     started: Instant,
@@ -100,6 +102,7 @@ impl Shared {
             offset,
             signals,
             cursors: Cursors::default(),
+            coordinations: OpenCoordinations::default(),
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
             clock: Mutex::default(),

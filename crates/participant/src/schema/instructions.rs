@@ -46,6 +46,29 @@ impl Key for Timer {
     }
 }
 
+/// The capacity in which a party hands something in under an id.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It instructs its own legs.
+    Side,
+    /// It submits or coordinates the trade.
+    Submitter,
+}
+
+impl Role {
+    pub const ALL: [Self; 2] = [Self::Side, Self::Submitter];
+}
+
+impl Key for Role {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (*self as u8).write(bytes)
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Self::ALL.get(usize::from(u8::read(bytes)?)).copied()
+    }
+}
+
 /// One party's part in one instructed trade: as a side, as the coordinator, or both.
 #[derive(Serialize, Deserialize)]
 pub struct Life {
@@ -109,6 +132,10 @@ impl Life {
             return Some(self.state);
         }
         (self.term.end() <= read_through).then_some(InstructionState::Expired)
+    }
+
+    pub fn has_both_roles(&self) -> bool {
+        self.side.is_some() && self.coordinates.is_some()
     }
 
     /// Whether an attempt may begin at that offset.

@@ -13,6 +13,8 @@ pub struct Protocol(Version);
 /// A rule or a stored form that the builds of some earlier format lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// A participant stores both times of a party that instructs and coordinates under one id.
+    RoleDeadlines,
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
@@ -24,6 +26,7 @@ impl Feature {
         match self {
             Self::UniquePartNames => Version(5),
             Self::StoredProtocol => Version(5),
+            Self::RoleDeadlines => Version(5),
         }
     }
 }

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use api::v1;
-use ledger::{Code, Coordination, Instruction, Offset, Problem, Term, Trade};
+use ledger::{Code, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
 use seal::Sealed;
 
 use super::{Caller, Taken};
 use crate::desk::outline;
+use crate::node::coordinations::OpenCoordination;
 use crate::node::shared::Shared;
 use crate::{Errand, HandIn, PendingCommand};
 
@@ -18,7 +19,7 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     let trade = Trade::try_from(body)?;
     let expires_at = expiry(given, shared)?;
     let errand = shared.ask(|desk| desk.submit(&trade, expires_at, &mut rand::rng()))?;
-    run(shared, caller, errand, waits, given == 0).await
+    run(shared, caller, errand, waits, given == 0, None).await
 }
 
 pub async fn submit_sealed(
@@ -30,7 +31,7 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(|_| outline::of_sealed(&sealed))?;
     let errand = shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
-    run(shared, caller, errand, body.wait, false).await
+    run(shared, caller, errand, body.wait, false, None).await
 }
 
 pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
@@ -41,7 +42,7 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     shared.glance(|context| outline::of_instruction(&instruction, term, context))?;
     let term = or_default(term, shared)?;
     let errand = shared.ask(|desk| desk.instruct(instruction, term))?;
-    run(shared, caller, errand, waits, given == (0, 0)).await
+    run(shared, caller, errand, waits, given == (0, 0), None).await
 }
 
 pub async fn coordinate(
@@ -55,8 +56,17 @@ pub async fn coordinate(
     let term = term(given)?;
     shared.glance(|context| outline::of_coordination(&coordination, term, context))?;
     let term = or_default(term, shared)?;
+    let mut entry = None;
+    if let Term::Once(at) = term {
+        let deadline = Deadline { at, given_at: shared.now() };
+        let (own, latest) = shared.coordinations.enter(&coordination, deadline);
+        if at < latest.at && given != (0, 0) {
+            return Err(Problem::other_deadline(&coordination.key, latest));
+        }
+        entry = Some(own);
+    }
     let errand = shared.ask(|desk| desk.coordinate(coordination, term))?;
-    run(shared, caller, errand, waits, given == (0, 0)).await
+    run(shared, caller, errand, waits, given == (0, 0), entry).await
 }
 
 async fn run(
@@ -65,6 +75,7 @@ async fn run(
     errand: Errand,
     waits: bool,
     has_default_expiry: bool,
+    entry: Option<OpenCoordination>,
 ) -> Taken {
     // A sealed trade has its expiry inside, so this is the first place that all four calls share.
     shared.timeline()?.deadline("The expiry or settle-by time", errand.expires_at())?;
@@ -81,7 +92,7 @@ async fn run(
         // The call keeps its permit until the node has done with it.
         tokio::spawn(async move {
             let _ = shared.drive(&caller.account, &mut remainder).await;
-            drop(caller);
+            drop((caller, entry));
         });
     }
     Ok(answer.status)
