@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
 
 use crate::Statement;
+use crate::schema::Role;
 
 const PURPOSE: Purpose = "harbourline notice";
 
@@ -67,6 +68,9 @@ pub enum Notice {
     /// From a node to itself, about the abandoned histories with these ends: the log again has all that this
     /// `replica` saw taken back there. Without one, every mandate and instruction has been withdrawn.
     Account { ends: Vec<Offset>, replica: Option<u8>, has_withdrawn: bool },
+    /// From a party's host to itself: no replica is to send anything in this role under the id any more.
+    /// It has the tag of what it rules out, so the sequencer takes only one of the two.
+    Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -115,6 +115,8 @@ pub const LIVES: Table<Case, Life> = Table::new(b's');
 pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 pub const DEADLINES: Table<(Case, Role), Deadline> = Table::new(b'$');
+/// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
+pub const REFUSALS: Table<(Case, Role), bool> = Table::new(b'!');
 /// Each party's changes of state, numbered from 0.
 pub const CHANGES: Table<(Party, u64), InstructionChange> = Table::new(b'n');
 /// How many of those there have been.

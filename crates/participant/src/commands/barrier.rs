@@ -12,7 +12,7 @@ use super::{Command, Node, Step};
 use crate::{Desk, DeskError, Topic};
 
 /// A barrier may be lost, or be forgotten among many, so it is sent again after this much of the log.
-const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
+pub(super) const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// As a command by itself, it answers with an offset that the node has reached.
 #[derive(Default)]

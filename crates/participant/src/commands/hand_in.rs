@@ -1,16 +1,17 @@
 //! Handing in a trade, a side of one, or a coordination.
 //!
 //! `REFUSED` is final only if no send of the id had a later expiry. A client that gives the expiry sees
-//! to that itself. One that gives none cannot, since a replica that lags chooses an earlier expiry than
-//! its twin did. Such a call is therefore refused only once the node has read past any expiry that an
-//! earlier call can have been given: it lets that long pass on its own clock, and then a read barrier.
+//! to that itself. One that gives none cannot, since an earlier call may reach either replica at any time,
+//! and get its expiry only then. Such a call is therefore refused only once the log has a notice of the
+//! refusal, after which no replica sends anything for it.
 
 use std::time::Duration;
 
 use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
 
-use super::{Command, LOOK_AGAIN, Node, PendingCommand, ReadBarrier, Step};
+use super::barrier::SEND_AGAIN_AFTER;
+use super::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::desk::DEFAULT_EXPIRY;
 use crate::desk::outline::refusal;
 use crate::{Errand, Topic};
@@ -22,8 +23,8 @@ const MAX_LAG: Duration = Duration::from_secs(3);
 pub struct HandIn {
     errand: Errand,
     until: Until,
-    /// Only if the node chose the expiry.
-    before_refusal: Option<ReadBarrier>,
+    /// How far the node had read when it last sent the notice of a refusal.
+    refusal_sent_at: Option<Offset>,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -50,7 +51,7 @@ impl HandIn {
             false if errand.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { errand, until, before_refusal: None }
+        Self { errand, until, refusal_sent_at: None }
     }
 
     /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
@@ -67,7 +68,7 @@ impl HandIn {
     /// For an errand whose expiry is [the node's default](Self::default_expiry).
     pub fn with_default_expiry(mut self) -> Self {
         self.errand.has_default_expiry = true;
-        Self { before_refusal: Some(ReadBarrier::for_trade(self.errand.key())), ..self }
+        self
     }
 }
 
@@ -79,7 +80,7 @@ impl Command for HandIn {
     }
 
     fn was_sent(&self) -> bool {
-        self.errand.was_sent() || self.before_refusal.as_ref().is_some_and(ReadBarrier::was_sent)
+        self.errand.was_sent() || self.refusal_sent_at.is_some()
     }
 
     fn step(
@@ -89,23 +90,27 @@ impl Command for HandIn {
         rng: &mut impl CryptoRng,
     ) -> Result<Step<HandedIn>, Problem> {
         let errand = &mut self.errand;
-        let progress = node.ask(|desk| {
-            if self.before_refusal.as_ref().map_or(Ok(false), |it| it.has_passed(desk))? {
-                self.before_refusal = None;
-            }
-            desk.advance(errand, rng)
+        let (progress, closing) = node.ask(|desk| {
+            let progress = desk.advance(errand, rng)?;
+            let state = &progress.status.state;
+            let must_close =
+                errand.has_default_expiry && state.is_final() && !progress.is_sequenced;
+            let closing =
+                must_close.then(|| desk.refusal(errand, *state == TradeState::Overloaded));
+            Ok((progress, closing.transpose()?))
         })?;
-        if let Some(barrier) = &mut self.before_refusal
-            && matches!(progress.status.state, TradeState::Refused | TradeState::Overloaded)
-            && !progress.is_sequenced
-        {
+        if let Some(closing) = closing {
+            let offset = progress.status.offset;
             if age + MAX_LAG < DEFAULT_EXPIRY {
                 let what = "The node lagged, so the expiry that it chose has passed already";
                 return Err(Problem::new(Code::Unavailable, what));
-            } else if age >= DEFAULT_EXPIRY {
-                barrier.send_if_due(progress.status.offset, node, rng)?;
+            } else if age >= DEFAULT_EXPIRY
+                && self.refusal_sent_at.is_none_or(|it| it.plus(SEND_AGAIN_AFTER) <= offset)
+            {
+                node.send(closing)?;
+                self.refusal_sent_at = Some(offset);
             }
-            return Ok(Step::WaitingAt(progress.status.offset));
+            return Ok(Step::WaitingAt(offset));
         }
         let admitted = match &progress.send {
             Some(submission) => node.admit(submission, errand.work()),
@@ -142,7 +147,7 @@ impl PendingCommand<HandIn> {
         let errand = self.command.errand;
         (!answer.is_complete).then(|| Self {
             retry_at: Some(now),
-            ..Self::new(HandIn { errand, until: Until::Sequenced, before_refusal: None }, now)
+            ..Self::new(HandIn { errand, until: Until::Sequenced, refusal_sent_at: None }, now)
         })
     }
 }

@@ -28,7 +28,8 @@ use crate::dossier::{Assessment, Dossier, lacks, may_be_dropped};
 use crate::notice::{SharedLegs, Word};
 use crate::overload;
 use crate::schema::{
-    CHANGES, Case, DEADLINES, INSTRUCTIONS, LIVES, Life, Role, Side, TRADES, Timer, WAITLISTS,
+    CHANGES, Case, DEADLINES, INSTRUCTIONS, LIVES, Life, REFUSALS, Role, Side, TRADES, Timer,
+    WAITLISTS,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -75,6 +76,9 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let (case, term) = ((key.submitter.clone(), key.clone()), Term::SettleBy(settle_by));
+        if REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))?.is_some() {
+            return Ok(());
+        }
         let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
             return Ok(());
         };
@@ -87,6 +91,24 @@ impl Step<'_> {
         }
         self.effects.touched.push(Topic::Trade(key.clone()));
         self.carry_on(&case, life, now)
+    }
+
+    /// The first stands. A coordination that waits has another tag, so the log's order decides between the two.
+    pub(super) fn file_refusal(
+        &mut self,
+        row: (Case, Role),
+        is_overloaded: bool,
+    ) -> Result<(), StoreError> {
+        let (case, role) = &row;
+        let coordinates = LIVES.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_some());
+        if self.context.protocol().allows(Feature::RecordedRefusals)
+            && !(coordinates && *role == Role::Submitter)
+            && REFUSALS.get(&self.db, &row)?.is_none()
+        {
+            REFUSALS.insert(&mut self.db, &row, &is_overloaded);
+            self.effects.touched.push(Topic::Trade(case.1.clone()));
+        }
+        Ok(())
     }
 
     /// Returns the life to which the party may add a role, with its timer set. The first filing in

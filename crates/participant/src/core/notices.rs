@@ -38,6 +38,9 @@ impl Step<'_> {
                 {
                     self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
                 }
+                Notice::Refusal { party, key, role, is_overloaded } if is_own(party) => {
+                    self.file_refusal(((party.clone(), key.clone()), *role), *is_overloaded)?;
+                }
                 Notice::Allegement { from, key, term, to } if speaks_for(from) => {
                     self.on_allegement(from, key, *term, to, delivery)?;
                 }

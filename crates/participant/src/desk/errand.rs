@@ -13,6 +13,7 @@ use ledger::{
 };
 use rand::CryptoRng;
 use seal::{Authority, Draft, Opened, Sealed, TermsHash};
+use shell::version::Feature;
 use stream::{MemberId, Shut, Submission, Work};
 
 use super::request::{stale, unsound};
@@ -200,6 +201,11 @@ impl Desk<'_> {
             Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
             Task::Instruct(it, term) => self.standing_of_instruction(it, *term)?,
         };
+        let waits = matches!(errand.task, Task::Coordinate(_, Term::SettleBy(_)));
+        let standing = match standing {
+            Standing::Absent => self.standing_by_refusals(&errand.role(), waits)?,
+            found => found,
+        };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
@@ -263,6 +269,23 @@ impl Desk<'_> {
             errand.sent_until = Some(submission.expires_at);
         }
         progress(TradeState::Pending, send, false)
+    }
+
+    /// The notice that closes the errand's id. Ask for it only at a desk that has just found the errand
+    /// absent and out of time: a rival is then either sequenced first, or never.
+    pub(crate) fn refusal(&self, errand: &Errand, is_overloaded: bool) -> Answer<Submission> {
+        if !self.context.protocol().allows(Feature::RecordedRefusals) {
+            let what =
+                "Until the ledger is upgraded, only a call that gives an expiry can be refused";
+            return Err(Problem::new(Code::Unavailable, what).into());
+        }
+        let ((party, key), role) = errand.role();
+        let once = Some(match role {
+            Role::Side => self.instruction_tag(&party, &key),
+            Role::Submitter => self.request_tag(&key),
+        });
+        let notice = Notice::Refusal { party, key, role, is_overloaded };
+        Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
     }
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {

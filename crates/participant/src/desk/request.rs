@@ -2,11 +2,11 @@
 
 use commit::Message;
 use commit::codec::encode;
-use ledger::{Code, Coordination, Party, Problem, Term};
+use ledger::{Code, Coordination, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Draft, Opened, Sealed};
 use store::StoreError;
-use stream::{Class, MemberId, Submission};
+use stream::{Class, MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk, check_size};
 use crate::dossier::contribution;
@@ -57,11 +57,16 @@ impl Desk<'_> {
         let request = check_size(Submission {
             class: Class::Starts,
             expires_at: view.expires_at,
-            once: Some(self.once_tag(&(&view.header.key, None::<&Party>))),
+            once: Some(self.request_tag(&view.header.key)),
             common: encode(&Message::Request).into(),
             parts: parts.collect::<Result<_, Problem>>()?,
         })?;
         Ok((request, view))
+    }
+
+    /// Rival requests under one id have one tag, so that only one is sequenced.
+    pub(super) fn request_tag(&self, key: &TradeKey) -> OnceTag {
+        self.once_tag(&(key, None::<&Party>))
     }
 
     /// Retired keys are for what was on its way. Nothing new goes out under them.

@@ -10,7 +10,7 @@ use ledger::{
 use seal::{Authority, SidesDigest, TermsHash};
 
 use super::{Answer, Desk, DeskError};
-use crate::schema::{Case, DEADLINES, LIVES, Life, Role, Side, TRADES, UpdatePlace};
+use crate::schema::{Case, DEADLINES, LIVES, Life, REFUSALS, Role, Side, TRADES, UpdatePlace};
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
@@ -129,6 +129,16 @@ impl Desk<'_> {
             (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
             (_, Some(_)) => self.last_attempt(case, life)?.unwrap_or(TradeState::Refused),
         }))
+    }
+
+    /// For what the log does not have. A coordination that `waits` is not what was refused, but other terms.
+    pub(super) fn standing_by_refusals(&self, row: &(Case, Role), waits: bool) -> Answer<Standing> {
+        Ok(match REFUSALS.get(self.db, row)? {
+            None => Standing::Absent,
+            Some(_) if waits => Standing::Barred(out_of_time(&row.0.1)),
+            Some(true) => Standing::Sequenced(TradeState::Overloaded),
+            Some(false) => Standing::Sequenced(TradeState::Refused),
+        })
     }
 
     /// A repeat of what is still open must give the time that its party gave in that role, or the earlier
