@@ -44,6 +44,7 @@ mod reminders;
 mod reserve;
 mod retractions;
 mod retransmit;
+mod shared_expiry;
 mod small_map;
 mod step;
 mod theft;

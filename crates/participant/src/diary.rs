@@ -311,6 +311,13 @@ impl Diary {
         let now = desk.offset();
         let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
         let Some(dossier) = dossier else { return Ok(Finding::Nothing) };
+        let recount = || {
+            Ok(Finding::Message(desk.recount(&dossier)?, Work::Unpaced, None, dossier.deadline()))
+        };
+        // This one was left open under an earlier protocol.
+        if dossier.needs_expired_party(desk.context()) {
+            return recount();
+        }
         let found = dossier.assess(db, desk.context(), has_turn, now)?;
         if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
             // Its last turn may have been lost.
@@ -338,8 +345,7 @@ impl Diary {
             }
             // The core has yet to hear that the funds have come, or that they have gone.
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
-                let recount = desk.recount(&dossier)?;
-                return Ok(Finding::Message(recount, Work::Unpaced, None, dossier.deadline()));
+                return recount();
             }
             Some((due, _)) => self.put(case.clone(), due, Kind::News),
             None => {}

@@ -10,6 +10,7 @@ use ledger::{
     Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::Contribution;
+use shell::version::Feature;
 use store::{Read, StoreError};
 use stream::MemberId;
 
@@ -23,6 +24,8 @@ use crate::schema::{
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
 /// the second if it is to fail at once. Most settle within milliseconds, and those cost no message.
 const ALLEGE_AFTER: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
+/// A coordinator asks after the sides that it has not heard from for this long.
+const ASK_SIDES_AFTER: Duration = Duration::from_secs(2);
 /// The pause after the first abort, which doubles with each further one, and the longest.
 const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
@@ -39,7 +42,8 @@ pub struct Dossier {
 pub enum Chore {
     /// As the coordinator, make the attempt that all sides have released.
     Assemble,
-    /// As the coordinator, ask again for the contributions that the node had no room for.
+    /// As the coordinator, ask again for the contributions that the node had no room for. A side that has
+    /// not been heard from is asked too, and answers if its instruction has expired already.
     Recall,
     /// Give the coordinator the party's legs for the next attempt.
     Release,
@@ -99,8 +103,38 @@ impl Dossier {
     ) -> Result<bool, StoreError> {
         let is_open = |it: &Life| it.is_waiting(at) || it.state == InstructionState::InFlight;
         let Some(life) = LIVES.get(db, case)?.filter(is_open) else { return Ok(false) };
+        Ok(Self::own_part(db, case, life)?.named().contains(other))
+    }
+
+    /// The dossier without anything that another member has sent.
+    pub fn own_part(db: &dyn Read, case: &Case, life: Life) -> Result<Self, StoreError> {
         let side = INSTRUCTIONS.get(db, case)?.flatten();
-        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() }.named().contains(other))
+        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() })
+    }
+
+    /// Whether it must end, since the time of a party that it names is over.
+    pub fn needs_expired_party(&self, context: &Context) -> bool {
+        !self.life.lapsed.is_empty()
+            && context.protocol().allows(Feature::SharedExpiry)
+            && self.named().iter().any(|it| self.life.lapsed.contains(it))
+    }
+
+    /// Those to whom the party's instruction is alleged: its counterparties, and the coordinator.
+    pub fn addressees(&self) -> BTreeSet<&Party> {
+        let mut others = self.side.as_ref().map(Instruction::counterparties).unwrap_or_default();
+        others.extend(Some(&self.case.1.submitter).filter(|it| **it != self.case.0));
+        others
+    }
+
+    /// The sides that the party coordinates, has not heard from, and sends no allegement to.
+    pub fn unheard_sides<'a>(&self, obstacles: &'a [Obstacle]) -> impl Iterator<Item = &'a Party> {
+        let told = self.addressees();
+        obstacles.iter().filter_map(move |it| match it {
+            Obstacle::NotInstructed(side) if *side != self.case.0 && !told.contains(side) => {
+                Some(side)
+            }
+            _ => None,
+        })
     }
 
     pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
@@ -166,7 +200,7 @@ impl Dossier {
             lacks.into_iter().next().or_else(|| self.life.lack.clone().filter(|_| !has_turn));
         let chores = [
             is_ready.then_some((Offset::ZERO, Chore::Assemble)),
-            self.life.must_recall.then_some((Offset::ZERO, Chore::Recall)),
+            self.recall_at(db, context, &obstacles, now)?.map(|at| (at, Chore::Recall)),
             (may_release && lack.is_none()).then(|| (self.rested_at(), Chore::Release)),
             self.allege_at().map(|at| (at, Chore::Allege)),
         ];
@@ -274,6 +308,22 @@ impl Dossier {
         last.map_or(Offset::ZERO, |(_, aborted_at)| {
             aborted_at.plus((self.deadline().since(aborted_at) / 2).clamp(BACKOFF.0, pause))
         })
+    }
+
+    fn recall_at(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        obstacles: &[Obstacle],
+        now: Offset,
+    ) -> Result<Option<Offset>, StoreError> {
+        let Some(sides) = self.life.coordinates.as_ref().filter(|_| self.life.must_recall) else {
+            return Ok(None);
+        };
+        if !may_be_dropped(db, context, &self.case.1, sides, now)?.is_empty() {
+            return Ok(Some(Offset::ZERO));
+        }
+        Ok(self.unheard_sides(obstacles).next().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
     }
 
     /// Once, and once more for each counterparty that has since said that it has not heard. Only a

@@ -71,6 +71,8 @@ pub enum Notice {
     /// From a party's host to itself: no replica is to send anything in this role under the id any more.
     /// It has the tag of what it rules out, so the sequencer takes only one of the two.
     Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool },
+    /// From a party's host to itself, and to the host of a party that may be waiting for it: its time is over.
+    Expiry { from: Party, key: TradeKey, to: Party },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

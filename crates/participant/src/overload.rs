@@ -303,7 +303,7 @@ pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState,
 /// Whether overload may be why an open instruction's time has ended, unless its party is short. One
 /// that waited for others counts only if the overload lasted all of its life, since they may have been
 /// turned away, or their messages may be late.
-pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> {
+pub fn may_have_stopped(db: &dyn Read, life: &Life, now: Offset) -> Result<bool, StoreError> {
     // After an attempt that a slow node let time out, every side is unready until it has released the next.
     let last = life.attempts.last().and_then(|it| it.outcome);
     let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));
@@ -312,7 +312,7 @@ pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> 
     if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_the_cause) {
         return Ok(false);
     }
-    let (end, needed) = (life.term.end(), life.needed_members.iter().copied());
+    let (end, needed) = (life.term.end().min(now), life.needed_members.iter().copied());
     let is_in_line = life.state == InstructionState::Pending && life.lack.is_some();
     if life.is_held_back
         || is_in_line

@@ -106,6 +106,8 @@ pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v');
 /// The same for cancellations, each with its term and the parties of that node that it concerns.
 pub const UNTOLD_CANCELLATIONS: Table<(MemberId, Case), (Term, BTreeSet<Party>)> = Table::new(b'V');
+/// The parties that have yet to be told that a case has expired: since when, and until when that is of use.
+pub const UNTOLD_EXPIRIES: Table<(MemberId, (Case, Party)), (Offset, Offset)> = Table::new(b'&');
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
 /// the id, so none is ever pruned.

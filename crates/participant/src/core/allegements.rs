@@ -92,18 +92,21 @@ impl Step<'_> {
     /// The id has its outcome.
     pub(super) fn forget_allegements(&mut self, case: &Case) -> Result<(), StoreError> {
         for from in ALLEGERS.get(&self.db, case)?.unwrap_or_default() {
-            let key = (case.clone(), from);
-            let alleged = self.indexed(&key)?;
-            if !alleged.is_withdrawn {
-                self.discard(&key, &alleged)?;
-            }
+            self.forget_allegement(&(case.clone(), from))?;
         }
         Ok(())
+    }
+
+    /// A withdrawal stays.
+    pub(super) fn forget_allegement(&mut self, key: &Key) -> Result<(), StoreError> {
+        let alleged = ALLEGEMENTS.get(&self.db, key)?.filter(|it| !it.is_withdrawn);
+        alleged.map_or(Ok(()), |alleged| self.discard(key, &alleged))
     }
 
     pub(super) fn expire_allegement(&mut self, key: &Key, now: Offset) -> Result<(), StoreError> {
         let alleged = self.indexed(key)?;
         self.discard(key, &alleged)?;
+        self.note_expiry_of(&key.1, &key.0, now)?;
         let (_, bytes) = alleged.charge;
         let asked_for = (bytes == 0).then(|| key.1.clone());
         self.amend(&key.0, now, |life| life.lapsed.extend(asked_for))

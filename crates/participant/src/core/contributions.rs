@@ -107,8 +107,13 @@ impl Step<'_> {
         case: &Case,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
         self.forget_contribution(case)?;
         let coordinator = (case.1.submitter.clone(), case.1.clone());
+        // Only a release is sure to last as long as its instruction.
+        if given.is_some_and(|it| it.release.is_some() && it.expires_at <= now) {
+            self.note_expiry_of(&case.0, &coordinator, now)?;
+        }
         let life = LIVES.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }

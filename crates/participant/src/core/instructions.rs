@@ -66,7 +66,7 @@ impl Step<'_> {
             false => INSTRUCTIONS.put(&mut self.db, &case, &side),
         }
         self.effects.touched.push(Topic::Trade(case.1.clone()));
-        self.assess(Dossier::of(&self.db, case, life, side)?, now)
+        self.assess(Dossier::of(&self.db, case, life, side)?, false, now)
     }
 
     pub(super) fn file_coordination(
@@ -83,7 +83,8 @@ impl Step<'_> {
             return Ok(());
         };
         life.coordinates = Some(sides.clone());
-        life.must_recall = !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
+        life.must_recall = self.shares_expiry()
+            || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
         self.adopt_contributions(key, &life)?;
         if life.side.is_none() {
             life.filed_at = now;
@@ -165,8 +166,7 @@ impl Step<'_> {
             return self.amend(case, now, |life| note_release(life, release));
         };
         note_release(&mut dossier.life, release);
-        let found = dossier.assess(&self.db, self.context, true, now)?;
-        self.save(case, dossier.life, found, now)
+        self.assess(dossier, true, now)
     }
 
     /// A side answers only so many recalls, or a hostile coordinator could use up its node's quota.
@@ -178,7 +178,11 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         for party in to.iter().take(ledger::MAX_SIDES + 1) {
-            self.amend(&(party.clone(), key.clone()), now, |life| match word {
+            let case = (party.clone(), key.clone());
+            if let Word::Recall = word {
+                self.answer_latecomer(&case, &key.submitter, Offset::MAX, now)?;
+            }
+            self.amend(&case, now, |life| match word {
                 Word::HeldBack => life.is_held_back = true,
                 Word::Recall if *party == key.submitter => life.must_recall = false,
                 Word::Recall if life.recalls < MAX_ATTEMPTS => {
@@ -199,9 +203,13 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let now = delivery.timestamp;
-        self.amend(&(from.clone(), key.clone()), now, |life| life.alleged_at = Some(now))?;
+        let sender = (from.clone(), key.clone());
+        self.amend(&sender, now, |life| life.alleged_at = Some(now))?;
+        self.correct_allegement(&sender, term.end(), now)?;
         for (party, shared) in to {
-            self.file_allegement(&(party.clone(), key.clone()), from, term, shared, delivery)?;
+            let case = (party.clone(), key.clone());
+            self.file_allegement(&case, from, term, shared, delivery)?;
+            self.answer_latecomer(&case, from, term.end(), now)?;
         }
         Ok(())
     }
@@ -235,17 +243,20 @@ impl Step<'_> {
             self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
             return Ok(());
         }
-        let state = self.out_of_time(case, &life)?;
-        self.enter(case, life, state, now)
+        self.run_out(case, life, now)
     }
 
-    fn out_of_time(&self, case: &Case, life: &Life) -> Result<InstructionState, StoreError> {
-        if !overload::may_have_stopped(&self.db, life)? {
-            return Ok(InstructionState::Expired);
-        }
+    /// The party's own time is over, or that of a party which it needs.
+    fn run_out(&mut self, case: &Case, life: Life, now: Offset) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        let lacks = side.map(|it| lacks(&self.db, &it)).transpose()?.unwrap_or_default();
-        Ok(if lacks.is_empty() { InstructionState::OVERLOADED } else { InstructionState::Expired })
+        let is_funded = |side| lacks(&self.db, side).map(|it| it.is_empty());
+        let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
+            && side.as_ref().map_or(Ok(true), is_funded)?;
+        let state =
+            if is_overloaded { InstructionState::OVERLOADED } else { InstructionState::Expired };
+        let dossier = Dossier::of(&self.db, case.clone(), life, side)?;
+        self.announce_expiry(&dossier, now)?;
+        self.enter(case, dossier.life, state, now)
     }
 
     /// A request has taken the id, and these are its parties here. If it is no attempt, the instructions
@@ -322,7 +333,10 @@ impl Step<'_> {
                 Outcome::Committed => InstructionState::Settled,
                 Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
                 Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
-                Outcome::Aborted(_) if life.term.end() < now => self.out_of_time(&case, &life)?,
+                Outcome::Aborted(_) if life.term.end() < now => {
+                    self.run_out(&case, life, now)?;
+                    continue;
+                }
                 Outcome::Aborted(_) => {
                     self.carry_on(&case, life, now)?;
                     continue;
@@ -365,11 +379,14 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        self.assess(Dossier::of(&self.db, case.clone(), life, side)?, now)
+        self.assess(Dossier::of(&self.db, case.clone(), life, side)?, false, now)
     }
 
-    fn assess(&mut self, dossier: Dossier, now: Offset) -> Result<(), StoreError> {
-        let found = dossier.assess(&self.db, self.context, false, now)?;
+    fn assess(&mut self, dossier: Dossier, has_turn: bool, now: Offset) -> Result<(), StoreError> {
+        if dossier.needs_expired_party(self.context) {
+            return self.run_out(&dossier.case, dossier.life, now);
+        }
+        let found = dossier.assess(&self.db, self.context, has_turn, now)?;
         self.save(&dossier.case, dossier.life, found, now)
     }
 
@@ -396,7 +413,7 @@ impl Step<'_> {
         self.save(case, life, Assessment::of(state), now)
     }
 
-    /// Every write of a life is made here, so that no change of state can go untold.
+    /// Every write of an open life is made here, so that no change of state can go untold.
     fn save(
         &mut self,
         case @ (party, key): &Case,

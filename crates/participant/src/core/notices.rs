@@ -47,6 +47,9 @@ impl Step<'_> {
                 Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
                 }
+                Notice::Expiry { from, key, to } if speaks_for(from) && self.shares_expiry() => {
+                    self.on_expiry_notice(from, key, to, delivery.timestamp)?;
+                }
                 Notice::CancelledAlone { from, key, term, to } if is_own(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
                     self.owe_cancellation(&(from.clone(), key.clone()), *term, to);

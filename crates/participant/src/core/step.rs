@@ -6,7 +6,7 @@
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
-//! | the end of an instruction's time | `expiries.rs` |
+//! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
 

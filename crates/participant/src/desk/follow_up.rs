@@ -38,12 +38,13 @@ impl Desk<'_> {
     /// To the coordinator's own core, and to the sides that it concerns.
     pub(crate) fn word(
         &self,
-        Dossier { case, life, .. }: &Dossier,
+        dossier @ Dossier { case, life, .. }: &Dossier,
         word: Word,
     ) -> Answer<Submission> {
         let mut sides = life.coordinates.clone().unwrap_or_default();
         if let Word::Recall = word {
             sides = may_be_dropped(self.db, self.context, &case.1, &sides, self.offset)?;
+            sides.extend(dossier.unheard_sides(&life.waiting_for).cloned());
         }
         self.tell_sides(&case.1, sides.iter().chain([&case.0]), word)
     }
@@ -58,7 +59,7 @@ impl Desk<'_> {
         Ok(Submission { class: Class::Finishes, ..report })
     }
 
-    /// Has the core look at the party's funds, which have changed since it last did.
+    /// Has the core look again at a case whose funds, or whose standing in the registry, have changed.
     pub(crate) fn recount(&self, Dossier { case, life, .. }: &Dossier) -> Answer<Submission> {
         let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release: None };
         Ok(self.note_to_self(notice, &("recount", case, self.offset), life.term.end())?)
@@ -98,14 +99,12 @@ impl Desk<'_> {
     /// Each counterparty is shown the legs between it and this party. A coordinator is shown none.
     fn allege(&self, side: &Instruction, dossier: &Dossier) -> Answer<Submission> {
         let (Instruction { party, key, sides, .. }, term) = (side, dossier.life.term);
-        let mut others = side.counterparties();
-        others.extend(Some(&key.submitter).filter(|coordinator| *coordinator != party));
         let share = |other: Party| {
             let legs = side.legs_with(&other);
             let asks = !legs.is_empty() && !dossier.heard.contains_key(&other);
             (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
         };
-        let notices = self.to_hosts(others, |to| {
+        let notices = self.to_hosts(dossier.addressees(), |to| {
             let to = to.into_iter().map(share).collect();
             Notice::Allegement { from: party.clone(), key: key.clone(), term, to }
         })?;

@@ -70,8 +70,8 @@ impl Desk<'_> {
     /// If its time ended under overload, only the core can say whether it has expired or was held back.
     pub(super) fn fate(&self, life: &Life) -> Answer<Option<InstructionState>> {
         let fate = life.fate(self.offset);
-        let is_in_doubt =
-            fate == Some(InstructionState::Expired) && overload::may_have_stopped(self.db, life)?;
+        let is_in_doubt = fate == Some(InstructionState::Expired)
+            && overload::may_have_stopped(self.db, life, self.offset)?;
         Ok(fate.filter(|_| !is_in_doubt))
     }
 

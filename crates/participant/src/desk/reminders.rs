@@ -1,4 +1,5 @@
-//! The messages that tell other nodes of cancellations and revocations for which they had no room.
+//! The messages that tell other nodes of cancellations and revocations for which they had no room,
+//! and of expiries that they cannot see for themselves.
 
 use std::collections::BTreeMap;
 
@@ -9,11 +10,12 @@ use stream::{MemberId, Submission};
 
 use super::{Answer, Desk};
 use crate::Notice;
-use crate::schema::{UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
+use crate::schema::{UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS};
 use crate::table::{Key, Table};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: usize = 16;
+const MAX_EXPIRIES: usize = 32;
 const MAX_REVOCATIONS: usize = 256;
 
 /// A member, and the first of its rows.
@@ -50,6 +52,15 @@ impl Desk<'_> {
                 }
                 let subject = ("reminder", member, case);
                 reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());
+            }
+        }
+        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES)? {
+            for (row, (since, until)) in rows {
+                let ((from, key), to) = row.clone();
+                let notice = Notice::Expiry { from, key, to };
+                let other = (member != me && self.offset < until).then_some(member);
+                let notices = other.into_iter().chain([me]).map(|it| (it, notice.clone()));
+                reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
             }
         }
         Ok(reminders)

@@ -85,7 +85,8 @@ pub struct Life {
     /// When the side was filed, or else the coordination, and when its counterparties were last told of it.
     pub filed_at: Offset,
     pub alleged_at: Option<Offset>,
-    /// Those that it names and whose own instructions have expired. They are told nothing again.
+    /// Those that it names and whose own instructions have expired, or that have had their answer since
+    /// its own did. They are told nothing again.
     pub lapsed: BTreeSet<Party>,
     /// If the next attempt has been released: the edition of the roster with which that was done.
     pub released: Option<u64>,
@@ -97,7 +98,8 @@ pub struct Life {
     pub is_held_back: bool,
     /// While it is open and waits: the nodes that its trade is known to need.
     pub needed_members: BTreeSet<MemberId>,
-    /// As the coordinator: it has yet to recall the contributions that its node had no room for.
+    /// As the coordinator: it has yet to recall the contributions that its node had no room for, and to
+    /// ask after the sides that it has not heard from.
     pub must_recall: bool,
     /// As a side: how often its contribution has been recalled.
     pub recalls: u8,

@@ -13,6 +13,8 @@ pub struct Protocol(Version);
 /// A rule or a stored form that the builds of some earlier format lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// An instruction expires as soon as that of a party which it needs has.
+    SharedExpiry,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
     /// A participant stores both times of a party that instructs and coordinates under one id.
@@ -30,6 +32,7 @@ impl Feature {
             Self::StoredProtocol => Version(5),
             Self::RoleDeadlines => Version(5),
             Self::RecordedRefusals => Version(5),
+            Self::SharedExpiry => Version(5),
         }
     }
 }

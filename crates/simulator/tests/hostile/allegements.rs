@@ -190,13 +190,19 @@ fn a_counterparty_that_asks_again_and_again_is_answered_once() {
     both.legs[1].memo = "x".repeat(4096).try_into().unwrap();
     scene.stage.instruct_within(Some(HOUR), "a", both).unwrap();
     scene.stage.pass_to(scene.stage.now().plus(SECOND));
-    let sent = |scene: &Scene| scene.stage.log.iter().filter(|it| it.sender == member("a")).count();
-    let before = sent(&scene);
+    let before = scene.stage.log.len();
     for _ in 0..50 {
         let until = scene.stage.now().plus(Duration::from_millis(1));
         allege(&mut scene, "mallory", "c/t1", legs(PAYMENT), until);
         scene.stage.pass_to(until.plus(Duration::from_millis(1)));
     }
-    assert_eq!(sent(&scene) - before, 1);
+    let sent = scene.stage.log[before..].iter().filter(|it| it.sender == member("a"));
+    let readers = sent.map(|it| Vec::from_iter(it.submission.parts.iter().map(|(to, _)| *to)));
+    // After the one answer, the instruction expires with the first allegement, and tells the others.
+    let expected = [&["a", "b", "c", "mallory"][..], &["a", "b"], &["a", "c"]];
+    assert_eq!(
+        Vec::from_iter(readers),
+        expected.map(|it| Vec::from_iter(it.iter().copied().map(member)))
+    );
     scene.assert_unharmed();
 }

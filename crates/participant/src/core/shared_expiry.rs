@@ -1,0 +1,137 @@
+//! How the expiry of one party's instruction ends those that need it.
+//!
+//! An id that has expired stays closed, so no trade with that party can settle under it. Most nodes see that
+//! without a message, when the party's allegement or contribution runs out. The rest are told, through the
+//! outbox of `reminders.rs`: those that never had its true time, and those that come after it.
+//!
+//! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
+//! have withheld its consent. Only such parties are told, and each is answered once.
+
+use std::time::Duration;
+
+use ledger::{InstructionState, Offset, Party, TradeKey};
+use shell::version::Feature;
+use store::StoreError;
+
+use super::Step;
+use crate::dossier::Dossier;
+use crate::schema::{Case, DEADLINES, LIVES, Life, Role, UNTOLD_EXPIRIES};
+
+/// A party that will see the end within this long anyway is not told.
+const SOON: Duration = Duration::from_secs(1);
+
+impl Step<'_> {
+    pub(super) fn shares_expiry(&self) -> bool {
+        self.context.protocol().allows(Feature::SharedExpiry)
+    }
+
+    /// The time of `other` is over. The case ends if it needs that party, or does so after its attempt in flight.
+    pub(super) fn note_expiry_of(
+        &mut self,
+        other: &Party,
+        case: &Case,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.shares_expiry() && Dossier::awaits(&self.db, case, other, now)? {
+            self.amend(case, now, |life| _ = life.lapsed.insert(other.clone()))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_expiry_notice(
+        &mut self,
+        from: &Party,
+        key: &TradeKey,
+        to: &Party,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.context.hosts(from)
+            && let Ok(host) = self.context.directory.host(to)
+        {
+            UNTOLD_EXPIRIES
+                .delete(&mut self.db, &(host, ((from.clone(), key.clone()), to.clone())));
+        }
+        let case = (to.clone(), key.clone());
+        self.forget_allegement(&(case.clone(), from.clone()))?;
+        self.note_expiry_of(from, &case, now)
+    }
+
+    /// The case is expiring. This tells the parties that would otherwise go on waiting for it.
+    pub(super) fn announce_expiry(
+        &mut self,
+        dossier: &Dossier,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Dossier { case, life, heard, .. } = dossier;
+        let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
+        let alleged_to = life.alleged_at.map(|_| dossier.addressees()).unwrap_or_default();
+        for other in dossier.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
+            let waits_until = match alleged_to.contains(other) {
+                true => given.map_or(life.term.end(), |it| it.at),
+                false => heard.get(other).map_or(now, |it| it.term.end()),
+            };
+            self.owe_expiry(case, other, waits_until, now);
+        }
+        Ok(())
+    }
+
+    /// The case's allegement, which says that it stands `until` then, may have crossed its expiry.
+    pub(super) fn correct_allegement(
+        &mut self,
+        case: &Case,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if let Some(life) = self.life_out_of_time(case, now)? {
+            for other in Dossier::own_part(&self.db, case, life)?.addressees() {
+                self.owe_expiry(case, other, until, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// `other` has said that it waits for the case `until` then, and is told if that is in vain.
+    pub(super) fn answer_latecomer(
+        &mut self,
+        case: &Case,
+        other: &Party,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let life = self.life_out_of_time(case, now)?.filter(|it| !it.lapsed.contains(other));
+        let Some(life) = life else { return Ok(()) };
+        let mut dossier = Dossier::own_part(&self.db, case, life)?;
+        if dossier.named().contains(other) {
+            dossier.life.lapsed.insert(other.clone());
+            LIVES.put(&mut self.db, case, &dossier.life);
+            self.owe_expiry(case, other, until, now);
+        }
+        Ok(())
+    }
+
+    /// The others keep a cancellation only until its time, so from then on it counts as an expiry.
+    fn life_out_of_time(&self, case: &Case, now: Offset) -> Result<Option<Life>, StoreError> {
+        let is_over = |life: &Life| match life.fate(now) {
+            Some(InstructionState::Expired | InstructionState::OVERLOADED) => true,
+            Some(InstructionState::Cancelled | InstructionState::Failed(_)) => {
+                life.term.end() <= now
+            }
+            _ => false,
+        };
+        if !self.shares_expiry() || !self.context.hosts(&case.0) {
+            return Ok(None);
+        }
+        Ok(LIVES.get(&self.db, case)?.filter(is_over))
+    }
+
+    fn owe_expiry(&mut self, case: &Case, to: &Party, until: Offset, now: Offset) {
+        if self.shares_expiry()
+            && *to != case.0
+            && now.plus(SOON) < until
+            && let Ok(host) = self.context.directory.host(to)
+        {
+            UNTOLD_EXPIRIES.put(&mut self.db, &(host, (case.clone(), to.clone())), &(now, until));
+            self.reminders.wake();
+        }
+    }
+}
