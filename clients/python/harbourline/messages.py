@@ -161,6 +161,8 @@ class Obstacle:
         "side",
         "others",
         "next_attempt",
+        "suspended",
+        "node_suspended",
     ]
     party: str
     instrument: str

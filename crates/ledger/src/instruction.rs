@@ -226,9 +226,22 @@ pub enum Obstacle {
     Others,
     /// Its turn: the pause after an abort, or room in the log.
     NextAttempt,
+    /// Governance has suspended an instrument of the party's own legs.
+    InstrumentSuspended(Instrument),
+    /// Governance has suspended a side or the coordinator, which may be the party itself.
+    PartySuspended(Party),
+    /// Governance has suspended the member that hosts this party.
+    NodeSuspended(Party),
 }
 
 impl Obstacle {
+    pub fn is_suspension(&self) -> bool {
+        matches!(
+            self,
+            Self::InstrumentSuspended(_) | Self::PartySuspended(_) | Self::NodeSuspended(_)
+        )
+    }
+
     /// Whether another party has said no, as against having said nothing yet.
     pub fn is_objection(&self) -> bool {
         matches!(self, Self::InstructedOtherwise(_) | Self::CancelledBy(_))
@@ -248,6 +261,9 @@ impl fmt::Display for Obstacle {
             Self::Side(party) => write!(f, "{party} to be ready"),
             Self::NextAttempt => write!(f, "its next attempt"),
             Self::Others => write!(f, "the coordinator or another side"),
+            Self::InstrumentSuspended(it) => write!(f, "{it}, which is suspended"),
+            Self::PartySuspended(party) => write!(f, "{party}, which is suspended"),
+            Self::NodeSuspended(party) => write!(f, "the node of {party}, which is suspended"),
         }
     }
 }

@@ -1,10 +1,11 @@
 //! The registry as this node has read it so far.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commit::Keyring;
-use ledger::{Instrument, Leg, Offset, Party, Problem};
+use ledger::{Instrument, Leg, Obstacle, Offset, Party, Problem};
 use seal::{Directory, Registry};
 use shell::version::Protocol;
 use stream::{Abandoned, MemberId};
@@ -73,18 +74,27 @@ impl Context {
         self.keyring.roster().retired_since(edition).any(|it| is_among(it.member))
     }
 
-    /// Whether a request with these legs would now be aborted for a suspension, by a confirmer or by
-    /// the mediator.
-    pub fn suspends<'a>(
+    /// The suspensions for which a confirmer or the mediator would now abort a request that has these
+    /// legs, and these parties as its sides or its submitter.
+    pub fn suspensions<'a>(
         &'a self,
-        submitter: &'a Party,
-        legs: impl Iterator<Item = &'a Leg> + Clone,
-    ) -> bool {
+        parties: impl Iterator<Item = &'a Party>,
+        legs: impl Iterator<Item = &'a Leg>,
+    ) -> Vec<Obstacle> {
         let (roster, directory) = (self.keyring.roster(), &self.directory);
-        let parties = legs.clone().flat_map(|leg| directory.stakeholders(leg)).chain([submitter]);
-        let mut hosts = parties.filter_map(|party| directory.parties.get(party));
-        directory.suspends(submitter, legs)
-            || !roster.terms.is_empty() && hosts.any(|host| roster.is_suspended(*host))
+        let mut parties = BTreeSet::from_iter(parties);
+        let instruments = BTreeSet::from_iter(legs.map(|leg| &leg.instrument));
+        let suspended =
+            instruments.iter().copied().filter(|it| directory.is_instrument_suspended(it));
+        let mut found = Vec::from_iter(suspended.cloned().map(Obstacle::InstrumentSuspended));
+        let suspended = parties.iter().copied().filter(|it| directory.is_party_suspended(it));
+        found.extend(suspended.cloned().map(Obstacle::PartySuspended));
+        if !roster.terms.is_empty() {
+            parties.extend(instruments.iter().filter_map(|it| directory.issuer(it).ok()));
+            parties.retain(|it| directory.host(it).is_ok_and(|host| roster.is_suspended(host)));
+            found.extend(parties.into_iter().cloned().map(Obstacle::NodeSuspended));
+        }
+        found
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

@@ -19,8 +19,9 @@ mod waitlists;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::Offset;
+use ledger::{Obstacle, Offset};
 use rand::CryptoRng;
+use shell::version::Feature;
 use store::{Read, ScanLimits, StoreError};
 use stream::{Congestion, MemberId, Shut, Submission, Work};
 
@@ -337,6 +338,12 @@ impl Diary {
                 return Ok(Finding::MustWait(ticket.clone()));
             }
         }
+        let told = dossier.life.waiting_for.iter().filter(|it| it.is_suspension());
+        // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
+        let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
+        let has_other_suspensions = desk.context().protocol().allows(Feature::SuspensionObstacles)
+            && (is_short || found.lack.is_none())
+            && told.ne(&found.suspensions);
         match found.next {
             Some((due, chore)) if due <= now => {
                 if let Some((submission, work)) = desk.do_chore(&dossier, chore, rng)? {
@@ -347,6 +354,7 @@ impl Diary {
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
                 return recount();
             }
+            _ if has_other_suspensions => return recount(),
             Some((due, _)) => self.put(case.clone(), due, Kind::News),
             None => {}
         }

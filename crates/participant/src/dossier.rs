@@ -54,6 +54,8 @@ pub enum Chore {
 pub struct Assessment {
     pub state: InstructionState,
     pub waiting_for: Vec<Obstacle>,
+    /// These are apart from the other obstacles until they are [named](Self::name_suspensions).
+    pub suspensions: Vec<Obstacle>,
     /// The first thing that the party is short of, or else what it awaits its turn at.
     pub lack: Option<Lack>,
     /// With the offset from which it is due.
@@ -65,7 +67,24 @@ pub struct Assessment {
 impl Assessment {
     /// For a state in which an instruction waits for nothing.
     pub fn of(state: InstructionState) -> Self {
-        Self { state, waiting_for: Vec::new(), lack: None, next: None, needed_members: Vec::new() }
+        Self {
+            state,
+            waiting_for: Vec::new(),
+            suspensions: Vec::new(),
+            lack: None,
+            next: None,
+            needed_members: Vec::new(),
+        }
+    }
+
+    /// No side gets ready during a suspension, so that takes the place of the obstacles which would blame one.
+    pub fn name_suspensions(&mut self) {
+        if !self.suspensions.is_empty() {
+            self.waiting_for.retain(|it| {
+                !matches!(it, Obstacle::Others | Obstacle::Side(_) | Obstacle::NextAttempt)
+            });
+            self.waiting_for.append(&mut self.suspensions);
+        }
     }
 }
 
@@ -158,7 +177,11 @@ impl Dossier {
         now: Offset,
     ) -> Result<Assessment, StoreError> {
         let mut obstacles = self.disagreements();
-        let may_release = self.may_release(&obstacles, context);
+        let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
+        let parties = self.named().into_iter().chain(sides).chain([&self.case.0]);
+        let suspensions = context.suspensions(parties, self.legs());
+        let may_release = self.may_release(&obstacles, context)
+            && (suspensions.is_empty() || !self.life.term.retries());
         let (released, unready) = self.hear_sides(db, now, &mut obstacles)?;
         // A release under retired keys cannot serve, and its side makes another. Until then it still
         // counts for the state, which a rotation must not change unseen.
@@ -206,7 +229,7 @@ impl Dossier {
         ];
         let next = chores.into_iter().flatten().min();
         let needed_members = self.needed_members(&released, context);
-        Ok(Assessment { state, waiting_for: obstacles, lack, next, needed_members })
+        Ok(Assessment { state, waiting_for: obstacles, suspensions, lack, next, needed_members })
     }
 
     /// A coordinator knows the confirmers of the others' legs only from their contributions.
@@ -260,7 +283,6 @@ impl Dossier {
         let is_stale = |edition| self.life.term.retries() && context.has_rekeyed(edition, confirms);
         self.side.is_some()
             && self.life.released.is_none_or(is_stale)
-            && !(self.life.term.retries() && context.suspends(&self.case.1.submitter, self.legs()))
             && !disagreements.iter().any(|it| has_differed || it.is_objection())
     }
 

@@ -307,8 +307,9 @@ pub fn may_have_stopped(db: &dyn Read, life: &Life, now: Offset) -> Result<bool,
     // After an attempt that a slow node let time out, every side is unready until it has released the next.
     let last = life.attempts.last().and_then(|it| it.outcome);
     let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));
-    let is_the_cause =
-        |it: &Obstacle| it.is_objection() || matches!(it, Obstacle::Side(_)) && !has_timed_out;
+    let is_the_cause = |it: &Obstacle| {
+        it.is_objection() || it.is_suspension() || matches!(it, Obstacle::Side(_)) && !has_timed_out
+    };
     if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_the_cause) {
         return Ok(false);
     }

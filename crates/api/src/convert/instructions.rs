@@ -142,6 +142,9 @@ impl From<Obstacle> for v1::Obstacle {
             Obstacle::Side(party) => (Kind::Side, Some(party), None),
             Obstacle::NextAttempt => (Kind::NextAttempt, None, None),
             Obstacle::Others => (Kind::Others, None, None),
+            Obstacle::InstrumentSuspended(it) => (Kind::Suspended, None, Some(it)),
+            Obstacle::PartySuspended(party) => (Kind::Suspended, Some(party), None),
+            Obstacle::NodeSuspended(party) => (Kind::NodeSuspended, Some(party), None),
         };
         Self { kind: kind.into(), party: or_empty(party), instrument: or_empty(instrument), text }
     }
@@ -159,6 +162,11 @@ impl TryFrom<v1::Obstacle> for Obstacle {
             Kind::Node => Self::Node(optional(&obstacle.party)?),
             Kind::Side => Self::Side(obstacle.party.parse()?),
             Kind::NextAttempt => Self::NextAttempt,
+            Kind::Suspended => match optional(&obstacle.party)? {
+                Some(party) => Self::PartySuspended(party),
+                None => Self::InstrumentSuspended(obstacle.instrument.parse()?),
+            },
+            Kind::NodeSuspended => Self::NodeSuspended(obstacle.party.parse()?),
             Kind::Others | Kind::Unspecified => Self::Others,
         })
     }

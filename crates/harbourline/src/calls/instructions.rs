@@ -168,6 +168,9 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::Side(party) => ("side", Some(party), None),
         Obstacle::NextAttempt => ("next_attempt", None, None),
         Obstacle::Others => ("others", None, None),
+        Obstacle::InstrumentSuspended(instrument) => ("suspended", None, Some(instrument)),
+        Obstacle::PartySuspended(party) => ("suspended", Some(party), None),
+        Obstacle::NodeSuspended(party) => ("node_suspended", Some(party), None),
     };
     json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })
 }

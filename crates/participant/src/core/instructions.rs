@@ -386,7 +386,10 @@ impl Step<'_> {
         if dossier.needs_expired_party(self.context) {
             return self.run_out(&dossier.case, dossier.life, now);
         }
-        let found = dossier.assess(&self.db, self.context, has_turn, now)?;
+        let mut found = dossier.assess(&self.db, self.context, has_turn, now)?;
+        if self.context.protocol().allows(Feature::SuspensionObstacles) {
+            found.name_suspensions();
+        }
         self.save(&dossier.case, dossier.life, found, now)
     }
 
@@ -418,7 +421,7 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &Case,
         mut life: Life,
-        Assessment { state, waiting_for, lack, next, needed_members }: Assessment,
+        Assessment { state, waiting_for, lack, next, needed_members, .. }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {

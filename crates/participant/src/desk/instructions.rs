@@ -146,6 +146,7 @@ impl Desk<'_> {
     ) -> Answer<(InstructionState, Vec<Obstacle>)> {
         let directory = &self.context.directory;
         let mut found = dossier.assess(self.db, self.context, false, self.offset)?;
+        found.name_suspensions();
         let mut needed = dossier.named();
         needed.extend(dossier.legs().flat_map(|leg| directory.stakeholders(leg)));
         let silent = needed.into_iter().filter(|party| directory.host(party).is_ok_and(is_silent));

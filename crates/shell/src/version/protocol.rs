@@ -13,6 +13,8 @@ pub struct Protocol(Version);
 /// A rule or a stored form that the builds of some earlier format lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// The stored changes of an instruction name the suspensions that hold it up.
+    SuspensionObstacles,
     /// An instruction expires as soon as that of a party which it needs has.
     SharedExpiry,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
@@ -33,6 +35,7 @@ impl Feature {
             Self::RoleDeadlines => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::SharedExpiry => Version(5),
+            Self::SuspensionObstacles => Version(5),
         }
     }
 }
