@@ -178,7 +178,7 @@ pub struct Participant {
     given_up: Vec<GivenUp>,
     /// While there is one, too, batches are only searched.
     fate_search: Option<FateSearch>,
-    /// What those searches have found since the store was opened.
+    /// What those searches have found since the store was opened, and the provisional fates that it had then.
     key_fates: Vec<KeyFate>,
     /// One of those on file may have been decided in abandoned history.
     doubts_key_fates: bool,
@@ -224,6 +224,8 @@ impl Participant {
         let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let (expiries, diary) = (expiries::load(&*db, position.offset)?, Diary::load(&*db)?);
+        let mut key_fates = key_claims::filed_fates(&*db)?;
+        key_fates.retain(|it| position.offset < it.decided_at);
         drop(db);
         Ok(Self {
             state,
@@ -251,7 +253,7 @@ impl Participant {
             recovered: BTreeMap::new(),
             given_up: Vec::new(),
             fate_search: None,
-            key_fates: Vec::new(),
+            key_fates,
             doubts_key_fates: false,
             retransmitter: Retransmitter::default(),
             repetitions: Repetitions::default(),
@@ -436,12 +438,17 @@ impl Participant {
             self.doubts_key_fates = self.fate_search.is_some();
         }
         if self.fate_search.is_none() {
+            let (known, reach) = (&mut self.key_fates, (self.position.offset, self.head));
+            self.fate_search = FateSearch::confirm(known, batch, reach, keyring, governance)?;
+        }
+        if self.fate_search.is_none() {
             self.fate_search = FateSearch::needed_for(batch, keyring, governance, &self.key_fates)?;
         }
         let Some(search) = &mut self.fate_search else { return Ok(None) };
         let mut effects = Effects::default();
         match search.read_ahead(batch, keyring.me(), governance)? {
             Some(fate) => {
+                self.key_fates.retain(|it| it.keys != fate.keys);
                 self.key_fates.push(fate);
                 (self.fate_search, self.head, effects.rewinds) = (None, None, true);
             }

@@ -405,7 +405,6 @@ fn a_claim_in_doubt_that_stands_holds_no_node_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 917")]
 fn a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch() {
     let (mut stage, mint) = (Stage::default(), member("mint"));
     stage.delay("mint");
@@ -426,7 +425,30 @@ fn a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_
     };
     read_nothing(&mut core, passed);
     core.on_abandoned(vec![in_doubt_between(after, resumed)]);
-    assert!(read_nothing(&mut core, resumed).notices.len() == 1, "known issue 917");
+    assert_eq!(read_nothing(&mut core, resumed).notices.len(), 1);
+}
+
+/// No order has put any offset in doubt, and the surrender comes before the offset of the lost claim.
+#[test]
+fn a_node_that_read_by_a_lost_claim_stops_where_the_other_branch_gives_its_keys_up() {
+    let (mut stage, mint) = (Stage::default(), member("mint"));
+    stage.delay("mint");
+    stage.rotate_keys("mint");
+    let (lost, after) = (*stage.registry.roster.keys(mint).expect("a member"), stage.now());
+    let mut kept = Stage::default();
+    kept.delay("mint");
+    kept.rotate_keys("mint");
+    kept.rotate_giving_up("mint", vec![lost]);
+    stage.pause("mint");
+    stage.pass_to(after.plus(Duration::from_secs(1)));
+    stage.let_through("mint");
+    stage.stop_reading_at("mint", after);
+
+    kept.restart("mint", stage.disk("mint"));
+    let Some(participant::Fault::ReadByAbandonedFate(range)) = kept.halted("mint") else {
+        panic!("it reads on with keys that its twin ignores");
+    };
+    assert!(range.contains(after));
 }
 
 /// The node has applied its rotation, and the claim that it had read ahead to is given up with this `range`.

@@ -5,8 +5,9 @@
 //! that gives them up, every replica needs them. If not, they are *void*, also at a replica that has them.
 //!
 //! **Invariant:** all of a member's replicas open the same envelopes. It holds because none applies a
-//! rotation of its own keys until it has read ahead to whichever of the two comes first. If that is later given up
-//! with its history, the replica searches again, and gives up what it has read unless it finds the same.
+//! rotation of its own keys until it has read ahead to whichever of the two comes first. That decision is
+//! *provisional* until the replica has applied it, since the log may fork before it. If the log no longer has it,
+//! the replica searches again, and gives up what it has read unless it finds the same.
 
 use std::time::Duration;
 
@@ -64,8 +65,8 @@ fn shared_new_keys(earlier: &Roster, later: &Roster, me: MemberId) -> Option<Pub
 pub struct FateSearch {
     keys: PublicKeys,
     announced_at: Offset,
-    /// What the node has read by so far, and the history that had decided that.
-    undone: Option<(KeyFate, Abandoned)>,
+    /// What the node has read by so far, and the history that had decided that, if it is known to be abandoned.
+    undone: Option<(KeyFate, Option<Abandoned>)>,
     roster: Roster,
     read_through: Offset,
     claim_at: Offset,
@@ -89,7 +90,7 @@ impl FateSearch {
             let earlier = roster.as_ref().unwrap_or(keyring.roster());
             let Some(amended) = earlier.amended(delivery, governance)? else { continue };
             if let Some(keys) = shared_new_keys(earlier, &amended.roster, keyring.me())
-                && known.iter().all(|it| it.keys != keys)
+                && known.iter().all(|it| (it.keys, it.announced_at) != (keys, delivery.timestamp))
             {
                 // Without them or their heir, it ends where it applies the rotation.
                 let can_go_on = keyring.keychain().find_or_stand_in(&keys).is_some();
@@ -113,9 +114,41 @@ impl FateSearch {
         let mut undone =
             open.filter_map(|it| Some((it, it.abandoned_with(&context.abandoned, read)?)));
         Ok(undone.next().map(|(fate, range)| Self {
-            undone: Some((fate, range)),
+            undone: Some((fate, Some(range))),
             ..Self::new(fate.keys, fate.announced_at, context.keyring.roster().clone())
         }))
+    }
+
+    /// Holds the provisional ones among the `known` fates against the batch that follows `read`, and against
+    /// the `head` of the log. It forgets the first whose decision is not there, and returns the search that
+    /// must replace it, unless [`Self::needed_for`] will begin one at its rotation.
+    pub fn confirm(
+        known: &mut Vec<KeyFate>,
+        batch: &Batch,
+        (read, head): (Offset, Option<Offset>),
+        keyring: &Keyring,
+        governance: &PublicKeys,
+    ) -> Result<Option<Self>, Fault> {
+        for fate in Vec::from_iter(known.iter().copied().filter(|it| read < it.decided_at)) {
+            let is_filed = fate.announced_at <= read;
+            let mut search = Self {
+                undone: is_filed.then_some((fate, None)),
+                read_through: read,
+                ..Self::new(fate.keys, fate.announced_at, keyring.roster().clone())
+            };
+            let found = search.read_ahead(batch, keyring.me(), governance)?;
+            let may_come = batch.through.offset < fate.decided_at
+                && head.is_none_or(|head| fate.decided_at <= head);
+            if found.is_none() && may_come {
+                continue;
+            }
+            known.retain(|it| it.keys != fate.keys);
+            known.extend(found);
+            if found.is_none() && is_filed {
+                return Ok(Some(search));
+            }
+        }
+        Ok(None)
     }
 
     pub fn read_ahead(
@@ -143,7 +176,8 @@ impl FateSearch {
         match self.undone {
             Some((earlier, range)) if earlier.heir.is_some() != heir.is_some() => {
                 let after = Offset(self.announced_at.0 - 1);
-                let before = range.before.max(Offset(range.doubted_through.0 + 1));
+                let before =
+                    range.map_or(decided_at, |it| it.before.max(Offset(it.doubted_through.0 + 1)));
                 Err(Fault::ReadByAbandonedFate(Abandoned::between(after, before)))
             }
             _ => Ok(KeyFate { keys: self.keys, heir, announced_at: self.announced_at, decided_at }),
@@ -153,6 +187,7 @@ impl FateSearch {
     /// It is signed with the new keys, or a thief with the old ones could make a lost seed final.
     fn is_claim(&self, delivery: &Delivery, me: MemberId) -> bool {
         delivery.sender == me
+            && delivery.timestamp > self.announced_at
             && matches!(decode(&delivery.common), Ok(Message::KeyClaim))
             && Signature::from_bytes(&delivery.part)
                 .is_some_and(|it| self.keys.verifier().verify(PURPOSE, &encode(&me), &it).is_ok())
@@ -186,13 +221,15 @@ impl Step<'_> {
 
     /// For the fates that have been decided again since the node filed them.
     pub(super) fn refile_key_fates(&mut self) -> Result<(), Fault> {
-        if self.key_fates.is_empty() || self.context.abandoned.is_empty() {
+        if self.key_fates.is_empty() {
             return Ok(());
         }
         let read = POSITION.get(&self.db, &())?.map_or(Offset::ZERO, |(_, it)| it.offset);
         for filed in filed_fates(&self.db)? {
-            let is_undone = filed.abandoned_with(&self.context.abandoned, read).is_some();
-            if let Some(fate) = self.key_fates.iter().find(|it| is_undone && it.keys == filed.keys)
+            let is_open = read < filed.decided_at
+                || filed.abandoned_with(&self.context.abandoned, read).is_some();
+            if let Some(fate) = self.key_fates.iter().find(|it| is_open && it.keys == filed.keys)
+                && *fate != filed
             {
                 self.set_key_fate(*fate)?;
             }
