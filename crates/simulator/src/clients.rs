@@ -7,6 +7,7 @@ mod mandates;
 mod market;
 mod orders;
 mod reads;
+mod second_thoughts;
 mod timelines;
 
 use std::collections::BTreeMap;

@@ -16,6 +16,7 @@ use workload::trace::{ParticipantId, PartyId, Trade, TradeIndex};
 
 use super::intentions::Intention;
 use super::orders::to_ledger;
+use super::second_thoughts::{try_another_time, try_other_terms, waits_in_vain};
 use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
 use crate::environment::{Breach, Checked, Environment, narrate, require};
@@ -363,11 +364,22 @@ impl Clients {
             let asked = match &mut call {
                 Ok(Some(ChoreCall::HandIn(call))) => {
                     let answer = call.poll(env, node)?;
-                    if let (Task::Instruct(..), Ok(Some(it))) = (&chore.task, &answer)
+                    if let Ok(Some(it)) = &answer
                         && it.is_complete
                         && it.status.state == TradeState::Pending
                     {
-                        plan.instructed.entry(chore.party).or_insert(env.now());
+                        match chore.task.clone() {
+                            Task::Instruct(side, term) => {
+                                plan.instructed.entry(chore.party).or_insert(env.now());
+                                try_another_time(env, node, term, |it, to| it.instruct(side, to))?
+                            }
+                            Task::Coordinate(sides, term @ Term::SettleBy(_)) => {
+                                try_another_time(env, node, term, |it, to| {
+                                    it.coordinate(sides, to)
+                                })?
+                            }
+                            _ => {}
+                        }
                     }
                     // The caller may then take a new id, so this one must never settle.
                     plan.is_over |= plan.mixed_until.is_none()
@@ -386,7 +398,10 @@ impl Clients {
                         "{} cannot be cancelled, as a replica does not know of it",
                         plan.key.id
                     );
-                    plan.is_cancelled |= matches!(answer, Ok(Some(_)));
+                    if let Ok(Some(status)) = &answer {
+                        plan.is_cancelled = true;
+                        try_other_terms(env, node, status)?;
+                    }
                     answer.map(|answer| answer.map(|_| true))
                 }
                 Ok(None) => Ok(Some(true)),
@@ -451,7 +466,8 @@ impl Clients {
     fn is_at_rest(&self, env: &Environment, nodes: &Nodes, plan: &Plan) -> Checked<bool> {
         let shown = statuses(env, nodes, plan)?;
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
-        if any(InstructionState::InFlight) {
+        let is_stranded = |open| shown.iter().any(|(_, ended)| waits_in_vain(open, ended));
+        if any(InstructionState::InFlight) || shown.iter().any(|(_, it)| is_stranded(it)) {
             return Ok(false);
         } else if let Some(until) = plan.mixed_until {
             let offsets = nodes.participants.iter().map(|it| answer(it, |desk| Ok(desk.offset())));

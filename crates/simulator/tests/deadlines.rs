@@ -1,0 +1,259 @@
+//! What the nodes do as an instruction's time runs out, and what they tell its party meanwhile.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
+use ledger::InstructionState::{self, Expired, Settled};
+use ledger::{Code, Coordination, Instruction, Obstacle, Offset, Problem, Term, TradeState};
+use participant::{Desk, DeskError, Errand, HandIn, PendingCommand, Poll};
+use seal::{Change, Subject};
+
+const PERIOD: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const PAYMENT: &str = "a pays b 10 EUR";
+
+fn pass(stage: &mut Stage, span: Duration) {
+    let end = stage.now().plus(span);
+    while stage.now() < end {
+        stage.pass_to(stage.now().plus(PERIOD));
+    }
+}
+
+/// The part of `name` in the trade `c/t`, in which `a` pays `b` and `c` coordinates.
+fn errand(desk: &Desk, name: &str, term: Term) -> Result<Errand, DeskError> {
+    let (key, legs) = (key("c/t"), legs(PAYMENT));
+    match name {
+        "c" => desk.coordinate(Coordination { key, sides: ["a", "b"].map(party).into() }, term),
+        _ => desk.instruct(Instruction { party: party(name), key, legs, sides: None }, term),
+    }
+}
+
+fn give(stage: &mut Stage, name: &str, term: Term) -> Result<TradeState, Problem> {
+    let errand = stage.ask(&party(name), |desk| errand(desk, name, term))?;
+    let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
+    let polled = stage.poll_at(member(name), &mut call, Duration::ZERO)?;
+    stage.pass_to(stage.now());
+    Ok(if let Poll::Ready(answer) = polled { answer.status.state } else { TradeState::Pending })
+}
+
+fn give_within(stage: &mut Stage, name: &str, span: Duration) {
+    give(stage, name, Term::SettleBy(stage.now().plus(span))).unwrap();
+}
+
+fn states(stage: &Stage) -> [InstructionState; 3] {
+    ["a", "b", "c"].map(|name| stage.instruction(name, "c/t").unwrap().state)
+}
+
+/// The release is lost, and its turn lapses. The allegement of `b` then has the core look at it again.
+#[test]
+fn news_of_an_instruction_whose_turn_has_lapsed_gives_it_another() {
+    let mut stage = Stage::default();
+    ["a", "c"].into_iter().for_each(|name| give_within(&mut stage, name, HOUR));
+    pass(&mut stage, SECOND);
+    stage.have_no_room_for(&["c"]);
+    stage.fund("a", "10 EUR");
+    pass(&mut stage, SECOND);
+    stage.have_no_room_for(&[]);
+    give_within(&mut stage, "b", HOUR);
+    pass(&mut stage, 15 * SECOND);
+    assert_eq!(states(&stage), [Settled; 3]);
+}
+
+#[test]
+fn a_lost_release_is_sent_again_while_there_is_time() {
+    let mut stage = Stage::default();
+    ["a", "b", "c"].into_iter().for_each(|name| give_within(&mut stage, name, 8 * SECOND));
+    pass(&mut stage, SECOND);
+    stage.have_no_room_for(&["c"]);
+    stage.fund("a", "10 EUR");
+    stage.have_no_room_for(&[]);
+    pass(&mut stage, 8 * SECOND);
+    assert_eq!(states(&stage), [Settled; 3]);
+}
+
+/// Each attempt times out until the issuer is back, which is 4 s before the time of `b`.
+#[test]
+fn the_pause_after_an_abort_ends_before_the_earliest_settle_by_time() {
+    for seconds in [100, 110] {
+        let mut stage = Stage::default();
+        stage.govern(&Change::DecisionTimeout(SECOND)).unwrap();
+        stage.fund("a", "10 EUR");
+        stage.pause("mint");
+        ["a", "c"].into_iter().for_each(|name| give_within(&mut stage, name, HOUR));
+        give_within(&mut stage, "b", seconds * SECOND);
+        pass(&mut stage, (seconds - 4) * SECOND);
+        stage.wake("mint");
+        pass(&mut stage, 5 * SECOND);
+        assert_eq!(states(&stage), [Settled; 3], "within {seconds} s");
+    }
+}
+
+#[test]
+fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
+    let kinds: [(_, fn(Offset) -> Term); 3] =
+        [("a", Term::SettleBy), ("a", Term::Once), ("c", Term::SettleBy)];
+    for (name, term) in kinds {
+        let mut stage = Stage::default();
+        let end = stage.now().plus(HOUR);
+        give(&mut stage, name, term(end)).unwrap();
+        for other in [stage.now(), end.minus(SECOND), end.plus(SECOND)] {
+            let problem = give(&mut stage, name, term(other)).unwrap_err();
+            assert_eq!(problem.code, Code::IdConflict);
+            assert!(problem.message.contains(&end.to_string()), "{problem}");
+        }
+        assert_eq!(give(&mut stage, name, term(end)), Ok(TradeState::Pending));
+    }
+}
+
+#[test]
+fn a_side_that_also_coordinates_can_repeat_each_of_its_two_times() {
+    let mut stage = Stage::default();
+    let [early, late, other] = [1, 2, 3].map(|it| Term::SettleBy(stage.now().plus(it * HOUR)));
+    let legs = legs("c pays b 1 EUR");
+    let side = Instruction { party: party("c"), key: key("c/t"), legs, sides: None };
+    for _ in 0..2 {
+        assert_eq!(give(&mut stage, "c", late), Ok(TradeState::Pending));
+        assert_eq!(stage.instruct_until(side.clone(), early), Ok(TradeState::Pending));
+    }
+    assert_eq!(give(&mut stage, "c", early), Ok(TradeState::Pending), "its status shows this one");
+    assert_eq!(give(&mut stage, "c", other).unwrap_err().code, Code::IdConflict);
+    assert_eq!(stage.instruct_until(side, late).unwrap_err().code, Code::IdConflict);
+}
+
+/// The shorter span ends before its party has alleged anything.
+#[test]
+fn all_parties_see_a_trade_expire_with_the_first_of_them_even_if_they_come_later() {
+    for first in ["a", "b", "c"] {
+        for (span, delay) in [(5 * SECOND, 0), (PERIOD, 0), (5 * SECOND, 6), (PERIOD, 6)] {
+            let mut stage = Stage::default();
+            give_within(&mut stage, first, span);
+            pass(&mut stage, delay * SECOND);
+            let others = ["a", "b", "c"].into_iter().filter(|it| *it != first);
+            others.clone().for_each(|name| give_within(&mut stage, name, HOUR));
+            pass(&mut stage, 6 * SECOND);
+            assert_eq!(states(&stage), [Expired; 3], "{first} gave {span:?}, {delay} s ahead");
+
+            let sent = stage.log.len();
+            for name in others {
+                let told = stage.changes(name);
+                assert_eq!(told.last().unwrap().state, Expired);
+                stage.restart(name, Default::default());
+                assert_eq!(stage.changes(name), told);
+            }
+            pass(&mut stage, 11 * SECOND);
+            assert_eq!(stage.log.len(), sent, "the nodes have nothing more to tell");
+        }
+    }
+}
+
+#[test]
+fn a_late_coordinator_hears_that_the_only_side_which_instructed_has_expired() {
+    let mut stage = Stage::default();
+    give_within(&mut stage, "a", SECOND);
+    pass(&mut stage, 2 * SECOND);
+    give_within(&mut stage, "c", HOUR);
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(stage.instruction("c", "c/t").unwrap().state, Expired);
+}
+
+#[test]
+fn an_allegement_goes_when_its_instruction_expires_early() {
+    let mut stage = Stage::default();
+    give_within(&mut stage, "a", HOUR);
+    give_within(&mut stage, "c", SECOND);
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(stage.instruction("b", "c/t").unwrap_err().code, Code::UnknownInstruction);
+}
+
+#[test]
+fn parties_that_gave_one_time_expire_without_a_message_and_tell_no_stranger() {
+    let mut stage = Stage::default();
+    ["a", "b", "c"].into_iter().for_each(|name| give_within(&mut stage, name, 5 * SECOND));
+    pass(&mut stage, SECOND);
+    let sent = stage.log.len();
+    pass(&mut stage, 6 * SECOND);
+    assert_eq!((states(&stage), stage.log.len()), ([Expired; 3], sent));
+    stage.instruct_within(Some(HOUR), "mallory", trade("c/t", "a pays mallory 1 EUR")).unwrap();
+    pass(&mut stage, 2 * SECOND);
+    assert!(stage.log[sent..].iter().all(|it| it.sender == member("mallory")));
+}
+
+#[test]
+fn no_call_under_an_id_that_is_cancelled_or_expired_is_told_that_it_may_settle() {
+    for (span, is_cancelled) in [(None, true), (Some(HOUR), true), (Some(HOUR), false)] {
+        let mut stage = Stage::default();
+        stage.instruct_within(span, "a", trade("a/t", PAYMENT)).unwrap();
+        match is_cancelled {
+            true => assert!(stage.cancel("a", "a/t").unwrap()),
+            false => stage.pass_to(stage.now().plus(HOUR)),
+        }
+        let other = || trade("a/t", "a pays b 11 EUR");
+        let answers = [
+            stage.instruct("a", other()),
+            stage.instruct_within(Some(HOUR), "a", other()),
+            stage.coordinate_within(span.xor(Some(HOUR)), "a/t", &["a", "b"]),
+            stage.submit(&other()),
+        ];
+        for problem in answers.map(Result::unwrap_err) {
+            assert_eq!(problem.code, if is_cancelled { Code::Cancelled } else { Code::IdConflict });
+            assert!(!problem.message.contains("may"), "{problem}");
+        }
+    }
+}
+
+/// The second call stands for one that was held up on its way to a twin.
+#[test]
+fn a_call_without_an_expiry_that_was_refused_never_commits() {
+    for refused in ["a", "c"] {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        let first =
+            stage.ask(&party(refused), |it| errand(it, refused, it.default_expiry().into()));
+        let first = HandIn::new(first.unwrap(), true).with_default_expiry();
+        let mut first = PendingCommand::new(first, Duration::ZERO);
+        let answer = (0..40).find_map(|age| {
+            stage.have_no_room_for(if age < 30 { &["c"] } else { &[] });
+            let polled = stage.poll_at(member(refused), &mut first, age * SECOND).unwrap();
+            pass(&mut stage, SECOND);
+            if let Poll::Ready(answer) = polled { Some(answer.status.state) } else { None }
+        });
+        assert_eq!(answer, Some(TradeState::Refused));
+
+        pass(&mut stage, 11 * SECOND);
+        stage.restart(refused, Default::default());
+        let term = Term::Once(stage.now().plus(30 * SECOND));
+        for name in ["a", "b", "c"] {
+            let expected = if name == refused { TradeState::Refused } else { TradeState::Pending };
+            assert_eq!(give(&mut stage, name, term), Ok(expected), "{name}");
+        }
+        assert_eq!(stage.balance("b", "EUR", "mint"), 0);
+    }
+}
+
+#[test]
+fn a_suspension_is_named_as_the_obstacle_for_as_long_as_it_lasts() {
+    let subjects = [
+        (Subject::Instrument("EUR".parse().unwrap()), "EUR, which is suspended"),
+        (Subject::Party(party("a")), "a, which is suspended"),
+        (Subject::Member("mint".into()), "the node of mint, which is suspended"),
+    ];
+    for (subject, text) in subjects {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        ["a", "b"].into_iter().for_each(|name| give_within(&mut stage, name, HOUR));
+        pass(&mut stage, SECOND);
+        for (is_suspended, text) in [(true, text), (false, "the coordinator or another side")] {
+            stage.govern(&Change::Suspend { subject: subject.clone(), is_suspended }).unwrap();
+            pass(&mut stage, SECOND);
+            let shown = stage.instruction("b", "c/t").unwrap().waiting_for;
+            assert_eq!(Vec::from_iter(shown.iter().map(Obstacle::to_string)), [text]);
+            assert_eq!(stage.changes("b").pop().unwrap().waiting_for, shown);
+        }
+        give_within(&mut stage, "c", HOUR);
+        assert_eq!(states(&stage), [Settled; 3]);
+    }
+}
