@@ -397,7 +397,7 @@ impl Step<'_> {
     fn enter(
         &mut self,
         case: &Case,
-        life: Life,
+        mut life: Life,
         state: InstructionState,
         now: Offset,
     ) -> Result<(), StoreError> {
@@ -410,13 +410,18 @@ impl Step<'_> {
                 }
             }
         }
-        if state == InstructionState::Settled {
-            INSTRUCTIONS.delete(&mut self.db, case);
+        match state {
+            InstructionState::Settled => INSTRUCTIONS.delete(&mut self.db, case),
+            InstructionState::Expired
+            | InstructionState::OVERLOADED
+            | InstructionState::Cancelled
+            | USURPED => life = self.expect_latecomers(case, life)?,
+            _ => {}
         }
         self.save(case, life, Assessment::of(state), now)
     }
 
-    /// Every write of an open life is made here, so that no change of state can go untold.
+    /// Every write of a life is made here, so that no change of state can go untold.
     fn save(
         &mut self,
         case @ (party, key): &Case,

@@ -7,6 +7,7 @@
 //! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
 //! have withheld its consent. Only such parties are told, and each is answered once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::{InstructionState, Offset, Party, TradeKey};
@@ -15,7 +16,7 @@ use store::StoreError;
 
 use super::Step;
 use crate::dossier::Dossier;
-use crate::schema::{Case, DEADLINES, LIVES, Life, Role, UNTOLD_EXPIRIES};
+use crate::schema::{Case, DEADLINES, LIVES, Life, Role, UNANSWERED, UNTOLD_EXPIRIES};
 
 /// A party that will see the end within this long anyway is not told.
 const SOON: Duration = Duration::from_secs(1);
@@ -82,10 +83,8 @@ impl Step<'_> {
         until: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if let Some(life) = self.life_out_of_time(case, now)? {
-            for other in Dossier::own_part(&self.db, case, life)?.addressees() {
-                self.owe_expiry(case, other, until, now);
-            }
+        for other in self.owed_an_answer(case, now)? {
+            self.owe_expiry(case, &other, until, now);
         }
         Ok(())
     }
@@ -98,30 +97,46 @@ impl Step<'_> {
         until: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let life = self.life_out_of_time(case, now)?.filter(|it| !it.lapsed.contains(other));
-        let Some(life) = life else { return Ok(()) };
-        let mut dossier = Dossier::own_part(&self.db, case, life)?;
-        if dossier.named().contains(other) {
-            dossier.life.lapsed.insert(other.clone());
-            LIVES.put(&mut self.db, case, &dossier.life);
+        let mut unanswered = self.owed_an_answer(case, now)?;
+        if unanswered.remove(other) {
+            UNANSWERED.put(&mut self.db, case, &unanswered);
             self.owe_expiry(case, other, until, now);
         }
         Ok(())
     }
 
-    /// The others keep a cancellation only until its time, so from then on it counts as an expiry.
-    fn life_out_of_time(&self, case: &Case, now: Offset) -> Result<Option<Life>, StoreError> {
-        let is_over = |life: &Life| match life.fate(now) {
-            Some(InstructionState::Expired | InstructionState::OVERLOADED) => true,
-            Some(InstructionState::Cancelled | InstructionState::Failed(_)) => {
-                life.term.end() <= now
-            }
-            _ => false,
-        };
-        if !self.shares_expiry() || !self.context.hosts(&case.0) {
-            return Ok(None);
+    /// The case is ending without a trade of its own. This keeps whom it names, since its legs will be
+    /// pruned, and each replica does that in its own time.
+    pub(super) fn expect_latecomers(
+        &mut self,
+        case: &Case,
+        life: Life,
+    ) -> Result<Life, StoreError> {
+        if !self.shares_expiry() || UNANSWERED.get(&self.db, case)?.is_some() {
+            return Ok(life);
         }
-        Ok(LIVES.get(&self.db, case)?.filter(is_over))
+        let dossier = Dossier::own_part(&self.db, case, life)?;
+        let may_come = |it: &&Party| **it != case.0 && !dossier.life.lapsed.contains(it);
+        let named = dossier.named().into_iter().filter(may_come).cloned().collect();
+        UNANSWERED.insert(&mut self.db, case, &named);
+        Ok(dossier.life)
+    }
+
+    /// It is empty unless the case is out of time. The others keep a cancellation only until its time, so
+    /// from then on that counts as an expiry.
+    fn owed_an_answer(&mut self, case: &Case, now: Offset) -> Result<BTreeSet<Party>, StoreError> {
+        let Some(life) = LIVES.get(&self.db, case)? else { return Ok(BTreeSet::new()) };
+        match life.fate(now) {
+            // Its timer is behind many others.
+            Some(InstructionState::Expired) if !life.state.is_final() => {
+                _ = self.expect_latecomers(case, life)?
+            }
+            Some(InstructionState::Expired | InstructionState::OVERLOADED) => {}
+            Some(InstructionState::Cancelled | InstructionState::Failed(_))
+                if life.term.end() <= now => {}
+            _ => return Ok(BTreeSet::new()),
+        }
+        Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default())
     }
 
     fn owe_expiry(&mut self, case: &Case, to: &Party, until: Offset, now: Offset) {

@@ -85,8 +85,7 @@ pub struct Life {
     /// When the side was filed, or else the coordination, and when its counterparties were last told of it.
     pub filed_at: Offset,
     pub alleged_at: Option<Offset>,
-    /// Those that it names and whose own instructions have expired, or that have had their answer since
-    /// its own did. They are told nothing again.
+    /// Those that it names and whose own instructions have expired. They are told nothing again.
     pub lapsed: BTreeSet<Party>,
     /// If the next attempt has been released: the edition of the roster with which that was done.
     pub released: Option<u64>,
