@@ -49,7 +49,13 @@ def true_changes(books):
             yield last["offset"] == settled["offset"] or len(life) == 1, (party, last, "but", settled)
         elif last["state"] == "EXPIRED":
             aborts = {attempt["offset"] for told in books.attempts.get(key, {}).values() for attempt in told.values()}
-            yield last["offset"] in _times(books, key) | aborts, (party, last, "but the times were", _times(books, key))
+            times = _times(books, key)
+            # Its node may be told, before the party's own time, that another party has run out of time.
+            ends = [books.lives[key, other][-1] for other in PARTIES if (key, other) in books.lives]
+            follows = any(end["state"] in FINAL_STATES and end["offset"] < last["offset"] for end in ends)
+            own = [time for call in books.calls[key, party] for time in call["when"].values()]
+            was_told = follows and min(times) < last["offset"] < max(own, default=0)
+            yield last["offset"] in times | aborts or was_told, (party, last, "but the times were", times)
         elif books.held_back(key, party):
             yield last["offset"] >= min(_times(books, key)), (party, last, "but the times were", _times(books, key))
         elif last["state"] not in FINAL_STATES:
@@ -74,6 +80,8 @@ def short_in_private(books):
         for kind, who, instrument, text in seen["waiting_for"]:
             if kind == "FUNDS":
                 held = who in ("", party) and instrument in sends
+            elif kind == "SUSPENDED":
+                held = instrument in ("", *(leg.instrument for leg in legs if party in (leg.sender, leg.receiver)))
             elif kind == "SIDE":
                 held = not instrument and party not in sides_of(legs)
             else:

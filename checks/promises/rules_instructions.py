@@ -173,7 +173,10 @@ def alleged_in_private(books):
         held &= party in books.involved(seen["key"], legs)
         sends = {leg.instrument for leg in legs if leg.sender == party}
         for kind, who, instrument, _ in seen["waiting_for"]:
-            held &= (who in ("", party) and instrument in sends) if kind == "FUNDS" else not instrument
+            if kind == "SUSPENDED":
+                held &= instrument in ("", *(leg.instrument for leg in seen["legs"]))
+            else:
+                held &= (who in ("", party) and instrument in sends) if kind == "FUNDS" else not instrument
         yield held, (seen, "of", legs)
 
 

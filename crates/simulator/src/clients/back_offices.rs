@@ -368,13 +368,16 @@ impl Clients {
                         && it.is_complete
                         && it.status.state == TradeState::Pending
                     {
+                        let case = (&party, &plan.key);
                         match chore.task.clone() {
                             Task::Instruct(side, term) => {
                                 plan.instructed.entry(chore.party).or_insert(env.now());
-                                try_another_time(env, node, term, |it, to| it.instruct(side, to))?
+                                try_another_time(env, node, case, term, |it, to| {
+                                    it.instruct(side, to)
+                                })?
                             }
                             Task::Coordinate(sides, term @ Term::SettleBy(_)) => {
-                                try_another_time(env, node, term, |it, to| {
+                                try_another_time(env, node, case, term, |it, to| {
                                     it.coordinate(sides, to)
                                 })?
                             }

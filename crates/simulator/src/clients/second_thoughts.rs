@@ -1,6 +1,8 @@
 //! A back office that changes its mind, or outlasts its counterparty, and what its node must tell it.
 
-use ledger::{Code, Instruction, InstructionState, InstructionStatus, Problem, Term};
+use ledger::{
+    Code, Instruction, InstructionState, InstructionStatus, Party, Problem, Term, TradeKey,
+};
 use participant::{Desk, DeskError, Errand};
 
 use crate::dice::{micros, millis};
@@ -12,9 +14,15 @@ use crate::tally::Group;
 pub fn try_another_time(
     env: &mut Environment,
     node: &ParticipantNode,
+    (party, key): (&Party, &TradeKey),
     term: Term,
     make: impl FnOnce(&Desk, Term) -> Result<Errand, DeskError>,
 ) -> Checked {
+    // A trade that came first is pending too, and then nothing has been filed.
+    if !node.ask(|desk| desk.instruction(party, key, &|_| false))?.is_ok_and(|it| it.term.is_some())
+    {
+        return Ok(());
+    }
     // An earlier time could be the one that the party gave in its other role, which is no change.
     let later = term.end().plus(env.dice.span(micros(1), millis(5_000)));
     let end = env.dice.pick(&[later, ledger::Offset(1)]);

@@ -224,6 +224,9 @@ fn other_sides_under_the_same_id_are_other_terms() {
     for within in KINDS {
         let mut dvp = Dvp::new("c", BONDS[0], within);
         dvp.instruct_alike();
+        let (a, key) = (party("a"), dvp.instruction("a", None).key);
+        let filed = dvp.scene.stage.ask(&a, |desk| desk.instruction(&a, &key, &|_| false));
+        let term = filed.unwrap().term.unwrap();
         for is_settled in [false, true] {
             if is_settled {
                 dvp.coordinate(&dvp.sides()).unwrap();
@@ -231,7 +234,7 @@ fn other_sides_under_the_same_id_are_other_terms() {
             for (named, is_retry) in
                 [(dvp.named("secret"), true), (dvp.named(""), false), (None, false)]
             {
-                let answer = dvp.scene.stage.hand_in(dvp.instruction("a", named), within);
+                let answer = dvp.scene.stage.instruct_until(dvp.instruction("a", named), term);
                 assert_eq!(answer.err().map(|it| it.code), (!is_retry).then_some(Code::IdConflict));
             }
         }
