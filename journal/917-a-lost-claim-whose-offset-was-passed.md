@@ -1,15 +1,15 @@
-# Bug 917: a lost claim of keys is not made again once its offset has been passed
+# Bug 917: a lost claim of keys was not made again once its offset had been passed
 
-**This bug is open.** It is what is left of [916](916-a-claim-of-keys-in-doubt.md).
+It is what was left of [916](916-a-claim-of-keys-in-doubt.md).
 
-**How it shows.** A replica's store stands between a rotation and the claim that it has read ahead to. The log forks just there, with a slow clock, and the replica follows the other branch past the claim's offset before any order has put that in doubt.
-It never claims again. By reading, it differs from its twin if governance then gives those keys up.
+**How it showed.** A replica's store stood between a rotation and the claim that it had read ahead to. The log forked just there, with a slow clock, and the replica followed the other branch past the claim's offset before any order had put that in doubt.
+It never claimed again, and would have differed from its twin if governance had then given those keys up. In a sibling, the kept branch gave the keys up before the lost claim's offset.
 
-**What causes it.** The row has the offset at which the fate of the keys was decided, but not on which branch.
+**What caused it.** The row has the offset at which the fate of the keys was decided, but not on which branch.
 
-**What was considered.** A search only reads ahead, so it would miss a claim or a surrender of the keys that the node has passed, and could decide wrongly for one that stands. The row would need the epoch too, which changes its format. That has not been tried.
+**The wrong guess** was that the row needs the epoch, since a search only reads ahead and misses what the node has passed. The node need only look before it passes.
 
-**Which test shows it.** `a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch`, in `simulator/tests/governance.rs`, is expected to fail.
+**How it was fixed.** A fate is provisional while its offset is ahead of the store. Each batch is searched before it is applied (`FateSearch::confirm`). If it has a decision, that replaces the old one, and the node gives up its store if the two differ.
+If the batch passes the offset without one, or the log's head is short of that offset, the node searches and claims again. No format changes. A whole new search at every subscription was not built, because each search ends with a new subscription.
 
-**A sibling, known by reading only.** A replica's keys were given up at an offset in doubt on the lost branch, and earlier on the kept one, and its store stands between the two. The search of 916 cannot see the surrender that it has passed.
-If the replica lacks those keys, it waits for the next change of the roster.
+**Which tests show it.** `a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch`, in `simulator/tests/governance.rs`, was the expected failure. The test after it covers the sibling, and was not run without the fix.

@@ -8,6 +8,7 @@ At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70
 **What causes it.** That has not been traced in those runs. The fix of 209 rests on some node having seen a sign of the overload, and told a sequencer, before the log passes the settle-by time, and a node that gets no turn can do neither.
 The fix of [603](603-elections-prolong-an-overload.md) is not the cause, since a build from before it failed in three runs of three at the same load.
 
-**What was tried.** Nothing yet.
+**What was done.** The message of `EXPIRED` said that the trade "was not sequenced before its expiry". That was false of an instruction that had had attempts, and pointed at the sender. A starved node looks like a paused one, so no node can know the cause.
+The message now says only that the time has passed without a settlement, and that the code does not say why. The documents say that it does not rule out overload. The choice of the code is left to the work on shedding load early.
 
 **Which test shows it.** `checks/breaches/941-expiry-said-on-a-starved-machine.py` is expected to fail. It depends on timing.
