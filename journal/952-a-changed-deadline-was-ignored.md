@@ -15,7 +15,8 @@
 
 The code is `ID_CONFLICT`, because existing clients already know that it speaks for the log and not for one try. A span fits if it is at most 1 s shorter than the time that was left at filing, or 30 s longer. So an extension by less than 30 s passes for a repeat, and the command prints the time that stands.
 
-**A party that both instructs and coordinates** may have given two times, and its life keeps only the earlier. Comparing with that would refuse an honest retry of the other call. A new table has both while the instruction is open. For one filed under format 4, only an earlier time is refused.
+**A party that both instructs and coordinates** may have given two times, and its life keeps only the earlier. Comparing with that would refuse an honest retry of the other call. A new table has both while the instruction is open. For one that an earlier build filed, only an earlier time is refused.
+The table was at first written only from format 5 on, and seed 170000770000 then had an extension ignored before the upgrade. The old build passes over the table, so it needs no gate.
 
 **The rest of the kind.** A coordination without a settle-by time is held only in memory, so a repeat with an earlier expiry was taken while the first went on. The replica now refuses that (`node/coordinations.rs`). Its twin cannot know. A repeated `Submit` or change of mandates that is in the log gets its outcome, and its expiry has nothing left to govern.
 Other grants under one `change_id` are a change of their own, and take effect. A cancellation has no terms.

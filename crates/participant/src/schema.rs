@@ -118,6 +118,7 @@ pub const LIVES: Table<Case, Life> = Table::new(b's');
 /// else with the change that ended it.
 pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
+/// No vote depends on these rows, and what an earlier build filed has none.
 pub const DEADLINES: Table<(Case, Role), Deadline> = Table::new(b'$');
 /// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
 pub const REFUSALS: Table<(Case, Role), bool> = Table::new(b'!');

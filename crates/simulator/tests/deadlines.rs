@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Expired, Settled};
-use ledger::{Code, Coordination, Instruction, Obstacle, Offset, Problem, Term, TradeState};
+use ledger::{Code, Coordination, Instruction, Obstacle, Problem, Term, TradeState};
 use participant::{Desk, DeskError, Errand, HandIn, PendingCommand, Poll};
 use seal::{Change, Subject};
 
@@ -94,9 +94,8 @@ fn the_pause_after_an_abort_ends_before_the_earliest_settle_by_time() {
 
 #[test]
 fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
-    let kinds: [(_, fn(Offset) -> Term); 3] =
-        [("a", Term::SettleBy), ("a", Term::Once), ("c", Term::SettleBy)];
-    for (name, term) in kinds {
+    for (name, waits) in [("a", true), ("a", false), ("c", true)] {
+        let term = if waits { Term::SettleBy } else { Term::Once };
         let mut stage = Stage::default();
         let end = stage.now().plus(HOUR);
         give(&mut stage, name, term(end)).unwrap();

@@ -146,13 +146,10 @@ impl Step<'_> {
 
     /// The party adds its second role to `life`, with the time `added`.
     fn keep_deadlines(&mut self, case: &Case, life: &Life, added: Deadline) {
-        if self.context.protocol().allows(Feature::RoleDeadlines) {
-            let first = Deadline { at: life.term.end(), given_at: life.filed_at };
-            let (side, submitter) =
-                if life.side.is_some() { (first, added) } else { (added, first) };
-            DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
-            DEADLINES.insert(&mut self.db, &(case.clone(), Role::Submitter), &submitter);
-        }
+        let first = Deadline { at: life.term.end(), given_at: life.filed_at };
+        let (side, submitter) = if life.side.is_some() { (first, added) } else { (added, first) };
+        DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
+        DEADLINES.insert(&mut self.db, &(case.clone(), Role::Submitter), &submitter);
     }
 
     pub(super) fn on_turn(
@@ -404,7 +401,7 @@ impl Step<'_> {
         if state.is_final() {
             self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
-            if life.has_both_roles() && self.context.protocol().allows(Feature::RoleDeadlines) {
+            if life.has_both_roles() {
                 for role in Role::ALL {
                     DEADLINES.delete(&mut self.db, &(case.clone(), role));
                 }

@@ -154,7 +154,7 @@ impl Desk<'_> {
         let standing = match DEADLINES.get(self.db, row)? {
             Some(own) if own.at == given => return Ok(()),
             Some(own) => own,
-            // It was filed under a protocol that kept only the earlier of the two times.
+            // It was filed by a build that kept only the earlier of the two times.
             None if life.has_both_roles() && life.term.end() < given => return Ok(()),
             None => Deadline { at: life.term.end(), given_at: life.filed_at },
         };

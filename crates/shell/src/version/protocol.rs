@@ -19,8 +19,6 @@ pub enum Feature {
     SharedExpiry,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
-    /// A participant stores both times of a party that instructs and coordinates under one id.
-    RoleDeadlines,
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
@@ -32,7 +30,6 @@ impl Feature {
         match self {
             Self::UniquePartNames => Version(5),
             Self::StoredProtocol => Version(5),
-            Self::RoleDeadlines => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
