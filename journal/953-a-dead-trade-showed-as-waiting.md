@@ -17,6 +17,7 @@
 A coordination asks after the sides that it has not heard from in 2 s, by the existing recall. Parties that gave one time send nothing at its end. A stranger is never answered, since that would show that the party had used the id. The rule changes votes, so it holds from format 5 on.
 
 **What is left.** A cancellation still shows as "waiting for X, which has cancelled" until X's time, as documented, and a side that shares no leg with X is not told of it. An instruction that has failed because another trade took its id is likewise seen to be over only at its time.
+An expiry from before the upgrade ends only the instructions that saw its allegement run out. The simulator's new check met that in seeds 70000771004 and 70000771006, and now leaves out the runs that begin in format 4.
 
 **What failed.** The first version looked up a latecomer in the ended instruction's legs. Those are pruned at each replica's own pace, so twins' stores differed, which seed 9500770000 showed within the first 400. The names now have a row of their own,
 which stays for ever, like the claim on the id. A settled instruction has none.

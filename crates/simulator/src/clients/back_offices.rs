@@ -469,7 +469,10 @@ impl Clients {
     fn is_at_rest(&self, env: &Environment, nodes: &Nodes, plan: &Plan) -> Checked<bool> {
         let shown = statuses(env, nodes, plan)?;
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
-        let is_stranded = |open| shown.iter().any(|(_, ended)| waits_in_vain(open, ended));
+        // Nobody is told of an expiry that came before the upgrade.
+        let is_stranded = |open| {
+            !env.scenario.is_upgraded && shown.iter().any(|(_, ended)| waits_in_vain(open, ended))
+        };
         if any(InstructionState::InFlight) || shown.iter().any(|(_, it)| is_stranded(it)) {
             return Ok(false);
         } else if let Some(until) = plan.mixed_until {
