@@ -4,18 +4,18 @@
 Two majorities of an odd count may share only that machine. Two majorities of four or six share two replicas, so the other one remembers.
 
 That is not enough by itself. A leader that is put back stamps new entries under the ids of those that it has forgotten, so its term has two branches. Raft compares two logs of one
-term by length, and the longer branch need not be the committed one. The model finds that in 15,111 states with four replicas, and the cores showed it in 2 of the first 24 seeds of a new storm.
+term by length, and the longer branch need not be the committed one. The model finds that within three entries. A new storm puts a machine back at once, often a leader amid a burst of entries, and shows it on the cores.
 
 ## The options
 
 `crates/models/src/prefix.rs` has each of these as a weakening. It checks that no commit is lost, and that from every state the greatest log can win without the machine that was put back.
 That machine usually ends with `LOG_FORKED`, so an election cannot count on it. It has to be the greatest log, because a replica that has restarted takes that as its floor.
 
-| rule | safe | live | on the cores, of 24 seeds |
+| rule | safe | live | on the cores, of 300 seeds of the storm |
 | --- | --- | --- | --- |
-| Raft's own, by length | no | yes | 2 fail |
-| A vote counts only if the voter's log is a prefix of the candidate's | yes | no | 4 fail, of which 3 halt for good |
-| A diverging vote also counts once the other branch is ruled out | yes | no | 1 halts for good |
+| Raft's own, by length | no | yes | 6 fail, as a replica that was never put back ends with `LOG_FORKED` |
+| A vote counts only if the voter's log is a prefix of the candidate's | yes | no | 9 fail |
+| A diverging vote also counts once the other branch is ruled out | yes | no | 6 fail |
 | The same, and a replica drops its branch for any one rival | no | | not tried |
 | **The same, and a replica drops a branch that is ruled out** | **yes** | **yes** | **none** |
 
@@ -32,7 +32,9 @@ committed there, so it would add halts and could not promise anything.
 | --- | --- | --- | --- |
 | 4 | 3, 2 | 133,434 | holds |
 | 4 | 4, 1 | 81,935 | holds |
+| 4 | 4, 2 | 1,170,585 | holds |
 | 6 | 3, 1 | 172,941 | holds |
+| 6 | 4, 1 | 1,509,154 | holds |
 | 3 and 5 | 3, 1 | | a commit is lost |
 
 The model's first form took snapshots explicitly, and needed 661,237 states for three entries. Since an append may arrive however late, a follower that forgets everything covers every snapshot of a follower.
@@ -45,6 +47,21 @@ Reading the messages against the model's assumptions found these. Each has a tes
 - **An acknowledgement named only an index (bug 1010).** A late one, for an entry that the leader had forgotten, committed the new entry at that index, which no follower had. It now carries the hash.
 - **A heartbeat's commit named only an index (bug 1011).** A follower that was put back to a deposed leader's tail took that tail for committed. It now carries the id and the hash, and the follower goes through the restart rule.
 - **Raft repeats a vote for the same candidate (bug 1012).** A candidate that was put back could win one term twice, with two logs. With an even count, no vote is repeated.
+
+## What the sweeps found
+
+The rule passed its model and the storm's first 36 seeds. Of the next 3,000, seven failed, for three causes that the model cannot see. Each now has a test that failed without its fix.
+
+- **A candidate that could not win starved one that could (bug 1013), in four seeds.** The rule first left pre-votes alone, on the wrong guess that a barred candidate would soon drop its branch. One that is merely
+  short of the longest log never does. Its timeout came first, and each of its terms set the others' clocks back. Pre-votes now go by the rule too.
+- **A follower joined two branches into one log (bug 1014), in two seeds.** It compared an append only with entries that it had handed to its disk, and not with those of the same turn. Such a log was
+  elected, and every replica that applied it ended with `LOG_FORKED`. Any count of replicas had this fault.
+- **A follower took an entry that it had just overwritten for a fork (bug 1015), in one seed.** The cause was the same, the other way round.
+
+After that, 6,000 seeds lost nothing. In one, `FIRST_UNSEEN=1203346`, the log waits for a witness, as it must: three of four went through the restart rule while the store and a participant were away.
+With four and six, some 1,900 seeds of the other storms passed before these three fixes, and 4,000 seeds of the simulator passed, most of them after.
+
+The first two attempts at a test of bug 1010 passed without its fix. The first asserted the wrong thing, and the second delayed the acknowledgements on the network, where putting a machine back loses them.
 
 ## What else assumed an odd count
 
@@ -59,4 +76,5 @@ Reading the messages against the model's assumptions found these. Each has a tes
 ## What is left
 
 A leader that is put back twice in one term can make three branches, of which none is ruled out. Nothing is lost then, but no leader is elected until an operator empties a disk.
+The restart rule's model holds for four replicas. With one of four retired, its search did not end in two minutes, and it has no room for six, so only the storms and the simulator cover those.
 Two machines that are put back together, or one while another replica is being refilled, are beyond what four or six promise.
