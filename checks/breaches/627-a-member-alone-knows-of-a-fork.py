@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After the way on, every member serves again. Here old disks go on unnoticed beside a copy of the object store, with a slow clock, and only
-bank-a reads that branch. The real disks and their store come back, and `resume-log` names the start of the epoch. bank-a then passes over all
-its backups, though both branches have them, and the log has been pruned. It needs a C compiler.
+bank-a reads that branch. The real disks and their store come back, and `resume-log` must name where the branches parted. bank-a must then
+restore a backup that both branches have, as the log has been pruned. It needs a C compiler.
 With ONLY_LOST=1 the store has only its backups of the lost branch, and it must wait. This case is fixed."""
 from harness import *
 
@@ -47,7 +47,7 @@ def scenario():
     c.kill(*others)
 
     swap("-real", "-old")
-    for limit in 7, 8:  # After a second start, no position says where the branch began.
+    for limit in 7, 8:  # After a second start, only its epochs say where the branch began.
         os.environ["LD_PRELOAD"] = c.root + "/clock.so"
         c.start(SEQUENCERS[0])
         os.environ.pop("LD_PRELOAD")
@@ -68,7 +68,8 @@ def scenario():
     asked = lambda: re.search(r"after offset (\d+)", c.cli("govern", "resume-log", check=False))
     assert until(asked, 40), "the sequencers offer no way on"
     lost_after = asked().group(1)
-    assert int(lost_after) < funded_at, "the order names a later offset than the test needs"
+    if int(lost_after) < funded_at:
+        raise Broken("the order names an offset from long before the branches parted")
     c.cli("govern", "resume-log", "--lost-after", lost_after)
     assert all(c.becomes_ready(node, 30) for node in SEQUENCERS)
 

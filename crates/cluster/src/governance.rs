@@ -423,7 +423,8 @@ impl Governance {
                 )));
             }
             Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
-            Ok(Some(Event::Abandoned(_) | Event::Disconnected)) if Instant::now() < deadline => {}
+            Ok(Some(Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected))
+                if Instant::now() < deadline => {}
             _ => {
                 if let Some(refusals) = version::alarm() {
                     let message = format!("{refusals}. Use a build of the sequencers' version.");

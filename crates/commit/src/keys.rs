@@ -73,7 +73,7 @@ pub async fn read_lost_keys(
                     offset = batch.through.offset;
                     link.has_read(&batch);
                 }
-                Event::Abandoned(_) | Event::Disconnected => {}
+                Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected => {}
                 Event::Broken(_) => return None,
             }
         }

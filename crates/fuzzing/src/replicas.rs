@@ -68,7 +68,11 @@ pub mod requests {
             Request::BackedUp(Timestamp::MAX.into()),
             Request::HasRead(Timestamp::MAX),
         ];
-        let reading = |recent| Request::Subscribe { after: Default::default(), recent };
+        let reading = |recent| Request::Subscribe {
+            after: Default::default(),
+            epochs: Default::default(),
+            recent,
+        };
         vec![
             framed(&writing),
             framed(&[reading(None), Request::Quiet(true)]),

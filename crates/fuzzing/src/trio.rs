@@ -122,7 +122,14 @@ impl Trio {
     /// With a log of several segments, which one connection wrote and another has read.
     pub fn busy() -> Self {
         let mut trio = Self::founded();
-        trio.ask(0, Request::Subscribe { after: Default::default(), recent: None });
+        trio.ask(
+            0,
+            Request::Subscribe {
+                after: Default::default(),
+                epochs: Default::default(),
+                recent: None,
+            },
+        );
         trio.ask(1, Request::OpenOutbox { outbox: 1 });
         for number in 1..12 {
             let submission = submission(Class::Starts, number);

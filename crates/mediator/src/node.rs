@@ -142,7 +142,7 @@ impl<'a> Node<'a> {
             }
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
-            Event::Abandoned(_) => {}
+            Event::Abandoned(_) | Event::Epochs(_) => {}
             Event::Broken(error @ (StreamError::Pruned { .. } | StreamError::Abandoned(_))) => {
                 return Err(Stop::StartAfresh(error));
             }

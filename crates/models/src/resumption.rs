@@ -3,13 +3,16 @@
 //! Three replicas elect leaders, which stamp entries with the time, and a deposed leader may go on
 //! stamping. Then each disk is kept, emptied or replaced by an old copy, on which a leader may be
 //! elected once more. A restart may have cost the replicas all knowledge of what is committed.
+//! A witness may show the epochs of the committed log.
 
 use stateright::{Model, Property};
 
 pub const NOTHING_EARLIER_IS_LOST: &str = "every commit up to the named offset is kept";
-pub const NOTHING_LATER_STANDS: &str = "nothing after the named offset is kept";
-pub const NOTHING_KNOWN_IS_LOST: &str =
-    "every commit is kept that the archive has, or a disk besides that of its author";
+pub const NOTHING_EARLIER_IS_NEW: &str = "all that is kept up to the named offset was committed";
+pub const NOTHING_KNOWN_IS_LOST: &str = "every commit is kept that the archive or any disk has";
+pub const NOTHING_PROVEN_IS_DOUBTED: &str = "the named offset covers every commit that the archive has, or a disk besides that of its author";
+pub const NOTHING_SUPERSEDED_STANDS: &str =
+    "no entry is kept that the witness has seen passed over";
 
 const TERMS: u8 = 2;
 const STAMPS: u8 = 3;
@@ -19,9 +22,13 @@ const STAMPS: u8 = 3;
 pub enum Weakening {
     /// The whole of the best log is kept, and its end is named (bug 106).
     TrustTheTail,
-    /// The last commit is named, but what follows it is kept.
-    KeepTheTail,
-    /// Only what a replica knows to be committed is kept, whoever else has the rest.
+    /// Whatever is not proven to have been committed is cut off.
+    CutTheTail,
+    /// The tail is kept, although a witness shows that a successor has passed over it.
+    IgnoreTheSuccessor,
+    /// A witness shows only that there was a successor, and not where it began.
+    PositionWithoutEpochs,
+    /// Only what a replica knows to be committed counts as proven, whoever else has the rest.
     IgnoreHolders,
     /// The archive counts only if it has the best log's very last entry (bug 107).
     ArchiveMustHaveTheTail,
@@ -80,7 +87,7 @@ pub enum Action {
     Send { leader: usize, follower: usize },
     LearnOfCommit(usize),
     Archive,
-    Resume { fates: [Fate; 3], have_restarted: bool },
+    Resume { fates: [Fate; 3], have_restarted: bool, has_witness: bool },
 }
 
 pub struct Resumption(pub Option<Weakening>);
@@ -99,16 +106,25 @@ impl Resumption {
     }
 
     /// The stamped entries that the log goes on from, and the offset that is named.
-    fn choose(&self, disks: &[Disk; 3], archive: Vec<Entry>) -> (Vec<Entry>, u8) {
+    fn choose(
+        &self,
+        disks: &[Disk; 3],
+        archive: Vec<Entry>,
+        witness: &[Entry],
+    ) -> (Vec<Entry>, u8) {
         let rank = |disk: &&Disk| match self.lacks(Weakening::BestByTerm) {
             true => disk.log.last().copied(),
             false => disk.last_stamped(),
         };
         let best = disks.iter().max_by_key(rank).expect("there are three");
         let whole = stamped(&best.log);
+        let last_term = |log: &[Entry]| log.last().map(|entry| entry.term);
+        let has_successor = last_term(witness) > last_term(&whole);
         let is_safe = |entry: &Entry| {
             let holds = |it: &usize| *it == entry.author || disks[*it].log.contains(entry);
             archive.contains(entry)
+                || (witness.contains(entry)
+                    && !(has_successor && self.lacks(Weakening::PositionWithoutEpochs)))
                 || disks.iter().any(|disk| disk.log[..disk.known].contains(entry))
                 || whole.last().is_some_and(|last| last.term > entry.term)
                 || ((0..3).filter(holds).count() >= 2 && !self.lacks(Weakening::IgnoreHolders))
@@ -116,14 +132,22 @@ impl Resumption {
         };
         let safe = &whole[..whole.iter().rposition(is_safe).map_or(0, |last| last + 1)];
         let needed = if self.lacks(Weakening::ArchiveMustHaveTheTail) { &whole } else { safe };
+        let cuts = (has_successor && !self.lacks(Weakening::IgnoreTheSuccessor))
+            || self.lacks(Weakening::CutTheTail);
         match archive.starts_with(needed) && !whole.starts_with(&archive) {
             true => (archive.clone(), end(&archive)),
-            false if self.lacks(Weakening::KeepTheTail) => (whole.clone(), end(safe)),
-            false => (safe.to_vec(), end(safe)),
+            false if cuts => (safe.to_vec(), end(safe)),
+            false => (whole.clone(), end(safe)),
         }
     }
 
-    fn resume(&self, state: &State, fates: [Fate; 3], have_restarted: bool) -> Vec<&'static str> {
+    fn resume(
+        &self,
+        state: &State,
+        fates: [Fate; 3],
+        have_restarted: bool,
+        has_witness: bool,
+    ) -> Vec<&'static str> {
         let mut disks = state.disks.clone();
         let mut proof = u8::MAX;
         for (author, (disk, fate)) in disks.iter_mut().zip(fates).enumerate() {
@@ -137,18 +161,33 @@ impl Resumption {
             disk.known *= usize::from(fate == Fate::Kept && !have_restarted);
         }
         let (committed, archive) = (&state.committed, &state.committed[..state.archived]);
-        let (kept, mut named) = self.choose(&disks, stamped(archive));
+        let witness = if has_witness { stamped(committed) } else { Vec::new() };
+        let (kept, mut named) = self.choose(&disks, stamped(archive), &witness);
         if self.lacks(Weakening::NameTheFirstProof) {
             named = named.min(proof);
         }
         let lost = Vec::from_iter(stamped(committed).into_iter().filter(|it| !kept.contains(it)));
         let is_known = |entry: &Entry| {
+            archive.contains(entry) || disks.iter().any(|it| it.log.contains(entry))
+        };
+        let is_superseded = |entry: &Entry| {
+            !witness.contains(entry) && witness.iter().any(|it| it.term > entry.term)
+        };
+        let is_proven = |entry: &Entry| {
             archive.contains(entry)
                 || (0..3).any(|it| it != entry.author && disks[it].log.contains(entry))
         };
         let promises = [
             (NOTHING_EARLIER_IS_LOST, lost.iter().all(|entry| entry.time > named)),
-            (NOTHING_LATER_STANDS, end(&kept) <= named),
+            (
+                NOTHING_EARLIER_IS_NEW,
+                kept.iter().all(|it| it.time > named || committed.contains(it)),
+            ),
+            (
+                NOTHING_PROVEN_IS_DOUBTED,
+                committed.iter().all(|it| it.time <= named || !is_proven(it)),
+            ),
+            (NOTHING_SUPERSEDED_STANDS, !kept.iter().any(is_superseded)),
             (NOTHING_KNOWN_IS_LOST, !lost.iter().any(is_known)),
         ];
         promises.into_iter().filter(|(_, holds)| !holds).map(|(promise, _)| promise).collect()
@@ -182,9 +221,13 @@ impl Model for Resumption {
         };
         for (first, second) in fates_of(0).flat_map(|it| fates_of(1).map(move |next| (it, next))) {
             for fates in fates_of(2).map(|third| [first, second, third]) {
-                actions.extend(
-                    [false, true].map(|have_restarted| Action::Resume { fates, have_restarted }),
-                );
+                for has_witness in [false, true] {
+                    actions.extend([false, true].map(|have_restarted| Action::Resume {
+                        fates,
+                        have_restarted,
+                        has_witness,
+                    }));
+                }
             }
         }
     }
@@ -223,8 +266,8 @@ impl Model for Resumption {
                 *known = log.iter().rposition(own)? + 1;
             }
             Action::Archive => *archived = committed.len(),
-            Action::Resume { fates, have_restarted } => {
-                let broken = Some(self.resume(before, fates, have_restarted));
+            Action::Resume { fates, have_restarted, has_witness } => {
+                let broken = Some(self.resume(before, fates, have_restarted, has_witness));
                 return Some(State { broken, ..State::default() });
             }
         }
@@ -241,7 +284,13 @@ impl Model for Resumption {
         }
         vec![
             Property::always(NOTHING_EARLIER_IS_LOST, |_, it| keeps(it, NOTHING_EARLIER_IS_LOST)),
-            Property::always(NOTHING_LATER_STANDS, |_, it| keeps(it, NOTHING_LATER_STANDS)),
+            Property::always(NOTHING_EARLIER_IS_NEW, |_, it| keeps(it, NOTHING_EARLIER_IS_NEW)),
+            Property::always(NOTHING_PROVEN_IS_DOUBTED, |_, it| {
+                keeps(it, NOTHING_PROVEN_IS_DOUBTED)
+            }),
+            Property::always(NOTHING_SUPERSEDED_STANDS, |_, it| {
+                keeps(it, NOTHING_SUPERSEDED_STANDS)
+            }),
             Property::always(NOTHING_KNOWN_IS_LOST, |_, it| keeps(it, NOTHING_KNOWN_IS_LOST)),
             Property::sometimes("a deposed leader stamps after a later commit", |_, it: &State| {
                 let is_behind = |disk: &Disk| disk.log.last() < it.committed.last();

@@ -35,17 +35,23 @@ fn old_disks_go_on_only_where_no_witness_can_know_better() {
 }
 
 #[test]
-fn a_resumed_log_keeps_all_up_to_the_offset_that_it_names_and_nothing_after() {
+fn a_resumed_log_keeps_every_commit_that_a_disk_has_and_names_the_last_proven_offset() {
     use resumption::Weakening::*;
-    use resumption::{NOTHING_EARLIER_IS_LOST, NOTHING_KNOWN_IS_LOST, NOTHING_LATER_STANDS};
+    use resumption::{
+        NOTHING_EARLIER_IS_LOST, NOTHING_EARLIER_IS_NEW, NOTHING_KNOWN_IS_LOST,
+        NOTHING_PROVEN_IS_DOUBTED, NOTHING_SUPERSEDED_STANDS,
+    };
     holds(check(Resumption(None)));
     for (weakening, promise) in [
         (TrustTheTail, NOTHING_EARLIER_IS_LOST),
-        (KeepTheTail, NOTHING_LATER_STANDS),
-        (IgnoreHolders, NOTHING_KNOWN_IS_LOST),
+        (TrustTheTail, NOTHING_EARLIER_IS_NEW),
+        (CutTheTail, NOTHING_KNOWN_IS_LOST),
+        (IgnoreTheSuccessor, NOTHING_SUPERSEDED_STANDS),
+        (PositionWithoutEpochs, NOTHING_KNOWN_IS_LOST),
+        (IgnoreHolders, NOTHING_PROVEN_IS_DOUBTED),
         (ArchiveMustHaveTheTail, NOTHING_KNOWN_IS_LOST),
         (BestByTerm, NOTHING_KNOWN_IS_LOST),
-        (NameTheFirstProof, NOTHING_LATER_STANDS),
+        (NameTheFirstProof, NOTHING_PROVEN_IS_DOUBTED),
     ] {
         is_broken(weakening, refute(Resumption(Some(weakening)), promise));
     }

@@ -63,7 +63,9 @@ use rand::CryptoRng;
 use seal::Excerpt;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
-use stream::{Abandoned, Batch, Congestion, MemberId, Position, Shut, Submission, Work};
+use stream::{
+    Abandoned, Batch, Congestion, EpochHistory, MemberId, Position, Shut, Submission, Work,
+};
 
 pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
@@ -157,6 +159,8 @@ pub struct Participant {
     governance: PublicKeys,
     context: Context,
     position: Position,
+    /// The log has sent these, and the next batch stores them.
+    new_epochs: Option<EpochHistory>,
     flights: Flights,
     queues: Queues,
     cache: Cache,
@@ -238,6 +242,7 @@ impl Participant {
                 backlog: Duration::ZERO,
             },
             position,
+            new_epochs: None,
             flights,
             queues,
             cache,
@@ -263,6 +268,11 @@ impl Participant {
     /// Where the stream must resume.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// What the link must show with that position.
+    pub fn epochs(&self) -> Result<EpochHistory, Fault> {
+        Ok(crate::schema::read_epochs(&*self.state.snapshot())?)
     }
 
     /// Nothing reaches the disk until the caller flushes it.
@@ -308,6 +318,10 @@ impl Participant {
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
         self.flights.mark_all_unsent();
+    }
+
+    pub fn on_epochs(&mut self, epochs: EpochHistory) {
+        self.new_epochs = Some(epochs);
     }
 
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
@@ -497,6 +511,9 @@ impl Participant {
         if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
         {
             pruning.carry_out(&mut step.db)?;
+        }
+        if let Some(epochs) = self.new_epochs.take() {
+            crate::schema::write_epochs(&mut step.db, &epochs);
         }
         let (changes, mut effects) = step.finish(batch);
         journal(&effects.retractions)?;

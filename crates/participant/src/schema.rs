@@ -19,7 +19,8 @@ use ledger::{
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use shell::version::Protocol;
-use stream::{MemberId, OnceTag, Position};
+use store::{Read, StoreError, Transaction};
+use stream::{EpochHistory, MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Role, Side, Timer};
@@ -38,6 +39,10 @@ pub const VERSION: Table<(), [u8; 5]> = Table::new(b'P');
 const PROTOCOL: Table<(), Protocol> = Table::new(b'^');
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
 pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'@');
+/// The epochs of the history that [`POSITION`] is in. A store from an earlier release has none.
+/// Twins are told of an epoch at different positions, so this is among the rows that are a replica's own.
+const EPOCHS: Table<u8, EpochHistory> = Table::new(backup::OWN_ROWS);
+const EPOCHS_KEY: u8 = b'e';
 /// Even an envelope that changed nothing else stays in the log until a backup has passed it.
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 /// See [`read_roster`].
@@ -161,6 +166,14 @@ pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
 pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
 /// The last such offset, so that a client that keeps up costs no scan.
 pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
+
+pub fn read_epochs(db: &dyn Read) -> Result<EpochHistory, StoreError> {
+    Ok(EPOCHS.get(db, &EPOCHS_KEY)?.unwrap_or_default())
+}
+
+pub fn write_epochs(db: &mut Transaction, epochs: &EpochHistory) {
+    EPOCHS.put(db, &EPOCHS_KEY, epochs);
+}
 
 #[cfg(test)]
 mod tests {

@@ -7,6 +7,7 @@
 //! - [`run`] is the shell that joins these to TLS, a directory and real time.
 
 pub mod archive;
+mod branches;
 mod checked;
 mod config;
 mod consensus;

@@ -9,20 +9,21 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stream::{Abandoned, Position, Premise, Run, Timestamp};
 
+use crate::branches::Branches;
 use crate::entry::{Base, Resumed, Stamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
-    id: [u8; 8],
+    pub(crate) id: [u8; 8],
     /// The offset of the last entry before it.
-    after: Timestamp,
+    pub(crate) after: Timestamp,
     /// The offset of its first entry, which holds no more than a mark of overload.
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,
     /// Up to where any history that went on from `after` in another way must be the same as this log.
-    proven_through: Timestamp,
-    begins_run: bool,
+    pub(crate) proven_through: Timestamp,
+    pub(crate) begins_run: bool,
     /// The order with which it began, if it is the first after one.
     resumption: Option<Resumed>,
 }
@@ -157,17 +158,32 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
 /// The same for a member's position. Its history may have left the log before the one that an order has given up
 /// in that place, or have used offsets that no order has put in doubt. Its clients would then be sent back too
 /// little, or not at all, so that takes an order of its own. If it does not say where it left, that may be anywhere.
-pub fn place_reader(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
+pub fn place_reader(
+    epochs: &[Epoch],
+    head: &Stamp,
+    position: Position,
+    shown: &Branches,
+) -> Placement {
     let placement = place(epochs, head, position);
     let Placement::Abandoned(Abandoned { after, .. }) = placement else { return placement };
     let left = match lacks_epoch(epochs, position) {
-        true => left_after(epochs, head, position).unwrap_or(founded_at(epochs)),
+        true => left_after(epochs, head, position, shown).unwrap_or(founded_at(epochs)),
         false => after,
     };
     let sends_back = |it: &Abandoned| {
         (it.contains(position.offset) || it.doubts(position.offset)) && it.shared_through <= left
     };
     if abandoned(epochs).iter().any(sends_back) { placement } else { Placement::Missing { after } }
+}
+
+/// Whether nothing says where the history of `position` left that log.
+pub fn is_untraceable(
+    epochs: &[Epoch],
+    head: &Stamp,
+    position: Position,
+    shown: &Branches,
+) -> bool {
+    lacks_epoch(epochs, position) && left_after(epochs, head, position, shown).is_none()
 }
 
 /// The epoch that was running at `offset`, or else the next to begin.
@@ -219,14 +235,23 @@ pub fn shared_before_gap(epochs: &[Epoch], after: Timestamp) -> Timestamp {
 }
 
 /// Where the history of `position` left that log, which lacks its whole epoch. `None` if that history has been
-/// started more than once since, so that the position no longer says.
-pub fn left_after(epochs: &[Epoch], head: &Stamp, position: Position) -> Option<Timestamp> {
+/// started more than once since, so that the position no longer says, and no witness has `shown` its epochs.
+pub fn left_after(
+    epochs: &[Epoch],
+    head: &Stamp,
+    position: Position,
+    shown: &Branches,
+) -> Option<Timestamp> {
     let Run { first_epoch, previous, after, .. } = position.run;
     let index = |id| epochs.iter().rposition(|epoch| epoch.id == id);
     // An ordinary election keeps every commit, so within a run one history only stops short of the other.
     let (first, reached) = match index(first_epoch) {
         Some(first) => (first, Timestamp::MAX),
-        None => (index(previous)?, after),
+        None => {
+            let (run, after) =
+                shown.last_shared_run(epochs, position.run).unwrap_or((previous, after));
+            (index(run)?, after)
+        }
     };
     Some(match epochs[first + 1..].iter().find(|epoch| epoch.begins_run) {
         Some(next) if reached > next.proven_through => next.after,

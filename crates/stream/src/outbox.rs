@@ -19,8 +19,8 @@ use crate::late_calls::LateCalls;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, Delivery, MemberId, OnceTag, Outline, OverloadMark, Position,
-    Premise, Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+    Attendance, Batch, Class, Delivery, EpochHistory, MemberId, OnceTag, Outline, OverloadMark,
+    Position, Premise, Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -141,6 +141,7 @@ pub struct Outbox {
     read_through: Timestamp,
     /// Of the log on which all that it sends rests.
     position: Position,
+    epochs: EpochHistory,
     unreported_deliveries: usize,
     unreported_for: Duration,
     reported_through: Timestamp,
@@ -181,6 +182,7 @@ impl Outbox {
             synced: None,
             read_through: Timestamp::ZERO,
             position: Position::default(),
+            epochs: EpochHistory::default(),
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
             reported_through: Timestamp::ZERO,
@@ -199,6 +201,11 @@ impl Outbox {
     /// For a member that begins with a state, and not from nothing.
     pub fn based_on(self, position: Position) -> Self {
         Self { position, ..self }
+    }
+
+    /// Shows `epochs` with its position on every later connection.
+    pub fn set_epochs(&mut self, epochs: EpochHistory) {
+        self.epochs = epochs;
     }
 
     /// `submission` must pass [`Submission::check`], or every leader will hang up on it.
@@ -473,7 +480,7 @@ impl Outbox {
             _ if !self.route.is_open() => None,
             Stage::Dialled if self.position != Position::default() => {
                 self.stage = Stage::Introduced;
-                Some(Request::BasedOn(self.position))
+                Some(Request::BasedOn(self.position, self.epochs.clone()))
             }
             Stage::Dialled | Stage::Introduced if std::mem::take(&mut self.is_saturation_due) => {
                 self.stage = Stage::Introduced;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::wire::{Reply, Request};
-use crate::{Abandoned, Batch, Pass, Position, Route, Start, StreamError, Timestamp};
+use crate::{Abandoned, Batch, EpochHistory, Pass, Position, Route, Start, StreamError, Timestamp};
 
 /// A reader that only moves to another replica has a new head sooner, and goes on being ready.
 const MOVE_WITHIN: Duration = Duration::from_millis(200);
@@ -21,6 +21,8 @@ pub enum Event {
     Head(Timestamp),
     /// Just before a head, if any history has ever been abandoned: all of it.
     Abandoned(Vec<Abandoned>),
+    /// A member with a disk stores this with the next batch, in place of the last.
+    Epochs(EpochHistory),
     /// An empty one comes at least every 100 ms while the log is alive, or half as often while the
     /// reader [is quiet](Subscription::set_quiet).
     Batch(Batch),
@@ -35,6 +37,7 @@ pub enum Event {
 pub struct Subscription {
     route: Route,
     position: Position,
+    epochs: EpochHistory,
     /// The span of a [`Start::Recent`], until the reader has reached it.
     recent: Option<Duration>,
     /// As given on the current connection.
@@ -61,6 +64,7 @@ impl Subscription {
         Self {
             route,
             position,
+            epochs: EpochHistory::default(),
             recent,
             head: None,
             lost_at: None,
@@ -79,10 +83,27 @@ impl Subscription {
         self
     }
 
+    /// Shows `epochs` with its position, until a replica sends later ones.
+    pub fn set_epochs(&mut self, epochs: EpochHistory) {
+        self.epochs = epochs;
+    }
+
+    pub fn epochs(&self) -> &EpochHistory {
+        &self.epochs
+    }
+
+    fn request(&self) -> Request {
+        Request::Subscribe {
+            after: self.position,
+            epochs: self.epochs.clone(),
+            recent: self.recent,
+        }
+    }
+
     /// Where to open a connection on the side and what to ask there, if it is time to.
     pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
         let replica = self.head.and_then(|_| self.route.scout(now))?;
-        Some((replica, Request::Subscribe { after: self.position, recent: self.recent }))
+        Some((replica, self.request()))
     }
 
     /// The first reply to a scout, whose connection should then be closed. A replica gives a head
@@ -132,8 +153,7 @@ impl Subscription {
         if self.broken || self.head.is_some() {
             return None;
         }
-        let request = Request::Subscribe { after: self.position, recent: self.recent };
-        Some((self.route.dial(now)?, request))
+        Some((self.route.dial(now)?, self.request()))
     }
 
     /// Call it with the passes, newest first, that each new connection is about to show.
@@ -166,6 +186,10 @@ impl Subscription {
                 (self.head, self.lost_at, self.was_refused) = (Some(head), None, false);
                 self.said_quiet = false;
                 Some(Event::Head(head))
+            }
+            (Reply::Epochs(epochs), Some(_)) => {
+                self.epochs = epochs.clone();
+                Some(Event::Epochs(epochs))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
                 self.position = batch.through;
@@ -223,7 +247,8 @@ mod tests {
             let mut subscription = subscribed(Start::After(at(5)), 9);
             assert_eq!(subscription.receive(NOW, batch(wrong, at(8))), None);
             assert_eq!(subscription.tick(NOW), None);
-            let again = Request::Subscribe { after: at(5), recent: None };
+            let again =
+                Request::Subscribe { after: at(5), epochs: Default::default(), recent: None };
             assert_eq!(subscription.dial(NOW), Some((1, again)));
             assert_eq!(subscription.tick(MOVE_WITHIN), Some(Event::Disconnected));
         }
@@ -232,7 +257,7 @@ mod tests {
     #[test]
     fn a_reader_goes_home_only_once_its_own_replica_gives_a_head() {
         let mut subscription = subscribed(Start::After(at(5)), 9).at_home(Some(3));
-        let request = Request::Subscribe { after: at(5), recent: None };
+        let request = Request::Subscribe { after: at(5), epochs: Default::default(), recent: None };
         assert_eq!(subscription.scout(NOW), None);
         assert_eq!(subscription.scout(SCOUT_EVERY), Some((3, request.clone())));
         assert_eq!(subscription.scout(SCOUT_EVERY), None);
@@ -274,7 +299,10 @@ mod tests {
             subscription.route().close(NOW);
             subscription.tick(NOW);
             let (_, request) = subscription.dial(NOW).unwrap();
-            assert_eq!(request, Request::Subscribe { after: reached, recent });
+            assert_eq!(
+                request,
+                Request::Subscribe { after: reached, epochs: Default::default(), recent }
+            );
         }
     }
 }

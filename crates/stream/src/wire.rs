@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abandoned, Approval, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
-    Premise, Preview, QuotaUsage, Submission, Timestamp,
+    Abandoned, Approval, Attendance, Batch, Class, EpochHistory, MAX_SUBMISSION_BYTES, MemberId,
+    Pass, Position, Premise, Preview, QuotaUsage, Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -44,7 +44,7 @@ impl From<Class> for Lane {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Read from `after`. With `recent`, skip all but the registry until that long before the head.
-    Subscribe { after: Position, recent: Option<Duration> },
+    Subscribe { after: Position, epochs: EpochHistory, recent: Option<Duration> },
     /// Answered by the leader with a [`Status`], after which the member may submit.
     OpenOutbox {
         /// The same on each of one outbox's connections, and on nobody else's.
@@ -62,7 +62,7 @@ pub enum Request {
     ReadSent { after: Timestamp },
     /// Before an outbox opens: how far the member has read. The leader takes nothing from a member
     /// that has read a history which the log does not have, since its votes rest on that history.
-    BasedOn(Position),
+    BasedOn(Position, EpochHistory),
     /// From governance, to a replica that has halted for lost entries. Without `lost_after` it asks
     /// what would be lost. With the offset that it was told, it orders the log to go on.
     Resume { lost_after: Option<Timestamp> },
@@ -135,6 +135,8 @@ pub enum Reply {
     Pending(String),
     /// In answer to [`Request::Recall`]: how many were forgotten, which are the last that were sent.
     Recalled(u64),
+    /// It follows the head, and comes again ahead of the first batch of each new epoch.
+    Epochs(EpochHistory),
 }
 
 /// How far an operator's order to resume the log has got.
@@ -145,9 +147,10 @@ pub enum Resumption {
     /// Ask again: the replica is waiting for this.
     Waiting(String),
     /// Nothing has been given up yet. The log would go on from this replica's, or from the archive.
-    Proposed { lost_after: Timestamp, from_archive: bool },
+    /// No commit up to `lost_after` is lost. The log keeps all that it has up to `kept_through`, which may be later.
+    Proposed { lost_after: Timestamp, kept_through: Timestamp, from_archive: bool },
     /// The log goes on at this offset, once the other replicas have been supplied.
-    Begun { at: Timestamp },
+    Begun { at: Timestamp, kept_through: Timestamp },
     /// In place of `NotHalted`, if its log was not last resumed after the offset that the order names.
     NotResumed,
 }

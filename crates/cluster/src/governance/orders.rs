@@ -190,12 +190,15 @@ async fn pause(deadline: Instant, awaited: u8, reply: Option<Reply>) -> Result<(
 #[derive(Debug)]
 pub enum Resumed {
     /// Nothing has been given up. The log would go on from `source`, which is a node or the archive.
-    NotYet { lost_after: Offset, source: String },
+    /// No commit up to `lost_after` is lost, and all that the source has up to `kept_through` is kept.
+    NotYet { lost_after: Offset, kept_through: Offset, source: String },
     /// A leader has been elected on the resumed log, and the archive has recorded the order.
     At {
         /// Where the log goes on. `None` if this command did not see the order taken, as when it is run again.
         offset: Option<Offset>,
         lost_after: Offset,
+        /// The last offset that the log has kept. It is known whenever `offset` is.
+        kept_through: Option<Offset>,
         /// How many lost changes to the registry were handed in again.
         changes: usize,
         /// Whether the registry was then seen to have them all.
@@ -216,7 +219,7 @@ async fn resume_log(
 ) -> Result<Resumed, ClusterError> {
     let count = replicas.count;
     let (deadline, request) = (Instant::now() + PATIENCE, Request::Resume { lost_after });
-    let (mut replica, mut begun_at, mut not_halted) = (0, None, 0);
+    let (mut replica, mut begun, mut not_halted) = (0, None, 0);
     let (mut obstacles, mut going_on) = (BTreeMap::new(), BTreeSet::new());
     loop {
         let (asked, reply) = (replica, replicas.ask(replica, &request, approval).await);
@@ -224,7 +227,8 @@ async fn resume_log(
             // To an order, a replica says this only if its log was last resumed after that very offset.
             Some(Reply::Resumption(Resumption::NotHalted)) if lost_after.is_some() => {
                 return Ok(Resumed::At {
-                    offset: begun_at,
+                    offset: begun.map(|(at, _)| at),
+                    kept_through: begun.map(|(_, kept_through)| kept_through),
                     lost_after: lost_after.unwrap_or_default(),
                     changes: 0,
                     are_restored: true,
@@ -238,7 +242,7 @@ async fn resume_log(
                 going_on.insert(asked);
                 (replica, not_halted) = ((replica + 1) % count, not_halted + 1);
                 if not_halted == count {
-                    let message = match begun_at {
+                    let message = match begun {
                         None => {
                             "no sequencer reports LOG_LOST, so there is nothing to resume. \
                                  Look at `harbourline status`."
@@ -252,16 +256,20 @@ async fn resume_log(
                 }
                 continue;
             }
-            Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })) => {
+            Some(Reply::Resumption(Resumption::Proposed {
+                lost_after,
+                kept_through,
+                from_archive,
+            })) => {
                 let source = if from_archive {
                     "the archive".into()
                 } else {
                     format!("sequencer-{replica}")
                 };
-                return Ok(Resumed::NotYet { lost_after, source });
+                return Ok(Resumed::NotYet { lost_after, kept_through, source });
             }
-            Some(Reply::Resumption(Resumption::Begun { at })) => {
-                begun_at = Some(at);
+            Some(Reply::Resumption(Resumption::Begun { at, kept_through })) => {
+                begun = Some((at, kept_through));
                 "the others to elect it".to_owned()
             }
             Some(Reply::Redirect(best)) => {
@@ -270,7 +278,7 @@ async fn resume_log(
             }
             reply => {
                 // This one may have been retired, and then the others go on without it.
-                if begun_at.is_none() {
+                if begun.is_none() {
                     replica = (replica + 1) % count;
                 }
                 match reply {

@@ -229,15 +229,6 @@ async fn pruned_history_stops_the_feed_until_the_gap_is_accepted() {
     assert_eq!(ask(&gaps), "0|t");
 }
 
-/// A replica syncs an entry, and marks it as committed, a moment after the majority has it. So this lets it get well past.
-async fn kill_the_last_replica_after(test: &TestCluster, kept: Offset) {
-    let address = &test.cluster().node("sequencer-2").unwrap().health;
-    let is_past = |it: &shell::Health| it.offset > kept.plus(Duration::from_secs(2)).0;
-    eventually("it is past", async || shell::health::probe(address).await.ok().filter(is_past))
-        .await;
-    test.nodes.kill("sequencer-2").unwrap();
-}
-
 /// Loses whatever has been ordered since `sequencer-2` was killed.
 async fn resume_from_the_last_replica(test: &TestCluster) {
     for sequencer in ["sequencer-0", "sequencer-1"] {
@@ -259,7 +250,7 @@ async fn resume_from_the_last_replica(test: &TestCluster) {
 async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
     let office = BackOffice::open(&support::consortium(3)).await;
     let (test, _feed) = (&office.test, office.feed("bank-c"));
-    kill_the_last_replica_after(test, test.client("bank-c").await.offset().await.unwrap()).await;
+    test.kill_once_it_has("sequencer-2", test.client("bank-c").await.offset().await.unwrap()).await;
     office.has_reached("bank-c", office.pay("lost", 100).await).await;
     resume_from_the_last_replica(test).await;
 
@@ -279,7 +270,7 @@ async fn a_gap_that_ends_in_what_the_ledger_gives_up_is_undone_whole() {
     let (test, feed) = (&office.test, office.feed("bank-c"));
     let kept = office.pay("kept", 7).await;
     office.has_reached("bank-c", kept.plus(Duration::from_secs(2))).await;
-    kill_the_last_replica_after(test, kept).await;
+    test.kill_once_it_has("sequencer-2", kept).await;
     let lost = office.pay("lost", 100).await;
     office.has_reached("bank-c", lost).await;
     drop(feed);
@@ -303,7 +294,7 @@ async fn a_feed_starts_afresh_if_the_end_of_its_gap_is_given_up_before_it_has_re
     let history_seconds = NonZero::new(1).unwrap();
     let office = BackOffice::open(&Consortium { history_seconds, ..support::consortium(3) }).await;
     let (test, kept) = (&office.test, office.pay("kept", 7).await);
-    kill_the_last_replica_after(test, kept).await;
+    test.kill_once_it_has("sequencer-2", kept).await;
     office.has_pruned("bank-c", office.pay("lost", 100).await).await;
     office.limit_calls(2).await;
 

@@ -117,7 +117,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
         match timeout(PATIENCE, loot.recv()).await.unwrap().unwrap() {
             Event::Batch(batch) => assert!(batch.through.offset < rotated_at),
             Event::Broken(error) => break assert_eq!(error, StreamError::KeysRetired),
-            Event::Head(_) | Event::Abandoned(_) | Event::Disconnected => {}
+            Event::Head(_) | Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected => {}
         }
     }
     eventually("the owner is in", async || owner.send(note("last")).ok()).await;

@@ -138,7 +138,8 @@ async fn the_authority_alone_can_become_nobody() {
             .unwrap()
     };
     let addresses = Addresses::new(sequencers(&market));
-    let subscribe = Request::Subscribe { after: Position::default(), recent: None };
+    let subscribe =
+        Request::Subscribe { after: Position::default(), epochs: Default::default(), recent: None };
     let open = Request::OpenOutbox { outbox: 1 };
     for replica in 0..3 {
         // The founding's part for the sequencer has the salt of the key that authenticates positions.

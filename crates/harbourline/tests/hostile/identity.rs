@@ -217,7 +217,11 @@ async fn a_member_cannot_have_its_stream_sent_again_without_end() {
     eventually("the link takes the note", async || sender.send(large.clone()).ok()).await;
 
     let files = credentials(&market, "bank-a");
-    let subscribe = framed(&Request::Subscribe { after: Position::default(), recent: None });
+    let subscribe = framed(&Request::Subscribe {
+        after: Position::default(),
+        epochs: Default::default(),
+        recent: None,
+    });
     let read_the_note = async || {
         let mut connection = dial(&market, &files, 0).await.ok()?;
         frame::flush(&mut connection, &mut subscribe.clone()).await.ok()?;
@@ -382,7 +386,11 @@ async fn spare_records_that_have_missed_a_replacement_do_not_bring_the_stolen_ke
 async fn a_certificate_from_another_authority_gets_no_answer() {
     let market = market().await;
     let genuine = credentials(&market, "bank-a");
-    let subscribe = framed(&Request::Subscribe { after: Position::default(), recent: None });
+    let subscribe = framed(&Request::Subscribe {
+        after: Position::default(),
+        epochs: Default::default(),
+        recent: None,
+    });
     assert!(first_byte(&market, &genuine, &subscribe).await.is_some());
 
     let victim = Identity::Member(member(&market, "bank-a").0);

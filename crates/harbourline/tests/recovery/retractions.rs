@@ -23,8 +23,8 @@ use stream::{Class, Event, Start, Submission};
 use crate::business::time_in_name;
 use crate::disks::{copy, files, flip_a_bit, wipe};
 use crate::lost_majority::{
-    forget_changes, health_when, kill_the_third_after, lose_two_disks, market, pay,
-    resume_from_the_archive, resume_from_the_third, run, take_the_archive_away,
+    forget_changes, health_when, lose_two_disks, market, pay, resume_from_the_archive,
+    resume_from_the_third, run, take_the_archive_away,
 };
 use crate::support::trading::{leg, party, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
@@ -38,7 +38,7 @@ async fn with_a_mandate() -> TestCluster {
 
 /// All that follows this will be given up.
 async fn begin_the_loss(test: &TestCluster) {
-    kill_the_third_after(test, pay(test, "last", 1).await).await;
+    test.kill_once_it_has("sequencer-2", pay(test, "last", 1).await).await;
 }
 
 async fn revoke(test: &TestCluster) {

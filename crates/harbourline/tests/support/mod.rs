@@ -159,6 +159,16 @@ impl TestCluster {
         std::fs::read_to_string(self.cluster().log_file(node)).expect("the node has run")
     }
 
+    /// Kills a sequencer as soon as it reports `offset`, which is then on its disk.
+    pub async fn kill_once_it_has(&self, sequencer: &str, offset: ledger::Offset) {
+        let address = &self.cluster().node(sequencer).expect("it is a node").health;
+        eventually("the sequencer has the offset", async || {
+            shell::health::probe(address).await.ok().filter(|it| it.offset >= offset.0)
+        })
+        .await;
+        self.nodes.kill(sequencer).expect("it is running");
+    }
+
     pub fn profile(&self, party: &str) -> Profile {
         Profile::load(self.cluster().party_profile(party)).expect("init wrote a profile")
     }

@@ -156,6 +156,7 @@ impl Feed {
                 }
                 self.core.on_abandoned(ranges);
             }
+            Event::Epochs(epochs) => self.core.on_epochs(epochs),
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),

@@ -181,13 +181,14 @@ fn run_threads(
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
         Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
     })?;
-    let (link, driver) = stream::open(
+    let (link, mut driver) = stream::open(
         config.sequencers.clone(),
         config.nearest_sequencer,
         &config.tls,
         commit::passes_in(&config.seed),
         start,
     )?;
+    driver.set_epochs(&core.epochs()?);
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let (state, flusher, failure) = (core.state().clone(), Flusher::new(), OnceLock::new());
     let serving = Arc::new(Serving {

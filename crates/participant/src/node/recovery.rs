@@ -17,7 +17,7 @@ use envelope::Keychain;
 use ledger::Offset;
 use shell::Alarm;
 use store::{Folder, LsmStore, StoreError, lsm};
-use stream::{Abandoned, Event, Position, Start, StreamError};
+use stream::{Abandoned, EpochHistory, Event, Position, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
 use super::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_vault, with_keys};
@@ -226,24 +226,38 @@ async fn restore(
     }
 }
 
-fn position_on(disk: Arc<Folder>, fetcher: Fetcher) -> Result<Position, StoreError> {
+fn position_on(
+    disk: Arc<Folder>,
+    fetcher: Fetcher,
+) -> Result<(Position, EpochHistory), StoreError> {
     let store = LsmStore::open(disk, lsm::Limits::default(), Some(Arc::new(fetcher)))?;
     let row = POSITION.get(&store.synced(), &())?;
-    row.map(|(_, it)| it).ok_or_else(|| StoreError::Damaged("a backup has no position".into()))
+    let (_, position) =
+        row.ok_or_else(|| StoreError::Damaged("a backup has no position".into()))?;
+    Ok((position, crate::schema::read_epochs(&store.synced())?))
 }
 
 /// A sequencer names its head only to a reader whose position the log has.
-async fn is_on_the_log(config: &Config, position: Position) -> Result<bool, Stop> {
+async fn is_on_the_log(
+    config: &Config,
+    (position, epochs): (Position, EpochHistory),
+) -> Result<bool, Stop> {
     let (passes, start) = (commit::passes_in(&config.seed), Start::After(position));
-    let (_link, mut events) =
-        stream::connect_near(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    let (_link, mut driver) =
+        stream::open(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    driver.set_epochs(&epochs);
     loop {
-        match events.recv().await {
-            Some(Event::Head(_)) => return Ok(true),
-            Some(Event::Broken(StreamError::Abandoned(_) | StreamError::Fork { .. })) => {
+        let event = std::future::poll_fn(|context| {
+            let event = driver.poll_event(context);
+            driver.flush(context);
+            event
+        });
+        match event.await {
+            Event::Head(_) => return Ok(true),
+            Event::Broken(StreamError::Abandoned(_) | StreamError::Fork { .. }) => {
                 return Ok(false);
             }
-            Some(Event::Abandoned(_) | Event::Disconnected) => {}
+            Event::Abandoned(_) | Event::Disconnected => {}
             _ => return Err(Stop::Wait("a sequencer".to_owned())),
         }
     }
@@ -279,8 +293,8 @@ async fn announced_keys(
                 return Err(Stop::Node(error.into()));
             }
             Some(Event::Abandoned(ranges)) => listed = ranges,
-            Some(Event::Disconnected) => {}
-            _ => return Err(Stop::Wait("a sequencer".to_owned())),
+            Some(Event::Epochs(_) | Event::Disconnected) => {}
+            Some(Event::Broken(_)) | None => return Err(Stop::Wait("a sequencer".to_owned())),
         }
     }
     if !roster.members.contains_key(&config.member) {

@@ -6,21 +6,29 @@
 //! **Invariant.** Any one note can prove a loss, but only all of them together can vouch for a log, since
 //! the one that is unreadable or damaged may be the latest.
 
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use shell::objects::Unreadable;
-use stream::{Position, Timestamp};
+use shell::version::Frozen;
+use stream::{EpochHistory, Position, Timestamp};
 
+use super::key::Place;
 use super::{Archive, Error, path};
+use crate::branches;
 use crate::entry::Stamp;
+use crate::legacy::v4;
 use crate::lineage::{self, Epoch, Placement};
 
 pub(super) const HEADS: &str = "heads";
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Note {
     pub head: Position,
     /// The log's time as it was written. That is well after `head` if nothing could be committed for a while.
     pub at: Timestamp,
+    /// The epochs of the log that ends at `head`. A note of format 4 has none.
+    pub epochs: EpochHistory,
 }
 
 /// What has come of reading each note that is listed.
@@ -44,10 +52,23 @@ impl Notes {
 }
 
 impl Archive<'_> {
+    /// `None` if it is damaged.
+    async fn get_note(&self, path: &Path) -> Result<Option<Note>, Error> {
+        let bytes = self.fetch(path, None).await?.bytes;
+        let record = self.key.take_bytes(bytes, Place::start_of(path))?;
+        Ok(record.and_then(|(version, value)| v4::Note::decode(version, &value)))
+    }
+
+    async fn put_note(&self, path: &Path, note: &Note) -> Result<(), Error> {
+        let (mut bytes, value) = (Vec::new(), v4::Note::encode(self.key.version, note));
+        self.key.put_bytes(&mut bytes, Place::start_of(path), &value);
+        Ok(self.store.put(path, bytes.into()).await.map(drop)?)
+    }
+
     pub(super) async fn notes(&self) -> Result<Notes, Error> {
         let mut notes = Notes::default();
         for replica in self.list(HEADS).await? {
-            match self.get_value(&path(HEADS, replica)).await {
+            match self.get_note(&path(HEADS, replica)).await {
                 Ok(Some(note)) => notes.sound.push(note),
                 Ok(None) => notes.damaged.push(replica),
                 Err(Error::Unreadable(unreadable)) => notes.unreadable.push(unreadable),
@@ -81,8 +102,9 @@ impl Archive<'_> {
         if let Some(own) = notes.unreadable.into_iter().find(|it| it.path == path(HEADS, own)) {
             return Err(own.into());
         }
+        let note = Note { head: head.position, at, epochs: branches::describe(epochs, head) };
         for replica in [own].into_iter().chain(notes.damaged.into_iter().filter(|it| *it != own)) {
-            self.put_value(&path(HEADS, replica), &Note { head: head.position, at }).await?;
+            self.put_note(&path(HEADS, replica), &note).await?;
         }
         Ok(true)
     }

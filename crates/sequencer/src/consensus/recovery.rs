@@ -592,6 +592,7 @@ impl Consensus {
     pub fn resume(
         &mut self,
         kept: LogId,
+        unproven_after: Option<Timestamp>,
         archived: Option<Base>,
         resumed: Resumed,
         time: Timestamp,
@@ -618,8 +619,8 @@ impl Consensus {
             assert!(self.node.raft.restore(snapshot), "it is beyond every log");
             self.snapshot = Some(base);
         }
-        let previous =
-            Stamp { resumed, ..previous.in_new_run(self.fresh_epoch(), resumed.at, false) };
+        let previous = previous.in_new_run(self.fresh_epoch(), resumed.at, false);
+        let previous = Stamp { resumed, ..previous.with_unproven_after(unproven_after) };
         // It closes a segment, so that the archive soon knows what has been given up.
         let data = Draft::new(previous, resumed.at).finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stream::{Approval, Order, Submission, Timestamp};
+use stream::{Approval, EpochHistory, Order, Submission, Timestamp};
 
 use super::Consensus;
 use super::message::{Body, PeerMessage};
@@ -44,6 +44,8 @@ pub enum Consultation {
         /// If its governors have not approved: its last stamped entry, and how many of them must sign.
         objection: Option<(LogId, usize)>,
     },
+    /// The epoch histories that witnesses have shown to a replica which has halted.
+    Branches(Vec<EpochHistory>),
     /// What came with the order that resumed the log at this offset. See [`stream::wire::Request::Replay`].
     Replay {
         at: Timestamp,

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use shell::version::{Frozen, Version};
+use stream::{EpochHistory, Position, Timestamp};
 
+use crate::archive;
 use crate::consensus::{Marks, Unproven};
 use crate::entry::LogId;
 
@@ -35,6 +37,26 @@ impl Frozen for Intact {
             void_before,
             unproven,
         }
+    }
+}
+
+/// A leader's note in the archive, which does not list the epochs of its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Note {
+    head: Position,
+    at: Timestamp,
+}
+
+impl Frozen for Note {
+    const LAST: Version = Version(4);
+    type Today = archive::Note;
+
+    fn thaw(self) -> Self::Today {
+        archive::Note { head: self.head, at: self.at, epochs: EpochHistory::default() }
+    }
+
+    fn freeze(today: &Self::Today) -> Self {
+        Self { head: today.head, at: today.at }
     }
 }
 

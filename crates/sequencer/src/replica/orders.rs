@@ -109,6 +109,9 @@ impl Replica {
         let (last, _) = self.consensus.stamped_at(u64::MAX);
         let (nonce, objection) = match consultation {
             Consultation::Replay { at, changes } => return self.on_replay(now, at, changes),
+            Consultation::Branches(shown) => {
+                return shown.into_iter().for_each(|epochs| self.note_epochs(epochs));
+            }
             Consultation::Answer { nonce, objection } => (nonce, objection),
             Consultation::Question { nonce, order, approval } => {
                 let objection = self.judge(now, order, &approval).err().flatten();

@@ -8,11 +8,12 @@
 //! A member may also read back what it has sent to the mediator. That is a reader of the mediator's
 //! slice, from whose batches all other senders' envelopes are removed.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+use stream::{Batch, EpochHistory, MemberId, Position, StreamError, Timestamp};
 
 use super::connections::{ConnectionId, Connections};
 use super::history::History;
@@ -21,6 +22,7 @@ use super::roll::FAR_BEHIND;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Stretch, Task};
+use crate::branches::{self, Branches};
 use crate::consensus::Loss;
 use crate::lineage::{self, Placement};
 
@@ -36,6 +38,7 @@ struct Arrival {
     /// Of [`super::heads::Heads`].
     question: u64,
     after: Position,
+    epochs: EpochHistory,
     recent: Option<Duration>,
     reads_sent: bool,
 }
@@ -46,6 +49,8 @@ struct Reader {
     only_from: Option<MemberId>,
     /// Where the last batch ended.
     position: Position,
+    /// The last epoch of the history that it has been sent.
+    told_epoch: Option<[u8; 8]>,
     /// Between `position` and here, it gets only changes to the registry.
     from: Timestamp,
     /// It asked only for the recent past and has had none of it, so it can as well begin later.
@@ -85,15 +90,25 @@ impl Readers {
         connection: ConnectionId,
         question: u64,
         after: Position,
+        epochs: EpochHistory,
         recent: Option<Duration>,
     ) {
-        self.arrivals.insert(connection, Arrival { question, after, recent, reads_sent: false });
+        self.arrivals
+            .insert(connection, Arrival { question, after, epochs, recent, reads_sent: false });
     }
 
     pub fn read_sent(&mut self, connection: ConnectionId, question: u64, after: Timestamp) {
         let after = Position { offset: after, ..Position::default() };
-        self.arrivals
-            .insert(connection, Arrival { question, after, recent: None, reads_sent: true });
+        self.arrivals.insert(
+            connection,
+            Arrival {
+                question,
+                after,
+                epochs: EpochHistory::default(),
+                recent: None,
+                reads_sent: true,
+            },
+        );
     }
 
     pub fn set_quiet(&mut self, connection: ConnectionId, is_quiet: bool) {
@@ -149,15 +164,24 @@ impl Readers {
         let admitted = self.arrivals.extract_if(.., |_, it| {
             it.question <= reached && (is_assured || !(it.reads_sent || history.contains(it.after)))
         });
-        for (connection, Arrival { after, recent, reads_sent, .. }) in admitted {
+        for (connection, Arrival { after, epochs, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };
             let fork = StreamError::Fork { at: after.offset };
-            let error = match lineage::place_reader(history.epochs(), &history.head, after) {
+            let mut shown = Branches::default();
+            shown.hear(epochs, history.epochs(), &history.head);
+            let error = match lineage::place_reader(history.epochs(), &history.head, after, &shown)
+            {
                 // One that reads back what it sent names only a time.
                 _ if reads_sent => None,
                 Placement::OnLog => None,
                 Placement::Foreign => Some(fork),
                 Placement::Abandoned(range) => Some(StreamError::Abandoned(range)),
+                Placement::Missing { .. }
+                    if lineage::is_untraceable(history.epochs(), &history.head, after, &shown) =>
+                {
+                    losses.push(Loss::proved_by(after, lineage::founded_at(history.epochs())));
+                    Some(fork)
+                }
                 Placement::Missing { after: forked_at } => {
                     losses.push(Loss::proved_by(after, forked_at));
                     Some(fork)
@@ -180,6 +204,7 @@ impl Readers {
                 member: if reads_sent { MemberId::MEDIATOR } else { member },
                 only_from: reads_sent.then_some(member),
                 position: after,
+                told_epoch: None,
                 from: recent.map_or(after.offset, |span| after.offset.max(head.minus(span))),
                 may_begin_later: recent.is_some(),
                 is_fetching: false,
@@ -255,11 +280,16 @@ impl Readers {
     ) {
         let rested = self.resting.extract_if(..=(now, ConnectionId(u64::MAX)), |_| true);
         self.due.extend(rested.map(|(_, connection)| connection));
+        let epochs = LazyCell::new(|| branches::describe(history.epochs(), &history.head));
         while let Some(connection) = self.due.pop_first() {
             let Some(reader) = self.readers.get_mut(&connection) else { continue };
             if now < reader.rests_until {
                 self.resting.insert((reader.rests_until, connection));
                 continue;
+            }
+            let epoch = history.head.position.epoch;
+            if reader.only_from.is_none() && reader.told_epoch.replace(epoch) != Some(epoch) {
+                connections.send(connection, Reply::Epochs(EpochHistory::clone(&epochs)));
             }
             let (is_near, mut deliveries) =
                 (history.offset().since(reader.from) < NEAR_THE_HEAD, 0);

@@ -54,7 +54,7 @@ impl Replica {
         let order = order.map(|lost_after| Order::ResumeLog { lost_after });
         let is_approved = order.is_some_and(|it| self.authorise(now, it, approval).is_ok());
         let reply = self.resume(now, lost_after, approval);
-        if is_approved && let Reply::Resumption(Resumption::Begun { at }) = reply {
+        if is_approved && let Reply::Resumption(Resumption::Begun { at, .. }) = reply {
             self.on_replay(now, at, changes);
         }
         reply

@@ -2,11 +2,13 @@
 //!
 //! It goes on from the best replica's log, or from the archive if that has more, and names an offset.
 //!
-//! **Invariant.** Every commit up to that offset is kept, and nothing after it. It holds because the
-//! log is cut after the last entry that a majority is known to have had. What follows may be a
-//! deposed leader's, and later in time than commits of its successor. The one exception is a real
-//! fork, where old disks had gone on: both branches cannot be kept, and the last offset that both
-//! have is what is named. So is the offset of an earlier order that never succeeded. If nothing shows where
+//! **Invariant.** Every commit that the chosen log holds is kept, and up to that offset the log is just what
+//! clients were told. It holds because the offset is that of the last entry which is proven to have been committed.
+//! What follows may have been committed too, or may be a deposed leader's. So it is kept, and clients follow again
+//! from the offset. It is cut off only where a witness's epochs show that a successor began.
+//!
+//! The one exception is a real fork, where old disks had gone on: both branches cannot be kept, and the last offset
+//! that both have is what is named. So is the offset of an earlier order that never succeeded. If nothing shows where
 //! the branches parted, clients are sent further back than the order names, to an offset that both must have.
 //!
 //! The archive is the one record of the orders that have been obeyed. So none is taken while it cannot be
@@ -19,19 +21,21 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use stream::wire::{Reply, Resumption};
-use stream::{Approval, ONCE_WINDOW, Order, Position, Timestamp};
+use stream::{Approval, EpochHistory, ONCE_WINDOW, Order, Position, Timestamp};
 
 use super::Replica;
 use super::leader::MAX_ENTRIES_IN_FLIGHT;
 use super::rivals::Chosen;
 use crate::Now;
 use crate::archive::End;
-use crate::consensus::{Loss, Survey};
+use crate::branches::Branches;
+use crate::consensus::{Consultation, Loss, Survey};
 use crate::entry::{Base, LogId, Resumed, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 
 /// The command repeats its request sooner than this, even if it waits in vain for a retired replica in between.
 const INQUIRY_LAPSES_AFTER: Duration = Duration::from_secs(3);
+const SHARE_BRANCHES_EVERY: Duration = Duration::from_millis(500);
 
 /// An operator's request, for which the replica has begun a fresh look at the archive.
 pub struct Inquiry {
@@ -44,6 +48,8 @@ pub struct Inquiry {
 struct Choice<'a> {
     /// The last entry of this replica's log to keep, unless the archive takes its place.
     kept: LogId,
+    /// If the last of those entries are not proven to have been committed, the offset before them.
+    unproven_after: Option<Timestamp>,
     archived: Option<&'a Base>,
     /// All but the time at which it goes on.
     order: Resumed,
@@ -74,7 +80,9 @@ impl Replica {
         let has_order = last != Resumed::default() && confirmed == Some(last.named);
         if let Some(at) = self.consensus.chosen_at() {
             return match has_order {
-                true => Reply::Resumption(Resumption::Begun { at }),
+                true => {
+                    Reply::Resumption(Resumption::Begun { at, kept_through: last.kept_through })
+                }
                 false => waiting(&format!("the others to go on from offset {}", last.named)),
             };
         }
@@ -102,7 +110,7 @@ impl Replica {
             Ok(found) => found,
             Err(what) => return waiting(&what),
         };
-        let Choice { kept, archived, order } = self.choose(survey, found);
+        let Choice { kept, unproven_after, archived, order } = self.choose(survey, found);
         let Resumed { named: lost_after, kept_through: end, .. } = order;
         if end == Timestamp::ZERO {
             return waiting("a disk or an archive that holds any of the log");
@@ -124,7 +132,11 @@ impl Replica {
             }
             let from_archive = archived.is_some();
             self.inquiry = None;
-            return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
+            return Reply::Resumption(Resumption::Proposed {
+                lost_after,
+                kept_through: end,
+                from_archive,
+            });
         }
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
@@ -146,9 +158,15 @@ impl Replica {
         let used = found.positions().map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
-        self.consensus.resume(kept, archived.cloned(), Resumed { at, ..order }, time);
+        self.consensus.resume(
+            kept,
+            unproven_after,
+            archived.cloned(),
+            Resumed { at, ..order },
+            time,
+        );
         self.inquiry = None;
-        Reply::Resumption(Resumption::Begun { at })
+        Reply::Resumption(Resumption::Begun { at, kept_through: end })
     }
 
     fn look_for(&mut self, inquiry: Inquiry) -> Reply {
@@ -193,16 +211,23 @@ impl Replica {
         confirmed: Option<Timestamp>,
         approval: &Approval,
     ) -> Reply {
-        let lost_after = self.history.offset();
-        if let Err(what) = self.readable_archive() {
-            return waiting(&what);
-        } else if confirmed != Some(lost_after) {
-            return Reply::Resumption(Resumption::Proposed { lost_after, from_archive: false });
+        let witnessed = match self.readable_archive() {
+            Ok(found) => self.witnessed(found),
+            Err(what) => return waiting(&what),
+        };
+        let kept_through = self.history.offset();
+        let lost_after = self.unproven_after(&witnessed).unwrap_or(kept_through);
+        if confirmed != Some(lost_after) {
+            return Reply::Resumption(Resumption::Proposed {
+                lost_after,
+                kept_through,
+                from_archive: false,
+            });
         } else if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval)
         {
             return *refusal;
         }
-        self.consensus.declare_loss(now.monotonic, Loss::ordered(lost_after));
+        self.consensus.declare_loss(now.monotonic, Loss::ordered(kept_through));
         waiting("every replica to confirm that it has stopped")
     }
 
@@ -217,6 +242,36 @@ impl Replica {
         if position.epoch == last.position.epoch {
             self.read_by_members = position.max(self.read_by_members);
         }
+    }
+
+    pub(super) fn note_epochs(&mut self, epochs: EpochHistory) {
+        self.branches.hear(epochs, self.history.epochs(), &self.consensus.last_stamp());
+    }
+
+    /// A replica with an empty disk has only the archive's key for them.
+    pub(super) fn note_epochs_in(&mut self, found: &End) {
+        let head =
+            found.base.as_ref().map_or(self.consensus.last_stamp(), |it| it.checkpoint.stamp);
+        for note in &found.notes {
+            self.branches.hear(note.epochs.clone(), self.history.epochs(), &head);
+        }
+    }
+
+    /// A member that proves a loss may end at once, and another replica than the one it told may take the order.
+    pub(super) fn share_branches(&mut self, now: Now) {
+        if self.consensus.halt().is_none() || now.monotonic < self.share_branches_at {
+            return;
+        }
+        let shown = self.branches.histories();
+        for peer in self.consensus.seat().others().filter(|_| !shown.is_empty()) {
+            self.share_branches_at = now.monotonic + SHARE_BRANCHES_EVERY;
+            self.consensus.consult(now, peer, Consultation::Branches(shown.clone()));
+        }
+    }
+
+    /// The committed positions that the object store and the members have shown.
+    fn witnessed(&self, found: &End) -> Vec<Position> {
+        found.positions().chain([self.read_by_members]).collect()
     }
 
     fn is_shown_committed(&self, id: LogId, entry: Position, witnessed: &[Position]) -> bool {
@@ -234,32 +289,20 @@ impl Replica {
     }
 
     fn choose<'a>(&self, survey: &Survey, found: &'a End) -> Choice<'a> {
-        let witnessed = Vec::from_iter(found.positions().chain([self.read_by_members]));
+        let (witnessed, shown) = (self.witnessed(found), &self.branches);
         let proof = survey.loss().and_then(|loss| loss.proof);
         let is_committed =
             |id: LogId, stamp: &Stamp| self.is_shown_committed(id, stamp.position, &witnessed);
         let (_, committed) = self.last_entry_where(is_committed);
-        // If the lost history has had another leader, clients of that may never have been told of these.
-        let unproven = self.consensus.first_unproven().filter(|_| {
-            let last = self.consensus.last_stamp().position;
-            witnessed
-                .iter()
-                .chain(&proof)
-                .any(|it| it.offset > last.offset && it.epoch != last.epoch)
-        });
-        let (kept, own_end) = self.last_entry_where(|id, stamp| {
-            let has_majority = self.consensus.has_committed(id)
-                || survey.has_majority_for(id, lineage::author(stamp.position));
-            is_committed(id, stamp)
-                || (has_majority && unproven.is_none_or(|first| id.index < first))
-        });
+        let with_proof = Vec::from_iter(witnessed.iter().copied().chain(proof));
+        let (proven, (kept, own_end)) = self.judge_tail(survey, &with_proof, shown);
 
         let own_epochs = self.epochs_through(kept);
         let archived = found.base.as_ref().filter(|base| {
             let Base { checkpoint, epochs, .. } = base;
             let has =
                 |epochs, head, position| lineage::place(epochs, head, position) == Placement::OnLog;
-            let ran_last = checkpoint.offset() > own_end.position.offset;
+            let ran_last = checkpoint.offset() > proven;
             match checkpoint.stamp.resumed.at.cmp(&own_end.resumed.at) {
                 // What an order that succeeded has given up stays given up.
                 Ordering::Greater => true,
@@ -287,20 +330,52 @@ impl Replica {
             Some(_) => others.and_then(|others| lineage::fork(epochs, head, others)),
             None => found.fork_from(epochs, head),
         };
-        let chosen = Chosen { epochs, head, found, others, fork };
+        let chosen = Chosen { epochs, head, found, shown, others, fork };
         // An order that the archive has never had has not succeeded. Nobody has been told of it, and other disks may
         // have gone on with what it gave up. A store that is new says nothing of that.
         let recorded =
             found.base.as_ref().map_or(Timestamp::MAX, |it| it.checkpoint.stamp.resumed.at);
         let recorded = recorded.max(head.recorded_order_at);
         let untold = lineage::resumptions(epochs).into_iter().filter(|it| it.at > recorded);
-        let losses = proofs.chain(proof).filter_map(|it| chosen.giving_up(it)).chain(untold);
-        let mut order = losses.fold(chosen.giving_up_after(head.position.offset), Resumed::and);
-        // The lost history may have had another leader, although no witness has shown one yet.
-        let witnessed = Vec::from_iter(witnessed.into_iter().chain(proof));
-        let unproven_after = self.unproven_after(&witnessed).filter(|_| archived.is_none());
-        order.shared_through = order.shared_through.min(unproven_after.unwrap_or(Timestamp::MAX));
-        Choice { kept, archived, order }
+        // A member that could not show where it left the log would halt it again after an order that knew better.
+        let left_after = survey.loss().and_then(|loss| loss.after);
+        let unaided = Chosen { shown: &Branches::default(), ..chosen };
+        let judge =
+            if left_after == Some(lineage::founded_at(epochs)) { &unaided } else { &chosen };
+        let losses = proofs.filter_map(|it| chosen.giving_up(it));
+        let losses = losses.chain(proof.and_then(|it| judge.giving_up(it))).chain(untold);
+        let order = losses.fold(chosen.giving_up_after(head.position.offset), Resumed::and);
+        // The lost history may have had another leader, although no witness has shown where that began.
+        let unproven_after =
+            Some(proven).filter(|it| archived.is_none() && *it < own_end.position.offset);
+        let order = unproven_after
+            .map_or(order, |named| order.and(Resumed { named, shared_through: named, ..order }));
+        Choice { kept, unproven_after, archived, order }
+    }
+
+    /// Returns the offset up to which its own log is proven to have been committed, and the last entry to keep.
+    fn judge_tail(
+        &self,
+        survey: &Survey,
+        witnessed: &[Position],
+        shown: &Branches,
+    ) -> (Timestamp, (LogId, Stamp)) {
+        // An election among old disks copies a deposed leader's entries to all, which proves nothing.
+        let unproven = self.consensus.first_unproven();
+        let (_, proven) = self.last_entry_where(|id, stamp| {
+            let has_majority = self.consensus.has_committed(id)
+                || survey.has_majority_for(id, lineage::author(stamp.position));
+            self.is_shown_committed(id, stamp.position, witnessed)
+                || (has_majority && unproven.is_none_or(|first| id.index < first))
+        });
+        let (proven, last) = (proven.position.offset, self.consensus.stamped_at(u64::MAX));
+        match shown.superseded_after(&self.epochs_through(last.0)).filter(|it| *it >= proven) {
+            Some(end) => {
+                let kept = self.last_entry_where(|_, stamp| stamp.position.offset <= end);
+                (kept.1.position.offset, kept)
+            }
+            None => (proven, last),
+        }
     }
 
     /// It looks no further back than an entry that must have been committed: one of an earlier epoch,

@@ -2,11 +2,12 @@
 //!
 //! **Invariant.** The history is the same as the log up to the order's `shared_through`. It holds because a history
 //! leaves the log before the end of a run only by beginning a run of its own, and a position says where its run began.
-//! Where that does not tell, the order falls back on what every such history must have.
+//! A witness's epochs say where the earlier runs began. Where neither tells, the order falls back on what every such history must have.
 
 use stream::{Position, Timestamp};
 
 use crate::archive::End;
+use crate::branches::Branches;
 use crate::entry::{Resumed, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 
@@ -15,6 +16,7 @@ pub struct Chosen<'a> {
     pub epochs: &'a [Epoch],
     pub head: &'a Stamp,
     pub found: &'a End,
+    pub shown: &'a Branches,
     /// What the archive is made of, or the replica's own log if the archive is chosen.
     pub others: Option<&'a [Epoch]>,
     /// After which offset of the chosen log the offsets of that one begin.
@@ -35,8 +37,8 @@ impl Chosen<'_> {
 
     /// `None` if the position proves no loss.
     pub fn giving_up(&self, proof: Position) -> Option<Resumed> {
-        let Self { epochs, head, .. } = *self;
-        let Placement::Missing { after } = lineage::place_reader(epochs, head, proof) else {
+        let Self { epochs, head, shown, .. } = *self;
+        let Placement::Missing { after } = lineage::place_reader(epochs, head, proof, shown) else {
             return None;
         };
         if !lineage::lacks_epoch(epochs, proof) {
@@ -48,7 +50,7 @@ impl Chosen<'_> {
         let others = self.others.filter(|others| !lineage::lacks_epoch(others, proof));
         let listed = others.and_then(|others| lineage::parting(epochs, head, others));
         // A deposed leader's last entries can be later than commits of its successor.
-        let left = lineage::left_after(epochs, head, proof)
+        let left = lineage::left_after(epochs, head, proof, shown)
             .map(|left| if left < proof.offset { left } else { after });
         let parting = left.or(listed);
         let earliest = parting.unwrap_or_else(|| self.surely_had(proof).min(after));

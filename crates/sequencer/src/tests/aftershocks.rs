@@ -9,9 +9,7 @@ use futures::executor::block_on;
 use object_store::ObjectStore;
 use rand::RngExt;
 use stream::wire::{Request, Resumption};
-use stream::{
-    Class, Delivery, MemberId, Policy, Position, Route, Start, StreamError, Subscription, Timestamp,
-};
+use stream::{Class, Delivery, MemberId, Policy, Position, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
 use super::old_disks::{admit, copy_disks};
@@ -251,6 +249,13 @@ impl Storm {
         self.committed.values().any(parts_there).then_some(head.resumed.kept_through)
     }
 
+    /// Where the log ended that has been resumed `at` that offset, if only its unproven tail follows `lost_after`.
+    fn end_of_tail(&self, lost_after: Timestamp, at: Timestamp) -> Option<Timestamp> {
+        let mut heads = (0..self.count).filter_map(|it| Some(self.world.replica(it)?.branch().1));
+        let head = heads.find(|head| head.resumed.at == at)?;
+        (head.position.run.after == lost_after).then_some(head.resumed.lost_after)
+    }
+
     fn may_be_lost(&self, time: Timestamp) -> bool {
         self.orders.iter().any(|order| !order.is_void && order.given_up.contains(&time))
     }
@@ -283,8 +288,7 @@ impl Storm {
             None => {}
             // Its node is started again.
             Some(StreamError::Fork { .. }) => {
-                let route = Route::new(self.count as u8, (self.sent % self.count) as u8);
-                member.subscription = Subscription::new(route, Start::After(member.position));
+                self.world.restart_member(index, self.sent % self.count)
             }
             Some(StreamError::Abandoned(range)) => {
                 let id = member.id.0;
@@ -312,7 +316,7 @@ impl Storm {
     /// As `govern resume-log` does, by an operator who agrees to whatever is proposed.
     fn operate(&mut self) {
         let told = self.world.told_operator.take();
-        if let Some(Resumption::Begun { at }) = told
+        if let Some(Resumption::Begun { at, .. }) = told
             && self.orders.iter().all(|order| order.given_up.end != at)
         {
             let lost_after = self.offered;
@@ -323,7 +327,8 @@ impl Storm {
                 && archived > lost_after
                 && self.orders.iter().all(|it| !it.given_up.contains(&archived));
             let fork = cuts_the_archive.then(|| self.end_after_fork(lost_after, at));
-            let kept_through = fork.flatten().unwrap_or(lost_after);
+            let kept_through =
+                fork.flatten().or(self.end_of_tail(lost_after, at)).unwrap_or(lost_after);
             self.narrate(format!("begun at {at}, lost after {lost_after}"));
             assert!(
                 !cuts_the_archive || archived <= kept_through,
@@ -346,7 +351,7 @@ impl Storm {
             Some(Resumption::Proposed { lost_after, .. }) => {
                 *command = Command { lost_after: Some(lost_after), has_begun: false, ..*command };
             }
-            Some(Resumption::Begun { at }) => {
+            Some(Resumption::Begun { at, .. }) => {
                 let last = self.orders.last().unwrap();
                 command.has_begun =
                     last.given_up.end == at && command.lost_after == Some(last.lost_after);

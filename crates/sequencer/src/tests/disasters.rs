@@ -99,7 +99,13 @@ fn disaster(seed: u64) {
     let kept = &world.members.last().unwrap().read;
     let is_kept = |it: &Delivery| it.sender == MemberId::SEQUENCER || kept.contains(it);
     for delivery in &committed {
-        let must_be_kept = lost_after.is_none_or(|offset| delivery.timestamp <= offset);
+        let must_be_kept = lost_after.is_none() || delivery.timestamp <= world.kept_through;
         assert_eq!(is_kept(delivery), must_be_kept, "{delivery:?}, {lost_after:?}");
     }
+    // A client that follows again from the offset misses nothing.
+    let Some(named) = lost_after else { return };
+    let told_through = named.min(world.members[members[0]].position.offset);
+    let mut earlier = kept.iter().filter(|it| it.timestamp <= told_through);
+    assert!(named <= world.kept_through);
+    assert!(earlier.all(|it| it.sender == MemberId::SEQUENCER || committed.contains(it)));
 }

@@ -1,7 +1,7 @@
 //! Where the readers of a branch that is given up are sent back to, if the log has entries that they lack.
 
 use object_store::memory::InMemory;
-use stream::{Class, Route, Start, StreamError, Subscription, Timestamp};
+use stream::{Class, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -58,8 +58,8 @@ fn fill_a_segment(world: &mut World) -> usize {
 }
 
 fn come_back(world: &mut World, member: usize) {
+    world.restart_member(member, 0);
     let member = &mut world.members[member];
-    member.subscription = Subscription::new(Route::new(3, 0), Start::After(member.position));
     (member.is_frozen, member.broken) = (false, None);
 }
 
@@ -112,7 +112,7 @@ fn so_it_is_if_the_archive_has_the_branch_that_is_kept() {
 }
 
 /// Bug 721. The order is taken before anything shows that the deposed leader had a successor,
-/// so it gives up nothing that a disk has. Clients are sent further back all the same.
+/// so it gives up nothing that a disk has. It names the offset before those entries all the same.
 #[test]
 fn so_it_is_if_no_witness_could_vouch_for_the_old_disks() {
     let (mut world, member) = running_with_two_members();
@@ -125,7 +125,7 @@ fn so_it_is_if_no_witness_could_vouch_for_the_old_disks() {
     let named = world.resume_log();
     let latecomer = go_on(&mut world, "resumed");
     let range = world.members[latecomer].abandoned[0];
-    assert_eq!(range.after, named);
+    assert_eq!((range.shared_through, range.after), (named, world.kept_through));
     assert!(is_put_right(&mut world, member, range.shared_through, "late"));
 }
 
@@ -195,17 +195,16 @@ fn sent_back_to(world: &mut World, member: usize) -> Timestamp {
 }
 
 /// Bug 724. The real disks may have been started after the copies were made too, so that both branches begin a
-/// run at the same entry. After a second start of the old disks, a position no longer says where they were copied.
+/// run at the same entry. After a second start of the old disks, only epochs say where they were copied.
 #[test]
 fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
-    for (is_noted, is_real_restarted, is_other_restarted) in
-        (0..8).map(|it| (it & 1 != 0, it & 2 != 0, it & 4 != 0))
+    for (is_noted, is_real_restarted, is_other_restarted, has_epochs) in
+        (0..16).map(|it| (it & 1 != 0, it & 2 != 0, it & 4 != 0, it & 8 != 0))
     {
         let (mut world, member) = running(3, SMALL);
         fill_a_segment(&mut world);
         world.say(member, "shared");
-        let offsets = world.members[member].read.iter().rev().map(|it| it.timestamp);
-        let [shared, archived] = *Vec::from_iter(offsets).first_chunk().unwrap();
+        let shared = world.members[member].read.last().unwrap().timestamp;
         world.run_ms(500);
         let old = Copies::of(&world);
         if is_real_restarted {
@@ -221,6 +220,9 @@ fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
             world.run_ms(1500);
         }
         let other = Copies { disks: real, store: own }.put_back(&mut world);
+        if !has_epochs {
+            world.members[forked].forget_epochs();
+        }
         if is_noted {
             world.store = other;
             world.label_store(1);
@@ -229,18 +231,15 @@ fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
         } else {
             resume_on_the_word_of(&mut world, forked);
         }
-        let least = match (is_other_restarted, is_noted) {
-            (false, _) => shared,
-            (true, true) => archived,
-            (true, false) => Timestamp(1),
-        };
+        let least =
+            if has_epochs || is_noted || !is_other_restarted { shared } else { Timestamp(1) };
         assert!(sent_back_to(&mut world, forked) >= least);
     }
 }
 
 /// One real disk comes back with its own store, and is resumed before a member of the old disks' branch is heard.
 /// Returns whether that member's clients are sent back to before what the real disks had.
-fn is_put_right_after_the_order(is_other_restarted: bool) -> bool {
+fn is_put_right_after_the_order(is_other_restarted: bool, has_epochs: bool) -> bool {
     let (mut world, member) = running(3, Retention::default());
     world.say(member, "shared");
     world.run_ms(500);
@@ -260,6 +259,9 @@ fn is_put_right_after_the_order(is_other_restarted: bool) -> bool {
     world.resume_log();
     world.all_ready();
 
+    if !has_epochs {
+        world.members[forked].forget_epochs();
+    }
     come_back(&mut world, forked);
     world.until("it is answered", |world| world.members[forked].broken.is_some());
     if let Some(StreamError::Fork { .. }) = world.members[forked].broken {
@@ -270,19 +272,23 @@ fn is_put_right_after_the_order(is_other_restarted: bool) -> bool {
         world.until("it is told", |world| world.members[forked].broken.is_some());
     }
     let Some(StreamError::Abandoned(range)) = world.members[forked].broken else { panic!() };
+    let shared = world.members[member].read.iter().find(|it| it.common == "shared").unwrap();
+    assert!(range.shared_through >= shared.timestamp || !has_epochs);
     range.shared_through < real_at && sent_back_to(&mut world, forked) == range.shared_through
 }
 
 /// Bug 724.
 #[test]
 fn a_branch_that_an_order_knew_nothing_of_takes_another() {
-    assert!(is_put_right_after_the_order(false));
+    assert!(
+        is_put_right_after_the_order(false, false) && is_put_right_after_the_order(false, true)
+    );
 }
 
 /// Bug 810.
 #[test]
 fn so_it_does_if_it_has_been_started_again() {
-    assert!(is_put_right_after_the_order(true));
+    assert!(is_put_right_after_the_order(true, false) && is_put_right_after_the_order(true, true));
 }
 
 /// Bug 724. However often the lead has moved in the lost history, it had all that the copies have.
@@ -389,6 +395,7 @@ fn one_more_order_is_enough_for_a_member_of_an_archived_branch_that_was_started_
     restart_all(&mut world);
     world.say(forked, "restarted");
     world.run_ms(1500);
+    world.members[forked].forget_epochs();
     let other = Copies { disks: real, store: own }.put_back(&mut world);
     go_on(&mut world, "again");
     world.store = other;
@@ -506,61 +513,76 @@ fn assert_every_client_is_put_right(world: &mut World, member: usize) {
 /// Bug 914. The position that proves the fork is later than all that the real disks had.
 #[test]
 fn a_slow_run_is_in_doubt_although_its_branch_has_been_started_again() {
-    let (mut world, _) = running(3, Retention::default());
-    let old = Copies::of(&world);
-    go_on(&mut world, "real");
-    world.run_ms(10_000);
-    let real = copy_disks(&world);
-    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
-    let own = old.put_back(&mut world);
-    let forked = go_on(&mut world, "forked");
-    world.machines.iter_mut().for_each(|it| it.clock_error_s = 0);
-    restart_all(&mut world);
-    world.say(forked, "restarted");
-    Copies { disks: real, store: own }.put_back(&mut world);
-    resume_on_the_word_of(&mut world, forked);
-    assert_every_client_is_put_right(&mut world, forked);
+    for has_epochs in [false, true] {
+        let (mut world, _) = running(3, Retention::default());
+        let old = Copies::of(&world);
+        go_on(&mut world, "real");
+        world.run_ms(10_000);
+        let real = copy_disks(&world);
+        world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+        let own = old.put_back(&mut world);
+        let forked = go_on(&mut world, "forked");
+        world.machines.iter_mut().for_each(|it| it.clock_error_s = 0);
+        restart_all(&mut world);
+        world.say(forked, "restarted");
+        Copies { disks: real, store: own }.put_back(&mut world);
+        if !has_epochs {
+            world.members[forked].forget_epochs();
+        }
+        resume_on_the_word_of(&mut world, forked);
+        assert_every_client_is_put_right(&mut world, forked);
+    }
 }
 
 /// Bug 914. The two branches have taken turns, with right clocks, so nothing needs to be in doubt.
 #[test]
 fn a_run_in_an_earlier_gap_of_the_log_is_given_up_too() {
-    let (mut world, _) = running(3, Retention::default());
-    let (mut idle, mut forked) = (Copies::of(&world), 0);
-    for text in ["real", "forked", "real again", "forked again"] {
-        forked = go_on(&mut world, text);
-        std::mem::replace(&mut idle, Copies::of(&world)).put_back(&mut world);
+    for has_epochs in [false, true] {
+        let (mut world, _) = running(3, Retention::default());
+        let (mut idle, mut forked) = (Copies::of(&world), 0);
+        for text in ["real", "forked", "real again", "forked again"] {
+            forked = go_on(&mut world, text);
+            std::mem::replace(&mut idle, Copies::of(&world)).put_back(&mut world);
+        }
+        if !has_epochs {
+            world.members[forked].forget_epochs();
+        }
+        resume_on_the_word_of(&mut world, forked);
+        assert_every_client_is_put_right(&mut world, forked);
+        sent_back_to(&mut world, forked);
     }
-    resume_on_the_word_of(&mut world, forked);
-    assert_every_client_is_put_right(&mut world, forked);
-    sent_back_to(&mut world, forked);
 }
 
 /// Bug 915. A member has read further than its branch's last note, and than the slow clocks that took the first order.
 #[test]
 fn a_note_from_before_an_order_does_not_say_that_its_branch_had_the_archive() {
-    let (mut world, _) = running(3, Retention::default());
-    let old = Copies::of(&world);
-    go_on(&mut world, "real");
-    let mut real = copy_disks(&world);
-    old.put_back(&mut world);
-    let forked = go_on(&mut world, "forked");
-    restart_all(&mut world);
-    world.run_ms(3000);
-    // The leader after the order then leaves one replica's note as it is.
-    let leader = world.leader();
-    world.restart(leader, |_, _| {});
-    world.all_ready();
-    world.run_ms(3000);
-    let store = world.store.fork();
-    world.run_ms(30_000);
-    world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
-    real[1..].fill_with(FakeDisk::default);
-    Copies { disks: real, store }.put_back(&mut world);
-    world.label_store(1);
-    stays_halted(&mut world);
-    world.resume_log();
-    let told = told_after_an_order(&mut world, forked);
-    assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
-    assert_every_client_is_put_right(&mut world, forked);
+    for has_epochs in [false, true] {
+        let (mut world, _) = running(3, Retention::default());
+        let old = Copies::of(&world);
+        go_on(&mut world, "real");
+        let mut real = copy_disks(&world);
+        old.put_back(&mut world);
+        let forked = go_on(&mut world, "forked");
+        restart_all(&mut world);
+        world.run_ms(3000);
+        // The leader after the order then leaves one replica's note as it is.
+        let leader = world.leader();
+        world.restart(leader, |_, _| {});
+        world.all_ready();
+        world.run_ms(3000);
+        let store = world.store.fork();
+        world.run_ms(30_000);
+        world.machines.iter_mut().for_each(|it| it.clock_error_s = -1000);
+        real[1..].fill_with(FakeDisk::default);
+        Copies { disks: real, store }.put_back(&mut world);
+        world.label_store(1);
+        stays_halted(&mut world);
+        world.resume_log();
+        if !has_epochs {
+            world.members[forked].forget_epochs();
+        }
+        let told = told_after_an_order(&mut world, forked);
+        assert!(matches!(told, Some(StreamError::Abandoned(_))), "{told:?}");
+        assert_every_client_is_put_right(&mut world, forked);
+    }
 }

@@ -464,30 +464,39 @@ fn old_disks_that_have_committed_a_deposed_leaders_entries_follow_the_real_one()
 
 #[test]
 fn a_real_disk_that_is_slow_to_take_the_order_is_not_overtaken_by_old_ones() {
-    let (mut world, member) = running(3, Retention::default());
-    // This one is merely behind, so most disks pass for whole.
-    let leader = world.leader();
-    world.machines[(leader + 1) % 3].is_cut_off = true;
-    world.run_ms(100);
-    let copies = copy_disks(&world);
-    world.paid_at(member);
-    world.run_ms(1100);
-    // It ends in entries that were never committed, so the order takes the place of one.
-    world.machines[leader].is_cut_off = true;
-    world.send(member, submission(Class::Starts, "never committed", &[2]));
-    world.run_ms(100);
-    world.members[member].is_frozen = true;
-    let real = copy_disks(&world);
-    world.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
-    roll_back(&mut world, &copies, 0..3);
-    stays_halted(&mut world);
-    roll_back(&mut world, &real, leader..leader + 1);
-    stays_halted(&mut world);
-    world.machines[leader].sync_ms = 300;
-    world.resume_log();
-    world.run_ms(2000);
-    world.machines[leader].sync_ms = 0;
-    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+    for has_successor in [false, true] {
+        let (mut world, member) = running(3, Retention::default());
+        // This one is merely behind, so most disks pass for whole.
+        let leader = world.leader();
+        world.machines[(leader + 1) % 3].is_cut_off = true;
+        world.run_ms(100);
+        let copies = copy_disks(&world);
+        world.paid_at(member);
+        world.run_ms(1100);
+        // It ends in entries that were never committed, and if a note shows that, the order takes the place of one.
+        world.machines[leader].is_cut_off = true;
+        world.send(member, submission(Class::Starts, "never committed", &[2]));
+        world.run_ms(100);
+        world.members[member].is_frozen = true;
+        if has_successor {
+            world.machines[(leader + 1) % 3].is_cut_off = false;
+            world.leader();
+            world.run_ms(1500);
+        }
+        let real = copy_disks(&world);
+        world.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
+        roll_back(&mut world, &copies, 0..3);
+        stays_halted(&mut world);
+        roll_back(&mut world, &real, leader..leader + 1);
+        stays_halted(&mut world);
+        world.machines[leader].sync_ms = 300;
+        world.resume_log();
+        world.run_ms(2000);
+        world.machines[leader].sync_ms = 0;
+        let mut expected = vec!["founding", "ready", "paid", "never committed", "end"];
+        expected.retain(|it| !has_successor || *it != "never committed");
+        assert_eq!(world.whole_log(), expected);
+    }
 }
 
 /// Bug 166. The archive has the first resumption, and the store is only away for a while.

@@ -275,7 +275,7 @@ fn a_deposed_leader_is_refilled_however_long_its_tail_and_keeps_only_the_last_fe
 fn a_real_disk_is_turned_away_for_a_commit_that_it_has_yet_to_mark() {
     let cases = [Retention::default(), SMALL].map(|it| [(it, false), (it, true)]).concat();
     for (count, &(retention, is_restarted)) in
-        (3..=5).flat_map(|count| cases.iter().map(move |it| (count, it)))
+        (3..=6).flat_map(|count| cases.iter().map(move |it| (count, it)))
     {
         let (mut world, member) = running(count, retention);
         let turns_up = world.leader();

@@ -263,7 +263,8 @@ fn a_member_whose_lost_position_is_later_than_the_order_takes_an_order_of_its_ow
     world.machines.iter_mut().for_each(|machine| machine.clock_error_s = 0);
     roll_back(&mut world, &[copies[0].copy(), FakeDisk::default(), FakeDisk::default()], 0..3);
     let first = world.resume_log();
-    assert!(first < lost);
+    let kept = world.kept_through;
+    assert!(kept < lost);
     world.run_ms(40_000);
     let other = world.join_from_the_beginning(3, 0);
     world.say(other, "kept");
@@ -278,7 +279,10 @@ fn a_member_whose_lost_position_is_later_than_the_order_takes_an_order_of_its_ow
     world.members[member].is_frozen = false;
     world.until("it is told again", |world| world.members[member].broken.is_some());
     let told = world.members[member].broken.take();
-    assert!(matches!(told, Some(StreamError::Abandoned(it)) if it.after == first), "{told:?}");
+    assert!(
+        matches!(told, Some(StreamError::Abandoned(it)) if (it.shared_through, it.after) == (first, kept)),
+        "{told:?}"
+    );
     world.members[member].is_frozen = true;
     assert!(world.whole_log().contains(&"kept".to_owned()));
     let ranges = &world.members.last().unwrap().abandoned;
@@ -531,10 +535,11 @@ fn keeps_what_both_branches_have(restarts: usize) -> bool {
             world.store = own;
             world.members[latecomer].is_frozen = false;
             world.until("it shows the fork", |world| world.members[latecomer].broken.is_some());
-            let member = &mut world.members[latecomer];
-            assert!(matches!(member.broken.take(), Some(StreamError::Fork { .. })));
-            member.subscription =
-                Subscription::new(Route::new(3, 0), Start::After(member.position));
+            assert!(matches!(
+                world.members[latecomer].broken.take(),
+                Some(StreamError::Fork { .. })
+            ));
+            world.restart_member(latecomer, 0);
             world.until("the log halts", |world| world.health(0).alarms.contains_key("LOG_LOST"));
         });
     world.until("it is told", |world| world.members[latecomer].broken.is_some());
@@ -551,9 +556,8 @@ fn a_member_that_alone_knows_of_a_fork_with_a_slow_clock_keeps_what_both_branche
 }
 
 #[test]
-#[should_panic(expected = "known issue 627")]
 fn so_it_does_if_that_branch_has_been_started_again() {
-    assert!(keeps_what_both_branches_have(1), "known issue 627");
+    assert!(keeps_what_both_branches_have(1) && keeps_what_both_branches_have(3));
 }
 
 /// Bug 244.

@@ -209,7 +209,7 @@ impl Member {
                     return Ok(());
                 }
                 Event::Broken(error) => return Err(error),
-                Event::Head(_) | Event::Abandoned(_) | Event::Disconnected => {}
+                Event::Head(_) | Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected => {}
             }
         }
     }

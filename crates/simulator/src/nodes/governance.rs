@@ -123,7 +123,7 @@ impl GovernanceNode {
                 return self.start(env).map(drop);
             }
             Some(Event::Broken(error)) => return Err(halt(&error)),
-            Some(Event::Abandoned(_) | Event::Disconnected) | None => {}
+            Some(Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected) | None => {}
         }
         while let Some((_, item)) = self.agenda.front().filter(|(time, _)| *time <= env.now()) {
             match item {

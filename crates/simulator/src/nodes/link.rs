@@ -7,8 +7,8 @@ use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::wire::Request;
 use stream::{
-    Batch, Busy, Event, MemberId, Outbox, Premise, Preview, Route, Shut, Start, Submission,
-    Subscription, TICK, Timestamp, Work,
+    Batch, Busy, EpochHistory, Event, MemberId, Outbox, Premise, Preview, Route, Shut, Start,
+    Submission, Subscription, TICK, Timestamp, Work,
 };
 
 use crate::environment::Environment;
@@ -56,13 +56,20 @@ impl Link {
         }
     }
 
+    pub fn set_epochs(&mut self, epochs: &EpochHistory) {
+        self.subscription.set_epochs(epochs.clone());
+        self.outbox.set_epochs(epochs.clone());
+    }
+
     /// Reads the member's stream again, on a new connection.
     pub fn subscribe(&mut self, env: &mut Environment, start: Start) {
         for connection in [self.reading.take(), self.scouting.take()].into_iter().flatten() {
             env.send(connection, End::Member, Packet::Close);
         }
         let route = Route::new(env.scenario.sequencers as u8, self.home);
+        let epochs = self.subscription.epochs().clone();
         self.subscription = Subscription::new(route, start).at_home(Some(self.home));
+        self.subscription.set_epochs(epochs);
         self.inbox.clear();
         self.pump(env);
     }
@@ -201,6 +208,7 @@ impl Link {
         match &mut event {
             Event::Head(_) => self.is_connected = true,
             Event::Disconnected | Event::Broken(_) => self.is_connected = false,
+            Event::Epochs(epochs) => self.outbox.set_epochs(epochs.clone()),
             Event::Abandoned(_) => {}
             Event::Batch(batch) => {
                 while matches!(self.inbox.front(), Some(Event::Batch(_)))

@@ -55,7 +55,7 @@ impl MediatorNode {
             Some(Event::Broken(error)) => {
                 return Err(Breach(format!("a mediator halted: {error}")));
             }
-            Some(Event::Abandoned(_) | Event::Disconnected) | None => {}
+            Some(Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected) | None => {}
         }
         Ok(())
     }

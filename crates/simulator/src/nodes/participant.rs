@@ -330,7 +330,16 @@ impl ParticipantNode {
             Ok(core) => core,
             Err(fault) => return self.recover_from(env, fault, store.is_whole()),
         };
-        let link = Link::open(env, self.process, member, Start::After(core.position()));
+        let epochs = match core.epochs() {
+            Ok(epochs) => epochs,
+            Err(fault) => return self.recover_from(env, fault, store.is_whole()),
+        };
+        require!(
+            core.position() == Position::default() || !epochs.0.is_empty(),
+            "{member} has stored a position without its epochs"
+        );
+        let mut link = Link::open(env, self.process, member, Start::After(core.position()));
+        link.set_epochs(&epochs);
         let keeper = Some(Keeper::new(env.scenario.backup_limits, HOLD_LAPSES_AFTER));
         let flush_at = env.schedule.now;
         self.restored_at = self.restored_at.min(env.now());
@@ -603,6 +612,7 @@ impl ParticipantNode {
                 self.begin_holding(env);
                 self.restore(env, through);
             }
+            Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
             Some(Event::Abandoned(ranges)) => reading.core.on_abandoned(ranges),
             Some(Event::Broken(StreamError::Abandoned(range))) => {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());

@@ -440,9 +440,18 @@ impl Simulation<'_> {
                 proposed.into_iter().for_each(|after| self.env.witness.log.give_up_after(after));
                 match self.nodes.sequencers[replica].order_to_resume(&mut self.env, proposed)? {
                     Some(Reply::Redirect(best)) => replica = best.into(),
-                    Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })) => {
+                    Some(Reply::Resumption(Resumption::Proposed {
+                        lost_after,
+                        kept_through,
+                        from_archive,
+                    })) => {
                         narrate!(self.env, "the operator is told of a loss after {lost_after}");
-                        let spared = self.env.witness.log.spared_through();
+                        let held = self.env.witness.log.spared().held_through;
+                        require!(
+                            kept_through >= held,
+                            "the log is to be cut at {kept_through}, though a sound disk has commits through {held}"
+                        );
+                        let spared = self.env.witness.log.spared().proven_through;
                         require!(
                             lost_after >= spared,
                             "the operator is asked to give up all after {lost_after}, though a sound disk has the log through {spared}"
@@ -547,7 +556,7 @@ impl Simulation<'_> {
 
     fn is_all_lost(&self) -> bool {
         let is_empty = |it: &SequencerNode| it.has_no_log(&self.env);
-        self.env.witness.log.spared_through() == Timestamp::ZERO
+        self.env.witness.log.spared().held_through == Timestamp::ZERO
             && self.nodes.archive.latest("ends").is_none()
             && self.nodes.sequencers.iter().all(is_empty)
     }

@@ -42,11 +42,19 @@ struct Proposed {
     submissions: Vec<Sequenced>,
 }
 
+/// How much of the committed log is on the disks that a disaster has spared.
+#[derive(Clone, Copy, Default)]
+pub struct Spared {
+    /// Nothing up to here may be given up.
+    pub held_through: Timestamp,
+    /// They can prove this much to be committed, so no earlier offset may be named.
+    pub proven_through: Timestamp,
+}
+
 /// What may be lost of the log, once a majority of the disks has been.
 #[derive(Default)]
 struct Disaster {
-    /// How far the disks that were spared show the log to be committed. Nothing up to there may be given up.
-    spared_through: Timestamp,
+    spared: Spared,
     /// Whether the disks are old or slightly damaged, so that they may elect a leader unawares.
     may_pass_unseen: bool,
     /// Some witness knows of this position, so a log that lacks it must not grow or be served.
@@ -76,6 +84,8 @@ pub struct TrueLog {
     abandoned: BTreeSet<Key>,
     /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
     once_synced: BTreeSet<(ProcessId, Key)>,
+    /// Entries that had yet to be committed when a later leader was elected.
+    left_to_an_election: BTreeSet<Key>,
     disaster: Option<Disaster>,
     /// The end of time from a disaster's first failure until every node has recovered from it.
     pub disaster_ended_at: Duration,
@@ -111,6 +121,7 @@ impl TrueLog {
             lost: BTreeSet::new(),
             abandoned: BTreeSet::new(),
             once_synced: BTreeSet::new(),
+            left_to_an_election: BTreeSet::new(),
             disaster: None,
             disaster_ended_at: Duration::ZERO,
             proposed: BTreeMap::new(),
@@ -179,20 +190,20 @@ impl TrueLog {
         may_pass_unseen: bool,
         witnessed: Position,
     ) {
-        let spared_through = self.provable_without(&victims);
+        let spared = self.spared_without(&victims, false);
         self.disaster =
-            Some(Disaster { spared_through, may_pass_unseen, witnessed, ..Disaster::default() });
+            Some(Disaster { spared, may_pass_unseen, witnessed, ..Disaster::default() });
         self.proposed.values_mut().for_each(|it| it.predates_the_disaster = true);
         // Old disks go through old terms again.
         self.named.clear();
     }
 
-    /// The last entry that the other disks hold, and that they can tell was committed: because they and
-    /// its author make a majority, or because too many entries follow it.
-    fn provable_without(&self, victims: &[ProcessId]) -> Timestamp {
+    /// The other disks can tell that an entry was committed if too many entries follow it, or if they and its author
+    /// make a majority. That majority proves nothing if an election, perhaps among old disks, may have copied the entry.
+    fn spared_without(&self, victims: &[ProcessId], may_be_copied: bool) -> Spared {
         let ends =
             Vec::from_iter((0..self.disks.len()).map(|replica| self.readable_through(replica)));
-        let mut later_entries = 0;
+        let (mut later_entries, mut held_through) = (0, Timestamp::ZERO);
         for position in self.positions[1..].iter().rev() {
             let spared = self.disks.iter().enumerate().filter(|(it, _)| !victims.contains(it));
             let holders = spared.filter(|(it, disk)| {
@@ -203,12 +214,15 @@ impl TrueLog {
                 continue;
             }
             holders.insert(self.proposed[&key(*position)].author);
-            if 2 * holders.len() > self.disks.len() || later_entries == DOUBTFUL_ENTRIES {
-                return position.offset;
+            held_through = held_through.max(position.offset);
+            let may_be_copied = may_be_copied || self.left_to_an_election.contains(&key(*position));
+            let has_majority = 2 * holders.len() > self.disks.len() && !may_be_copied;
+            if has_majority || later_entries == DOUBTFUL_ENTRIES {
+                return Spared { held_through, proven_through: position.offset };
             }
             later_entries += 1;
         }
-        Timestamp::ZERO
+        Spared { held_through, proven_through: Timestamp::ZERO }
     }
 
     /// Where a copy of a replica's log ends. A torn write can leave an entry's MAC without the rest.
@@ -226,19 +240,21 @@ impl TrueLog {
 
     /// Every disk is back as the disaster found it, but for those of the `victims`.
     pub fn put_back_all_but(&mut self, victims: &[ProcessId]) {
-        let provable = self.provable_without(victims);
+        let has_elected = self.disaster.as_ref().is_some_and(|it| it.may_pass_unseen);
+        let Spared { held_through, proven_through } = self.spared_without(victims, has_elected);
         let disaster = self.disaster.as_mut().expect("only a lost disk is put back");
-        disaster.spared_through = disaster.spared_through.max(provable);
+        disaster.spared.held_through = disaster.spared.held_through.max(held_through);
+        disaster.spared.proven_through = disaster.spared.proven_through.max(proven_through);
     }
 
     /// The disaster has also taken the best of the disks that it had spared.
     pub fn spare_nothing(&mut self) {
-        self.disaster.iter_mut().for_each(|it| it.spared_through = Timestamp::ZERO);
+        self.disaster.iter_mut().for_each(|it| it.spared = Spared::default());
     }
 
     /// Zero if the disaster has spared no disk that can show anything.
-    pub fn spared_through(&self) -> Timestamp {
-        self.disaster.as_ref().map_or(Timestamp::ZERO, |it| it.spared_through)
+    pub fn spared(&self) -> Spared {
+        self.disaster.as_ref().map(|it| it.spared).unwrap_or_default()
     }
 
     /// A replica's disk is about to lose what it had synced.
@@ -387,6 +403,10 @@ impl TrueLog {
 
     /// A replica is about to write these. The first that does is their author.
     pub fn proposed(&mut self, author: ProcessId, entries: &[Entry], now: Timestamp) -> Checked {
+        if entries.iter().any(|entry| entry.stamp().is_none()) {
+            let later = self.proposed.range((Bound::Excluded(key(self.head())), Bound::Unbounded));
+            self.left_to_an_election.extend(later.map(|(key, _)| *key));
+        }
         for entry in entries {
             let Some(stamp @ Stamp { position, .. }) = entry.stamp() else { continue };
             require!(

@@ -104,6 +104,7 @@ impl Reader {
             }
             Reply::Attendance(_)
             | Reply::Abandoned(_)
+            | Reply::Epochs(_)
             | Reply::Prefer(_)
             | Reply::Resumption(_)
             | Reply::NotApproved { .. }

@@ -20,7 +20,7 @@ use super::{Link, wall_clock};
 use crate::fail_slow::SAMPLE_AFTER_MS;
 use crate::route::MAX_TICK;
 use crate::wire::Reply;
-use crate::{Batch, Delivery, Event, Sample, Start, Subscription, TICK};
+use crate::{Batch, Delivery, EpochHistory, Event, Sample, Start, Subscription, TICK};
 
 /// While batches keep coming, the timer is put off at most this often.
 const PUT_OFF_EVERY: Duration = Duration::from_millis(10);
@@ -60,8 +60,15 @@ impl Driver {
 
     /// Reads the member's stream again, from here.
     pub fn subscribe(&mut self, start: Start) {
-        self.subscription = self.link.subscription(start);
+        let earlier = std::mem::replace(&mut self.subscription, self.link.subscription(start));
+        self.subscription.set_epochs(earlier.epochs().clone());
         self.stop_reading();
+    }
+
+    /// Call it before the first turn, with the epochs that the member has stored beside its position.
+    pub fn set_epochs(&mut self, epochs: &EpochHistory) {
+        self.subscription.set_epochs(epochs.clone());
+        self.link.outbox().set_epochs(epochs.clone());
     }
 
     /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.
@@ -97,8 +104,10 @@ impl Driver {
             match ready!(self.read(context, now)) {
                 Ok(None) => {}
                 Ok(Some(event)) => {
-                    if matches!(event, Event::Broken(_)) {
-                        self.link.broken.store(true, Ordering::Relaxed);
+                    match &event {
+                        Event::Broken(_) => self.link.broken.store(true, Ordering::Relaxed),
+                        Event::Epochs(epochs) => self.set_epochs(epochs),
+                        _ => {}
                     }
                     return Poll::Ready(event);
                 }

@@ -191,8 +191,8 @@ enum Action {
     },
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
-    /// Without --lost-after it changes nothing, names the offset after which commits may be lost,
-    /// and exits with 1. Read docs/recovery.md first.
+    /// Without --lost-after it changes nothing, names the offset after which commits may be lost
+    /// and the last that is kept, and exits with 1. Read docs/recovery.md first.
     ResumeLog {
         /// Give up every commit after this offset, which must be the one that the command named
         #[arg(long, value_name = "OFFSET")]

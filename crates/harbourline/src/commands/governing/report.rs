@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use cluster::{Cluster, Governance, Grown, Made, Obeyed, Resumed, Review, Stragglers};
+use ledger::Offset;
 use serde_json::json;
 
 use crate::failure::Failure;
@@ -128,19 +129,29 @@ pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn what_is_kept(lost_after: Offset, kept_through: Offset) -> String {
+    let doubt = match kept_through > lost_after {
+        true => " What lies between the two stands, but members may have been told otherwise.",
+        false => "",
+    };
+    format!("The log keeps all that it has through offset {kept_through}.{doubt}\n")
+}
+
 pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure> {
     match resumed {
-        Resumed::NotYet { lost_after, source } => {
+        Resumed::NotYet { lost_after, kept_through, source } => {
+            let kept = what_is_kept(lost_after, kept_through);
             let text = format!(
                 "The log can go on from {source}. Commits after offset {lost_after} may be lost.\n\
-                 Nothing has been given up. If no lost disk can be put back, run:\n  \
+                 {kept}Nothing has been given up. If no lost disk can be put back, run:\n  \
                  harbourline govern resume-log --lost-after {lost_after}"
             );
-            let json = json!({ "resumed": false, "lost_after": lost_after, "source": source });
+            let json = json!({ "resumed": false, "lost_after": lost_after, "kept_through": kept_through, "source": source });
             output.print(text, json)?;
             Ok(ExitCode::FAILURE)
         }
-        Resumed::At { offset, lost_after, changes, are_restored } => {
+        Resumed::At { offset, lost_after, kept_through, changes, are_restored } => {
+            let kept = kept_through.map(|it| what_is_kept(lost_after, it)).unwrap_or_default();
             let registry = match (changes, are_restored) {
                 (0, _) => "This governor has no copy of a later change to the registry.".to_owned(),
                 (_, true) => format!("The registry has got {changes} of its changes back."),
@@ -154,10 +165,11 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
             };
             let text = format!(
                 "{outcome} Tell every member that commits after offset \
-                 {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED.\n{registry} \
+                 {lost_after} may be lost, and that applications must follow again from there.\n\
+                 {kept}Start any node that has ended with LOG_FORKED.\n{registry} \
                  Look at `harbourline registry`, and make again at once any change that it lacks."
             );
-            let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset, "changes": changes, "changes_restored": are_restored });
+            let json = json!({ "resumed": true, "lost_after": lost_after, "kept_through": kept_through, "offset": offset, "changes": changes, "changes_restored": are_restored });
             output.print(text, json)?;
             Ok(ExitCode::SUCCESS)
         }
