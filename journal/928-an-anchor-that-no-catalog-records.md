@@ -14,7 +14,8 @@ It took the earlier backup for its anchor and reported nothing, although the log
 - It is in the status, and not in the answer to a subscription, since only the leader reads the marker. A running node is then covered too.
 - The marker alone would give false alarms, since it passes envelopes that are kept apart. The name of the first kept object would too, for an idle member. So the leader reads which envelope came before that object, once, and only if the member's promise does not already cover it. My first attempt read it after the round of pruning had absorbed it, and so never told anything. The test caught that.
 - A member that a note of a gap names is told nothing. After a lost store it has nothing to put back, and `ARCHIVE_GAP` is the alarm for that.
-- The alarm waits for a second turn, since a new leader may name too early an end of the archive for a moment.
+- A new leader names too early an end of the archive until it has compared its own segments with it. I guessed that this lasts a moment, and had the alarm wait for a second turn. Two of 3,100 new seeds, 52500888019 and 52500100212, then raised false alarms, since an unreadable object held the comparison up.
+  So a leader now says nothing of pruning until it has once caught up with the archive. One that never can is raising `ARCHIVE_FAILING`. The second turn stays, for a leader that has just been deposed.
 
 **What it cost.** A status has up to eight more bytes. A replica whose own anchor does not cover what is pruned lists the catalogs with each backup. No stored format changed.
 

@@ -21,7 +21,7 @@ pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
 /// A replica without a backup soon tries again, though never in a tight loop.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CATALOGS_AT_ONCE: usize = 16;
-/// For a moment, a new leader may name too early an end of the archive.
+/// For a moment, a leader that has been deposed may name too early an end of the archive.
 const TURNS_BEFORE_THE_ALARM: u32 = 2;
 
 /// What the shell must do after one turn.

@@ -80,8 +80,11 @@ pub struct Archiving {
     archived_through: Timestamp,
     /// The archive has a checkpoint here or later, from which the log could go on.
     pub checkpointed_through: Timestamp,
-    /// It is as the last pruning found it.
+    /// It is as the last pruning found it, but empty unless the replica `has_caught_up`.
     pub pruned_through: PrunedThrough,
+    /// Since it began to lead, it has once seen all of its segments in the archive. Until then it may name
+    /// an end of the archive that is earlier than the members' anchors.
+    has_caught_up: bool,
     /// Of the segments in memory that are archived.
     archived_weight: usize,
     /// This replica may have the only copy of the log up to here, as the store was replaced then.
@@ -127,6 +130,7 @@ impl Archiving {
             archived_through: Timestamp::ZERO,
             checkpointed_through: Timestamp::ZERO,
             pruned_through: PrunedThrough::default(),
+            has_caught_up: false,
             archived_weight: 0,
             replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
@@ -299,7 +303,7 @@ impl Archiving {
         if findings.as_ref().is_ok_and(|it| it.has_more) {
             self.review_at = Some(now);
         }
-        if let Ok(findings) = &findings {
+        if let (Ok(findings), true) = (&findings, self.has_caught_up) {
             self.pruned_through.clone_from(&findings.pruned_through);
         }
         (self.findings, self.unreadable) = (findings, unreadable);
@@ -329,6 +333,14 @@ impl Archiving {
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
+        if !duties.is_leader || self.checkpointed_through == Timestamp::ZERO {
+            if std::mem::take(&mut self.has_caught_up) {
+                self.pruned_through = PrunedThrough::default();
+            }
+        } else if self.checkpointed_through >= history.open.after().offset() {
+            self.has_caught_up = true;
+        }
+
         let mut moved = None;
         while self.may_forget_oldest(duties, history) {
             self.archived_weight -= history.closed[0].weight();

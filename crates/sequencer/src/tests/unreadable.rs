@@ -138,6 +138,24 @@ fn pruning_deletes_nothing_while_it_cannot_read_a_segment_or_its_marker_and_then
     }
 }
 
+/// The member would find none of its backups between the two offsets, and raise a false alarm.
+#[test]
+fn a_new_leader_that_is_held_up_short_of_the_archives_end_says_nothing_of_what_is_pruned() {
+    let (mut world, active, _) = with_a_stopped_member();
+    let outbox = &world.members[active].outbox;
+    let (archived, pruned) = (outbox.archived_through(), outbox.pruned_through());
+    assert!(pruned > Timestamp::ZERO);
+    world.unreadable = names(&world, "segments").into_iter().rev().nth(3);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    world.run_ms(5000);
+    let outbox = &world.members[active].outbox;
+    assert!((pruned..archived).contains(&outbox.archived_through()));
+    assert_eq!(outbox.pruned_through(), Timestamp::ZERO);
+    world.unreadable = None;
+    world.until("it is told", |world| world.members[active].outbox.pruned_through() == pruned);
+}
+
 #[test]
 fn a_marker_or_a_registry_that_cannot_be_read_is_named_and_stops_no_upload() {
     for folder in ["pruned", "registries"] {
