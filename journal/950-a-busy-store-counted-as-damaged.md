@@ -14,6 +14,7 @@ A range beyond an object's end fails as any other read does, which is what led 3
 | --- | --- | --- |
 | leaders' notes | An unreadable note was left out, and so was a damaged one | The store vouches for nothing in either case. The notes that can be read still halt old disks. A running leader writes over a damaged note, and never over an unreadable one |
 | segments, kept envelopes, markers, gaps | They counted as lost | The job fails, and `ARCHIVE_FAILING` names the object |
+| the reading back of a new marker or kept object | A failure passed for a full store, so pruning deleted its reserve, and segments out of turn. My audit missed this. I found it while tracing a false gap in seed 52500200152 | Only a failed write counts as a refusal |
 | the checkpoint and its registry | They were written over | They are left alone, and uploads go on |
 | the label, and `rekey-archive` | A body that ended early without an error passed for the whole object | Its length is compared with the one announced |
 | any 404 | It meant that the object was missing | One whose body gives another reason, such as a gateway's, is a failure |

@@ -89,11 +89,12 @@ impl Archive<'_> {
         loop {
             let put = async {
                 self.put_value(path, value).await?;
-                Ok(guard.confirm(*store, *serial, local.at.0, std::slice::from_ref(path)).await?)
+                Ok(guard.put_mark(*store, *serial, local.at.0).await?)
             };
             let error = match put.await {
                 Err(Error::Store(error)) => error,
-                done => return done,
+                Err(error) => return Err(error),
+                Ok(()) => break,
             };
             if guard.check(*store).await? != *serial {
                 return Err(Error::Store(WrongStore::Changed.into()));
@@ -103,6 +104,8 @@ impl Archive<'_> {
                 return Err(Error::Refused(error));
             }
         }
+        // A read that fails is no sign of a full store, for which pruning would delete out of turn.
+        Ok(guard.read_back(*store, *serial, local.at.0, std::slice::from_ref(path)).await?)
     }
 
     pub(super) async fn delete(&self, path: &Path) -> Result<(), Error> {

@@ -169,3 +169,22 @@ fn a_marker_or_a_registry_that_cannot_be_read_is_named_and_stops_no_upload() {
         assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains(victim.as_ref()));
     }
 }
+
+#[test]
+fn a_new_object_that_cannot_be_read_back_is_not_taken_for_a_full_store() {
+    for folder in ["kept", "pruned"] {
+        let (mut world, ..) = with_a_stopped_member();
+        let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+        let anchors = Backups::from([(MemberId(2), Timestamp::MAX)]);
+        let (at, untouched) = (start_of_newest_segment(&world), world.store.fork());
+        let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+        // A first run shows what the object will be called.
+        review_at(at, &mut world, pruning.clone(), u64::MAX);
+        let victim = names(&world, folder).pop();
+        world.store = untouched;
+        let held = |world: &World| ["segments", "reserve"].map(|it| names(world, it));
+        let before = held(&world);
+        try_review_at(at, &mut world, pruning, victim, u64::MAX).unwrap_err();
+        assert_eq!(held(&world), before, "{folder}");
+    }
+}

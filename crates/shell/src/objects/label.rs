@@ -206,13 +206,29 @@ impl Guard {
         offset: u64,
         objects: &[Path],
     ) -> Result<()> {
+        self.put_mark(store, serial, offset).await?;
+        self.read_back(store, serial, offset, objects).await
+    }
+
+    /// The first half of [`Self::confirm`], and the only one that can fail for want of room.
+    pub async fn put_mark(&self, store: &dyn ObjectStore, serial: u64, offset: u64) -> Result<()> {
         self.attempted
             .lock()
             .entry(serial)
             .and_modify(|it| *it = offset.max(*it))
             .or_insert(offset);
         self.recent.lock().insert((serial, offset));
-        store.put(&self.mark(serial, offset), "".into()).await?;
+        store.put(&self.mark(serial, offset), "".into()).await.map(drop)
+    }
+
+    /// The second half of [`Self::confirm`].
+    pub async fn read_back(
+        &self,
+        store: &dyn ObjectStore,
+        serial: u64,
+        offset: u64,
+        objects: &[Path],
+    ) -> Result<()> {
         self.check_unchanged(store, serial).await?;
         let marks = self.look(store, serial, objects).await?;
         if marks.of(self.writer) < Some(offset) {
