@@ -146,6 +146,7 @@ class Api:
         fields |= {"code": problem.code, "retryable": problem.retryable, "retry_after_ms": problem.retry_after_ms}
         self.record.add(event, node=node, method=method, began=began, **fields)
         self.last.retry_after_ms = problem.retry_after_ms
+        self.last.standing_deadline = problem.standing_deadline.at
         if problem.code == "OFFSET_ABANDONED":
             self.earliest[node, party, method] = problem.earliest_offset
         if problem.code == "HISTORY_PRUNED":

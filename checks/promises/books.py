@@ -29,12 +29,17 @@ def load(path):
     return events
 
 
+def _cut(batch, last):
+    kept = [update for update in batch["updates"] if update["offset"] <= last]
+    batch.update(after=min(batch["after"], last), offset=last, updates=kept)
+
+
 def _undo(events, loss):
     """As docs/recovery.md tells every member to: what it had been told of the abandoned offsets has not happened.
 
     A node can answer from them until it hears of the way on. Once all are ready again, every answer counts.
     """
-    last, said = loss["after"], " ".join(run["said"] for run in events["command"] if run["at"] > loss["at"])
+    last, said = loss["through"], " ".join(run["said"] for run in events["command"] if run["at"] > loss["at"])
     resumed = int(next(iter(re.findall(r"goes on at offset (\d+)", said)), 0))
     heard = min(e["at"] for e in events["expected"] if e["at"] > loss["at"] and e["what"] == "every node is ready")
 
@@ -44,8 +49,14 @@ def _undo(events, loss):
     loss["commits"], loss["resumed"] = 0, resumed
     for batch in (batch for batch in events["batch"] if void(batch, batch["offset"])):
         loss["commits"] += sum(u["offset"] > last and u["status"] == "COMMITTED" for u in batch["updates"])
-        kept = [update for update in batch["updates"] if update["offset"] <= last]
-        batch.update(after=min(batch["after"], last), offset=last, updates=kept)
+        _cut(batch, last)
+    went_back = set()  # These streams followed again from the first offset, and must be told again all that stands.
+    for batch in reversed(events["batch"]) if loss["after"] < last else ():
+        stream = batch["party"], batch["stream"]
+        if stream in went_back and loss["after"] < batch["offset"] <= last:
+            _cut(batch, loss["after"])
+        elif batch["at"] > loss["at"] and batch["after"] == loss["after"]:
+            went_back.add(stream)
     events["answer"] = [
         answer | {"status": None, "offset": None, "update": None} if void(answer, answer["offset"]) else answer
         for answer in events["answer"]

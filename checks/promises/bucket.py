@@ -11,22 +11,24 @@ NAME = "ledger"
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
-    def __init__(self, folder, seconds_for, admit=lambda size: True):
+    def __init__(self, folder, seconds_for, admit=lambda size: True, throttles=lambda file: False):
         """`seconds_for(file)` is how long it takes to send all of that object. Its bytes flow steadily meanwhile.
 
         `admit(size)` is asked before a read is answered. It may wait, and if it says no the answer is an error.
+        `throttles(file)` says whether a read of that one object gets 503, while all else is served.
         """
         super().__init__(("127.0.0.1", 0), _Handler)
         self.folder, self.seconds_for, self.admit, self.line = folder, seconds_for, admit, threading.Lock()
+        self.throttles = throttles
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     @contextlib.contextmanager
-    def holding_the_backups_of(self, cluster, node):
+    def holding_the_backups_of(self, cluster, node, prefix="backups"):
         """The node, which must be down, uses this bucket once it is started. It is killed at the end."""
         file = cluster.home(node) / "node.toml"
         original = file.read_text()
         (cluster.home(node) / "keys/bucket.key").write_text("anybody:anything")
-        store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "backups"\ncredentials = "keys/bucket.key"\n'
+        store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "{prefix}"\ncredentials = "keys/bucket.key"\n'
         store += f'endpoint = "http://127.0.0.1:{self.server_port}"'
         file.write_text(re.sub(r'kind = "directory"\npath = .*', store, original))
         yield
@@ -87,6 +89,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         if "list-type" in (query := parse_qs(urlsplit(self.path).query)):
             return self._list(query)
+        if self.server.throttles(self._file()):
+            return self._answer(503, b"<Error><Code>SlowDown</Code></Error>")
         try:
             data = self._file().read_bytes()
         except OSError:

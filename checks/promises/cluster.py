@@ -65,6 +65,8 @@ def health(address):
 
 
 class Cluster:
+    runs_new_build = has_new_format = True  # An upgrade run begins with neither.
+
     def __init__(self, binary, folder, record):
         self.binary, self.dir, self.record = binary, folder / "cluster", record
         self.processes = {}
@@ -135,12 +137,15 @@ class Cluster:
     def _reroute(self, node, ports):
         """Has `node` dial each sequencer through a relay of its own."""
         routes = [(next(ports), node, target, self.port[target]) for target in SEQUENCERS]
+        self._dial(node, routes)
+        return routes
+
+    def _dial(self, node, routes):
         addresses = json.dumps([f"{LOOPBACK}:{route[0]}" for route in routes])
         file = self.home(node) / "node.toml"
         text, count = re.subn(r"(?m)^(replicas|sequencers) = \[[^]]*\]", rf"\1 = {addresses}", file.read_text())
         assert count == 1, f"{file} does not list the sequencers as expected"
         file.write_text(text)
-        return routes
 
     def command(self, *words):
         """Runs the command line on this cluster, with all that it says in `stdout`."""

@@ -46,6 +46,7 @@ class Deals:
             update = self.api.update(reply.update) if reply and reply.HasField("update") else None
             answer = {"status": reply and self.api.status_name(reply.status), "update": update, "error": error}
             answer["offset"] = reply and reply.offset
+            answer["standing"] = self.api.last.standing_deadline if error == "ID_CONFLICT" else None
             context = {"key": deal["key"], "party": party, "node": node, "method": method, "began": began}
             self.record.add("deal_call", when=when, again=again, legs=own, wait=fields["wait"], **context, **answer)
             if method == "Coordinate" and not error and not again:

@@ -6,7 +6,7 @@ import time
 import contests
 from governing import govern
 from trading import FILLING_LEGS, together
-from world import BROKER, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import BROKER, HOSTED, ISSUER, MAY_BE_DOWN, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # The documents give no times. These are this check's own, and generous, for a busy machine.
 FAILOVER_S = 20
@@ -278,7 +278,7 @@ def leader_is_heard_by_nobody(f):
 
 @episode
 def leader_cut_from_one_follower(f):
-    leader, follower, _ = f.roles()
+    leader, follower, *_ = f.roles()
     f.cut([leader], [follower])
     f.goes_on()
 
@@ -318,7 +318,7 @@ def disks_of_the_leader_and_a_cash_replica_full(f):
 
 @episode
 def every_sequencer_loses_its_disk_in_turn(f):
-    for node in f.rng.sample(SEQUENCERS, 3):
+    for node in f.rng.sample(SEQUENCERS, len(SEQUENCERS)):
         f.kill(node, disk="empty")
         f.recover()
 
@@ -469,32 +469,34 @@ def sequencers_cut_from_each_other(f):
 
 @episode
 def sequencer_restarts_while_another_is_down(f):
-    leader, follower, _ = f.roles()
-    f.kill(leader, follower)
+    leader, follower, *rest = f.roles()
+    f.kill(leader, follower, *rest[: MAY_BE_DOWN - 1])
     f.start(follower)
     f.halts()
 
 
 @episode
 def only_copy_of_new_commits_is_down_while_its_peer_comes_back_empty(f):
-    leader, behind, witness = f.roles()
-    f.cut([behind])
+    leader, *followers = f.roles()
+    behind, witnesses = followers[:MAY_BE_DOWN], followers[MAY_BE_DOWN:]
+    f.cut(behind)
     f.goes_on(1)
     f.kill(leader)
-    f.kill(witness, disk=f.rng.choice(["empty", "old"]))
+    f.kill(*witnesses, disk=f.rng.choice(["empty", "old"]))
     f.undo.pop(0)()
-    f.start(witness)
+    f.start(*witnesses)
     f.halts()
 
 
 @episode
 def old_leader_wakes_beside_a_peer_that_has_forgotten_the_new_one(f):
-    old, new, witness = f.roles()
-    f.pause(old)
+    roles = f.roles()
+    new, *witnesses = roles[MAY_BE_DOWN:]
+    f.pause(*roles[:MAY_BE_DOWN])
     f.goes_on(1)
     f.cut([new])
-    f.kill(witness, disk="empty")
-    f.start(witness)
+    f.kill(*witnesses, disk="empty")
+    f.start(*witnesses)
     f.undo.pop(0)()
     f.halts()
 
@@ -510,7 +512,7 @@ def both_mediators_die_again_and_again_with_votes_in_the_air(f):
 
 @episode
 def disks_of_two_sequencers_full(f):
-    f.disk_full(*f.rng.sample(SEQUENCERS, 2))
+    f.disk_full(*f.rng.sample(SEQUENCERS, MAY_BE_DOWN + 1))
     time.sleep(0.5)
     f.halts(health=False)
 
@@ -555,8 +557,8 @@ LATE_EPISODES = [cash_replica_loses_its_disk_and_its_backups, participant_loses_
 
 
 def storm(f):
-    """Faults at random, overlapping. At most one sequencer's disk is harmed."""
-    spared = f.rng.sample(SEQUENCERS, 2) + MEDIATORS
+    """Faults at random, overlapping. Of three sequencers' disks one at most is harmed, and of four or six half."""
+    spared = f.rng.sample(SEQUENCERS, max(2, len(SEQUENCERS) // 2)) + MEDIATORS
     for _ in range(7):
         node = f.rng.choice(NODES + SEQUENCERS)
         what = f.rng.choice(["kill", "disk", "disk", "pause", "cut", "cut", "store"])

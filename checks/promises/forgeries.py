@@ -271,7 +271,7 @@ FORGERIES = {
     "S11": lambda f: f.unmet("S11"),
     "L5": lambda f: f.unmet("L5"),
     "L8": lambda f: f.set(f.first("given_up", lambda loss: loss["commits"] and not loss["whole"]), whole=True),
-    "L9": lambda f: f.set(f.first("given_up", lambda loss: loss["resumed"]), after=0),
+    "L9": lambda f: f.set(f.first("given_up", lambda loss: loss["resumed"]), through=0),
     "C11": Forger.needless_mismatch,
     "H1": Forger.contended_though_covered,
     "H2": Forger.nobody_wins,

@@ -9,6 +9,7 @@ import rules_causes  # noqa: F401 (registers its promises)
 import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
+import rules_exactness  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_governance  # noqa: F401
 import rules_harsh  # noqa: F401
@@ -17,17 +18,22 @@ import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
 import rules_overload  # noqa: F401
 import rules_quotas  # noqa: F401
+import rules_repeats  # noqa: F401
 import rules_scripted  # noqa: F401
 import rules_services  # noqa: F401
 import rules_storage  # noqa: F401
+import rules_survival  # noqa: F401
 from books import Books, load
 from forgeries import FORGERIES, Forger
+from forgeries_exact import EXACT_FORGERIES
+from forgeries_survival import SURVIVAL_FORGERIES
 from forgeries_wide import WIDE_FORGERIES
 from promises import (
     EXTENDED_ONLY, GOVERNANCE_ONLY, HARSH_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_GOVERNANCE, NOT_IN_HARSH,
-    NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY,
+    NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, NOT_IN_UPGRADE, PROMISES, UPGRADE_ONLY, WIDE_ONLY,
 )  # fmt: skip
 
+ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
@@ -89,6 +95,8 @@ def left_out(books):
         "they need a large run": () if books.large else LARGE_ONLY,
         "they need a governance run": () if books.governance else GOVERNANCE_ONLY,
         "they need a harsh run": () if books.harsh else HARSH_ONLY,
+        "they need an upgrade run": () if books.events["upgrade"] else UPGRADE_ONLY,
+        "an upgrade run has no episodes for them": NOT_IN_UPGRADE if books.events["upgrade"] else (),
         "a harsh run has no episodes for them": NOT_IN_HARSH if books.harsh else (),
         "a governance run has no episodes for them": NOT_IN_GOVERNANCE if books.governance else (),
         "this run has no episodes or clients for them": NOT_IN_LOST if books.lost else (),
@@ -110,7 +118,7 @@ def main(path):
     for number in numbers:
         words, rule = PROMISES[number]
         cases, breaches = examine(rule, books)
-        forgeries = [forge for name, forge in (FORGERIES | WIDE_FORGERIES).items() if name.split()[0] == number]
+        forgeries = [forge for name, forge in ALL_FORGERIES.items() if name.split()[0] == number]
         sound = cases and forgeries and all(catches_forgery(forge, rule, books, breaches) for forge in forgeries)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"
         broken, unsure = broken + bool(breaches), unsure + (verdict == "UNTESTED")

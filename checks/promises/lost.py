@@ -6,7 +6,7 @@ Commits are then lost, as they are in no other run. So these episodes have a run
 import re
 import time
 
-from world import ISSUER, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, nodes_of
+from world import ISSUER, MAJORITY, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, nodes_of
 
 HALTED_S, WAY_ON_S = 6, 60  # This check's own.
 OLD_S = 3  # docs/recovery.md: disks that are only a moment old can pass for the last.
@@ -57,11 +57,12 @@ def _takes_the_way_on(f, kept, told=None, whole=False):
     )
     if not named:
         return
-    f.record.add("given_up", after=int(named[1]), kept=kept, told=told, whole=whole)
+    through = int((re.search(r"through offset (\d+)", asked.stdout) or named)[1])
+    f.record.add("given_up", after=int(named[1]), through=through, kept=kept, told=told, whole=whole)
     f.expects("L2", "`resume-log` goes on", lambda: not _resume_log(f, "--lost-after", named[1]).returncode, WAY_ON_S)
 
     f.expects("L2", "every node is ready", lambda: _all_ready(f), WAY_ON_S)
-    for party in PARTIES if told > int(named[1]) else ():
+    for party in PARTIES if told > through else ():
         for node in nodes_of(party):
             calls = {"FollowUpdates": {"after": told}, "GetBalances": {"at": api.pb.ReadAt(exactly=told)}}
             for method, fields in calls.items():
@@ -125,25 +126,27 @@ def all_sequencers_get_old_disks_while_no_witness_is_there(f):
 
 def two_sequencers_get_old_disks_while_the_third_is_behind(f):
     """This comes first under load, since no disk from before a way on may be started again."""
-    leader, witness, behind = f.roles()
+    roles = f.roles()
+    most, behind = roles[:MAJORITY], roles[MAJORITY:]
     kept = f.trading.api.highest
     time.sleep(3)
-    kept = max(kept, _reached(f, behind))
-    f.cut([behind])
+    kept = max(kept, _reached(f, behind[0]))
+    f.cut(behind)
     f.goes_on(5)
-    _lose(f, leader, witness, disk="old")
+    _lose(f, *most, disk="old")
     _stays_halted(f)
     _takes_the_way_on(f, kept)
 
 
 def two_sequencers_lose_their_disks_while_the_third_is_behind(f):
-    leader, witness, behind = f.roles()
+    roles = f.roles()
+    most, behind = roles[:MAJORITY], roles[MAJORITY:]
     kept = f.trading.api.highest
     time.sleep(3)
-    kept = max(kept, _reached(f, behind))
-    f.cut([behind])
+    kept = max(kept, _reached(f, behind[0]))
+    f.cut(behind)
     f.goes_on(2)
-    _lose(f, leader, witness)
+    _lose(f, *most)
     _stays_halted(f)
     f.kill(*NODES)
     f.undo.pop()()
@@ -194,12 +197,12 @@ def all_disks_are_not_mounted_and_two_are_put_back(f):
     put_back = _set_aside(f, SEQUENCERS)
     f.undo_all()
     _stays_halted(f)
-    for node in f.rng.sample(SEQUENCERS, 2):
+    for node in f.rng.sample(SEQUENCERS, MAJORITY):
         put_back(node)
     f.expects("L5", "every node is ready once most disks are back", lambda: _all_ready(f), WAY_ON_S)
 
 
-def old_disks_are_started_and_real_ones_are_put_back(f, count=2):
+def old_disks_are_started_and_real_ones_are_put_back(f, count=MAJORITY):
     for node in SEQUENCERS:
         f.cluster.keep_disk(node)
     f.goes_on(OLD_S + 2)

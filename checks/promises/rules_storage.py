@@ -99,8 +99,8 @@ def kept_by_a_disk(books):
         yield not loss["commits"], ("commits were given up, though the real disks were back:", loss)
 
 
-@promise("L9", "No commit stands among the offsets that members were told to undo")
+@promise("L9", "No commit stands after the end of the log that `resume-log` said it would keep")
 def undone(books):
     for loss in books.events["given_up"]:
-        kept = [key for key, (update, _) in books.commits.items() if loss["after"] < update["offset"] < loss["resumed"]]
+        kept = [key for key, (u, _) in books.commits.items() if loss["through"] < u["offset"] < loss["resumed"]]
         yield not kept, (len(kept), "commits such as", kept[:1], "still stand after", loss)

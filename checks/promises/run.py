@@ -9,17 +9,21 @@ import time
 import traceback
 from pathlib import Path
 
+import bystanders
 import exchange
 import harsh
 import large
 import limping
 import lost
 import probes
+import quorums
 import quotas
 import scripted
 import short
 import storage
 import suspending
+import throttling
+import upgrading
 from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
@@ -45,7 +49,8 @@ class Check:
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
         self.extended, self.short, self.lost, self.large, self.governance, self.harsh = (m in modes for m in FORMS)
-        for mode in set(FORMS) & set(modes):
+        self.upgrade = "upgrade" in modes
+        for mode in {*FORMS, "upgrade"} & set(modes):
             self.record.add(mode)
         if self.short:
             self.api.patience, self.cases = short.PATIENCE, short.Cases(self.record)
@@ -56,7 +61,7 @@ class Check:
         self.reading = Reading(self.api, self.trading)
         self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.everything)
-        self.wide = Wide(self) if self.short or self.governance or self.harsh or "wide" in modes else None
+        self.wide = Wide(self) if {"wide", "short", "governance", "harsh", "upgrade"} & set(modes) else None
         self.consent = Consent(self.api, self.trading)
         self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
@@ -84,6 +89,8 @@ class Check:
         self.consent.open(self.rng("consent opening"))
         probes.stolen_page_token(self.api)
         probes.repeated_mandate(self.api, self.trading, rng)
+        if self.wide:
+            bystanders.register(self.faults)
         if self.extended:
             self.history.open(rng)
         self.api.calm = False
@@ -152,9 +159,14 @@ class Check:
 
     def schedule(self, end):
         early = EPISODES + storage.EPISODES + quotas.EPISODES + limping.EPISODES + scripted.EPISODES
+        early += quorums.EPISODES + throttling.EPISODES + (bystanders.EPISODES if self.wide else [])
         late = LATE_EPISODES + storage.LATE_EPISODES + limping.LATE_EPISODES
         if self.short:
             early, late = short.EPISODES, [storage.object_store_comes_back_empty]
+        elif self.upgrade:
+            yield from upgrading.EPISODES
+            early = short.EPISODES + quorums.EPISODES + throttling.EPISODES + bystanders.EPISODES
+            late = [storage.object_store_comes_back_empty]
         elif self.lost:
             early, late = [], lost.EPISODES
         elif self.large:
@@ -216,7 +228,8 @@ def main(folder, binary, seed, seconds, *modes):
     assert "harsh" not in modes or os.geteuid() == 0, "a harsh run needs root, to mount small disks"
     folder = Path(folder)
     record = open_record(folder)
-    cluster = Cluster(str(Path(binary).resolve()), folder, record)
+    kind = upgrading.OldCluster if "upgrade" in modes else Cluster
+    cluster = kind(str(Path(binary).resolve()), folder, record)
     try:
         check = Check(cluster, folder, seed, modes)
         check.open()

@@ -7,7 +7,7 @@ import time
 
 from faults import FAILOVER_S
 from trading import canary
-from world import ISSUER, MEDIATORS, NEVER_SENT, Leg
+from world import ISSUER, MEDIATORS, NEVER_SENT, SEQUENCERS, Leg
 
 SELLER, BUYER, UNIT = "seller", "buyer", "UNIT"  # The seller issues the unit, and coordinates.
 NODE = {SELLER: "alpha", BUYER: "beta"}
@@ -141,9 +141,9 @@ def governance_is_refused_or_ahead_of_a_replica(f):
         _note(f, "G4", f"a change with {name}", [done.returncode, "NOT_GOVERNANCE" in done.stdout], [1, True])
     registry = _insist(f, "alpha", OWN, "GetRegistry", catch_up=True)[0]
     _note(f, "G4", "the party was added", registry and "intruder" in [p.name for p in registry.parties], False)
-    _note(
-        f, "G4", "retiring one of three", f.cluster.command("govern", "retire-sequencer", "sequencer-2").returncode, 1
-    )
+    if len(SEQUENCERS) == 3:
+        retiring = f.cluster.command("govern", "retire-sequencer", "sequencer-2")
+        _note(f, "G4", "retiring one of three", retiring.returncode, 1)
 
     def issue(instrument):
         """Its second leg is foreign, so that nothing is ever sent."""

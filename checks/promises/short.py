@@ -55,6 +55,8 @@ class Cases:
         "a narrow mandate denied a trade", "a total limit was used", "the sides were muddled", "named sides committed",
         "an id that had settled was asked for", "a cancellation followed its instruction",
         "an id that was also submitted had a receipt", "an id was given again with the other kind of time",
+        "another time was refused", "a number that no float holds committed", "a fraction was refused",
+        "a repeated key was refused", "a stranger asked for a register", "a reconciliation was listed",
         *(f"{node} compared its books" for node in PARTICIPANTS),
     }  # fmt: skip
 
@@ -111,7 +113,17 @@ class Cases:
                 claim = self.claims.get((entry["key"], entry["party"]))
                 if claim and claim["state"] == "EXPIRED" and claim["offset"] <= entry["offset"]:
                     yield "one that had expired was given again"
+            case {"event": "spelt", "status": "COMMITTED", "flaw": None} if entry["meant"] > 2**53:
+                yield "a number that no float holds committed"
+            case {"event": "spelt", "error": "INVALID_REQUEST", "flaw": str()}:
+                yield f"{entry['flaw']} was refused"
+            case {"event": "register", "got": "NOT_ISSUER"}:
+                yield "a stranger asked for a register"
+            case {"event": "reconciled", "accounts": [_, *_]}:
+                yield "a reconciliation was listed"
             case {"event": "deal_call", "error": "ID_CONFLICT"}:
+                if self.trades[entry["key"]]["plot"] == "another time" and not entry["again"]:
+                    yield "another time was refused"
                 claim, (form,) = self.claims.get((entry["key"], entry["party"])), entry["when"]
                 if claim and not claim[form] and claim["node"] == entry["node"] and claim["at"] < entry["began"]:
                     yield "an id was given again with the other kind of time"

@@ -1,9 +1,12 @@
 """What a wide run adds: deals, receipts, governance, monitoring, foreign tokens, and JSON over HTTP."""
 
 import tokens
+from deadlines import Deadlines
 from deals import Deals
+from exactness import Exactness
 from governing import Governing
 from receipts import Receipts
+from refusals import Refusals
 from watching import Watching
 from world import PARTICIPANTS
 
@@ -34,6 +37,9 @@ class Wide:
         jobs += [self.provider.intrude_on] if self.provider else []
         jobs += [self.deals.lapse_on, *([self.provider.outstay_on] if self.provider else [])]
         jobs += [self.deals.get_trade_on, lambda rng: self.deals.lapse_on(rng, ["expires_at"]), self.deals.postpone_on]
+        if self.provider:
+            jobs += Deadlines(self.deals).jobs() + Exactness(self.check.trading).jobs()
+            jobs += [] if self.check.short else Refusals(self.check.trading).jobs()
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
 
     def close(self):

@@ -29,8 +29,10 @@ BROKER_CLIENTS = ["party-anna", "party-bert"]
 # This one gives no standing mandate. See consent.py.
 WARD = "party-ward"
 
-# `check` sets this to five for a large run. No rule depends on it.
+# `check` says which counts each form can have. No rule depends on it.
 SEQUENCERS = [f"sequencer-{number}" for number in range(int(os.environ.get("PROMISES_SEQUENCERS", "3")))]
+MAJORITY = len(SEQUENCERS) // 2 + 1
+MAY_BE_DOWN = len(SEQUENCERS) - MAJORITY
 MEDIATORS = ["mediator-0", "mediator-1"]
 REPLICAS = {member: [member] for member in HOSTED} | {"central": ["central", "central-1"]}
 MEMBER = {node: member for member, nodes in REPLICAS.items() for node in nodes}
