@@ -177,6 +177,24 @@ def only_a_deposed_leader_keeps_its_disk(f):
     _takes_the_way_on(f, kept)
 
 
+def only_the_leader_keeps_its_disk_and_no_member_runs(f, alone_s=0):
+    """Nothing proves its last entries, though clients may have been told of them."""
+    f.goes_on(3)
+    kept, others = _reached(f, None), f.roles()[1:]
+    if alone_s:
+        f.kill(*others)
+        time.sleep(alone_s)
+    f.kill(*NODES)
+    f.kill(*others, disk="empty")
+    f.start(*SEQUENCERS)
+    _stays_halted(f)
+    _takes_the_way_on(f, kept, whole=True)
+
+
+def the_leader_writes_on_alone_and_then_only_its_disk_is_left(f):
+    only_the_leader_keeps_its_disk_and_no_member_runs(f, alone_s=0.2)
+
+
 def _set_aside(f, nodes):
     """Takes the disks out of these sequencers, and returns a way to put one back."""
     f.kill(*nodes)
@@ -242,5 +260,7 @@ EPISODES = [
     old_disks_are_started_and_all_real_ones_are_put_back,
     old_disks_are_started_and_real_ones_are_put_back,
     only_a_deposed_leader_keeps_its_disk,
+    only_the_leader_keeps_its_disk_and_no_member_runs,
+    the_leader_writes_on_alone_and_then_only_its_disk_is_left,
     participants_lose_their_disks_afterwards,
 ]
