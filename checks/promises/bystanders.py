@@ -14,12 +14,15 @@ ISSUER = {EXACT: CLERK, LATE: MAKER, HALTED: MAKER}
 
 
 def register(f: Faults) -> None:
+    api = f.trading.api
     changes = [("add-party", party, "--host", host) for party, host in HOST.items()]
     changes += [("add-instrument", name, "--kind", "fund", "--issuer", issuer) for name, issuer in ISSUER.items()]
     for words in changes:
-        offset, error = f.govern(*words)
+        for _ in range(api.patience):  # Only the short form repeats what a slow machine has cut short.
+            offset, error = f.govern(*words)
+            if offset:
+                break
         assert offset, f"`govern {words[0]}` failed with no fault on: {error}"
-    api = f.trading.api
     for node, member in MEMBER.items():
         party = HOSTED[member][0]
         api.call(node, party, "GetBalances", party=party, at=api.pb.ReadAt(at_least=offset))

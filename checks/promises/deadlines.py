@@ -16,8 +16,11 @@ class Deadlines:
     def __init__(self, deals: Deals) -> None:
         self.deals, self.trading, self.cluster = deals, deals.trading, deals.api.cluster
 
-    def jobs(self) -> list[Callable[[Random], None]]:
-        return [partial(self._play_on, self.another_time), partial(self._play_on, self.dead)]
+    def change_on(self, rng: Random) -> None:
+        self._play_on(self.another_time, rng)
+
+    def outlast_on(self, rng: Random) -> None:
+        self._play_on(self.dead, rng)
 
     def _play_on(self, plot: Callable[[Random], None], rng: Random) -> None:
         while not self.trading.stopping.wait(rng.uniform(0.2, 1)):

@@ -4,6 +4,7 @@ A *deal* is one id of one coordinator. It has one outcome, however many attempts
 """
 
 import time
+from collections import defaultdict
 
 from sides import MUDDLES, coordinated, intent, muddled, naming, sides_of
 from trading import canary, together
@@ -23,6 +24,7 @@ class Deals:
         self.api, self.record, self.trading = api, api.record, trading
         self.made, self.coordinated, self.short = [], set(), set()
         self.instructed = set()  # Each (id, party) whose instruction was taken.
+        self.finished = defaultdict(set)  # For each id, the (party, method) whose first send is over, taken or not.
 
     # ---- Calls
 
@@ -54,9 +56,10 @@ class Deals:
             if method == "Instruct" and not error:
                 self.instructed.add((deal["key"], party))
             if not error or not (error in AGAIN or error.startswith("grpc:")):
-                return
+                break
             fields["wait"] = False
             time.sleep(0.3)
+        self.finished[deal["key"]].add((party, method))
 
     def instruct(self, rng, deal, party, when, legs=None, again=False):
         own = [leg for leg in legs or deal["terms"][0] if party in (leg.sender, leg.receiver)]
@@ -241,10 +244,15 @@ class Deals:
         time.sleep(0.7)
         self.ask(rng, deal, legs[0].receiver)
 
+    def _still_being_given(self, deal):
+        """I5 and I30 take the first times of these plots for those that stand, so no other may overtake them."""
+        calls = len(sides_of(deal["terms"][0])) + 1
+        return deal["plot"] in ("left alone", "another time") and len(self.finished[deal["key"]]) < calls
+
     def once_more(self, rng):
         """Everybody hands an old deal in again, with a new time: after it has ended, and after disks were lost."""
         deal = rng.choice(self.made[-rng.choice([30, 10**9]) :] or [None])
-        if deal and deal["may_commit"] and time.time() > deal["at"] + 2:
+        if deal and deal["may_commit"] and time.time() > deal["at"] + 2 and not self._still_being_given(deal):
             together(*self.everybody(rng, deal, self.when(rng, 5), again=True))
 
     def deal_on(self, rng):

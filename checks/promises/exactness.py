@@ -2,7 +2,6 @@
 
 import json
 import time
-from collections.abc import Callable
 from random import Random
 
 import http_api
@@ -40,10 +39,7 @@ class Exactness:
     def __init__(self, trading: Trading) -> None:
         self.trading, self.api, self.record = trading, trading.api, trading.record
 
-    def jobs(self) -> list[Callable[[Random], None]]:
-        return [self._ask_on]
-
-    def _ask_on(self, rng: Random) -> None:
+    def ask_on(self, rng: Random) -> None:
         while not self.trading.stopping.wait(rng.uniform(0.1, 0.5)):
             if self.api.cluster.runs_new_build:
                 rng.choice([self.spell, self.spell, self.ask_for_a_register, self.list_the_reconciliation])(rng)

@@ -13,7 +13,7 @@ LOST_ONLY, LARGE_ONLY = {"L1", "L2", "L3", "L4", "L5", "L8", "L9", "L13"}, {"F10
 HARSH_ONLY = {"C13", "C14", "G13", "S11"}
 NOT_IN_LARGE = SCRIPTED | {"H1", "H2", "A9", "F5", "F6", "Q1", "Q2", "Q3", "Q4", "S1", "S2", "S3", "S4", "S5"}
 NOT_IN_LARGE |= {"F18", "I32", "S21"}
-NOT_IN_UPGRADE = {"H1", "H2", "I18", "G4", "F5", "F6", "F9", "M2", "M3", "S1", "S5", "Q1", "Q2", "Q3", "Q4"}
+NOT_IN_UPGRADE = {"H1", "H2", "I18", "G4", "F6", "M2", "M3", "S1", "S5", "Q1", "Q2", "Q3", "Q4"}
 GOVERNANCE_ONLY, NOT_IN_GOVERNANCE = {"G5", "G6"}, NOT_IN_LARGE | {"F2", "F3", "F8", "M2"}
 NOT_IN_HARSH = NOT_IN_LARGE - {"F6", "Q1"} | {"F9", "M2"}
 # A run that loses commits has few episodes, and no client that changes mandates.

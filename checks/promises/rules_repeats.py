@@ -39,13 +39,10 @@ def timeless_answers(books: Books) -> dict[str, list[dict]]:
 @promise("I30", "A repeat with another deadline is refused with the time that stands, and that time binds", wide=True)
 def one_deadline(books: Books) -> Iterator[tuple]:
     for (key, party, _), calls in repeated_calls(books).items():
-        # Another client may hand an old deal in again, in either form. If that came first, it is what stands.
-        rival = min((call["began"] for call in books.calls[key, party] if call["again"]), default=books.end)
-        calls = [call for call in calls if call["at"] < rival]
         conflicts = [call for call in calls if call["error"] == "ID_CONFLICT"]
         stands = {time for call in calls if call["status"] == "PENDING" for time in call["when"].values()}
         stands |= {call["standing"] for call in conflicts}
-        given = {time for call in books.calls[key, party] for time in call["when"].values()}
+        given = {time for call in calls for time in call["when"].values()}
         yield len(stands) <= 1 and stands <= given, (key, party, "was told that these times stand:", stands, calls)
         for call in conflicts:
             yield call["standing"] not in call["when"].values(), ("a faithful repeat was refused:", call)

@@ -28,7 +28,7 @@ from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
 from consent import Consent
-from faults import EPISODES, LATE_EPISODES, Faults, storm
+from faults import EPISODES, LATE_EPISODES, Faults, participant_cut_off, storm
 from history import History
 from reading import Reading
 from trading import Trading, together
@@ -166,6 +166,7 @@ class Check:
         elif self.upgrade:
             yield from upgrading.EPISODES
             early = short.EPISODES + quorums.EPISODES + throttling.EPISODES + bystanders.EPISODES
+            early += [limping.leader_has_a_slow_link, participant_cut_off]
             late = [storage.object_store_comes_back_empty]
         elif self.lost:
             early, late = [], lost.EPISODES

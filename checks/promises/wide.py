@@ -38,8 +38,9 @@ class Wide:
         jobs += [self.deals.lapse_on, *([self.provider.outstay_on] if self.provider else [])]
         jobs += [self.deals.get_trade_on, lambda rng: self.deals.lapse_on(rng, ["expires_at"]), self.deals.postpone_on]
         if self.provider:
-            jobs += Deadlines(self.deals).jobs() + Exactness(self.check.trading).jobs()
-            jobs += [] if self.check.short else Refusals(self.check.trading).jobs()
+            deadlines = Deadlines(self.deals)
+            jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
+            jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
 
     def close(self):
