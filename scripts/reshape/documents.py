@@ -8,10 +8,10 @@ import rust
 
 PAGES = {
     "concepts": "protocol",
-    "integrate": "api instructions receipts reconciliation feed errors",
+    "integrate": "quickstart api instructions receipts reconciliation feed errors",
     "operate": "deploy containers hardware sizing versions>upgrade operations>monitor console runbook recovery "
     + "governance quotas",
-    "develop": "simulator measuring traces",
+    "develop": "simulator measuring traces workloads",
 }
 READERS_OF_PAGES = {"checks/promises/rules_operation.py", "checks/scenarios/operating.py"}
 REVIEW = re.compile(r"attacking-|reading-|review-|a-(\w+-)?reading-|checking-|the-last-changed-tests")

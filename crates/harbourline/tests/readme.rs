@@ -1,4 +1,4 @@
-//! A newcomer's way to a settled trade: the README's own commands, as written, and the examples.
+//! A newcomer's way to a settled trade: the commands of the README and the quickstart, and the examples.
 
 // The example names the library as an application would.
 extern crate client as harbourline_client;
@@ -17,14 +17,16 @@ use support::trading::balance;
 use support::{PATIENCE, TestCluster, binary, consortium, harbourline};
 use tokio::process::Command;
 
-const README: &str = include_str!("../../../README.md");
+const PAGES: [&str; 2] =
+    [include_str!("../../../README.md"), include_str!("../../../docs/quickstart.md")];
 
 /// `cargo test` has done this already, and another build would replace the binary under other tests.
 const BUILD: &str = "scripts/setup && cargo build && ";
 
 /// The shell commands under a heading.
 fn commands(heading: &str) -> String {
-    let (_, rest) = README.split_once(&format!("# {heading}\n")).expect("the README has it");
+    let heading = format!("# {heading}\n");
+    let (_, rest) = PAGES.iter().find_map(|it| it.split_once(&heading)).expect("a page has it");
     let section = rest.split("\n##").next().unwrap_or_default();
     let blocks = section.split("```sh\n").skip(1).filter_map(|block| block.split("```").next());
     blocks.collect()
