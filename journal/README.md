@@ -83,13 +83,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
 - 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
 - 896: [an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
-- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md) (open)
+- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md)
 - 899: [a repeated revocation undid a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
 - 930: [an order with slow clocks put the log ten seconds ahead](930-an-order-with-slow-clocks-put-the-log-ahead.md)
 - 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
 - 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
 - 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)
-- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (open where no clock shows it)
+- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (a limit of three or five replicas)
 - 136: [one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
 - 137: [a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
 - 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
@@ -126,10 +126,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 924: [a backup of a lost branch could become the anchor](924-a-lost-backup-became-the-anchor.md)
 - 925: [an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
 - 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
-- 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md) (open)
-- 942: [after a resumption, a member with new keys can wait for its operator](942-a-member-waits-after-a-resumption.md) (open)
+- 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md)
+- 942: [after a resumption, a member with new keys can wait for its operator](942-a-member-waits-after-a-resumption.md)
 - 941: [on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) (open)
-- 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md) (open)
+- 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md)
 - 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
 - 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
@@ -291,7 +291,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 914: [the earlier runs of a lost branch were not given up](914-earlier-runs-of-a-lost-branch.md)
 - 915: [a note from before an order was taken to have had the archive](915-a-note-from-before-an-order.md)
 - 916: [a claim of keys at an offset in doubt was not searched for again](916-a-claim-of-keys-in-doubt.md)
-- 917: [a lost claim of keys is not made again once its offset has been passed](917-a-lost-claim-whose-offset-was-passed.md) (open)
+- 917: [a lost claim of keys is not made again once its offset has been passed](917-a-lost-claim-whose-offset-was-passed.md)
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
 - 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
@@ -344,9 +344,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
 - 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
 - 743: [the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
-- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md) (open)
-- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) (open)
-- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) (open)
+- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md) (a limit)
+- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) (a limit)
+- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) (a limit)
 - 744: [reads that had waited together were all answered together](744-reads-that-waited-together-passed-together.md)
 - 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
 - 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
@@ -389,5 +389,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)
 - 625: [a second start overwrote a disk that had been turned away](625-a-second-start-overwrote-the-last-witness.md)
 - 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
-- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md) (open in part)
-- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md) (open where it cannot be told from a deposed leader's)
+- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
+- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
