@@ -44,6 +44,12 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
 | **Keys and governance, attacked** | [six faults in what a resumed log gets back, and what held](attacking-keys.md) |
 | **Age, on separate machines** | [a day in an hour](a-day-in-an-hour.md) |
+| | [a faster CI](a-faster-ci.md) |
+| | [a wave with a known optimum](a-wave-with-a-known-optimum.md) |
+| | [growing a ledger to four or six sequencers](growing-the-sequencers.md) |
+| | [even counts of replicas, and the prefix rule](prefix-rule.md) |
+| | [write in the version that is in force, and read by the object's own](upgrades.md) |
+| | [workloads for a national market](workloads-for-a-national-market.md) |
 
 ## Bugs
 
@@ -391,3 +397,34 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
 - 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
 - 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
+
+**Repeated calls, saved files, the console and outside services.**
+
+- 950: [an object store that was busy counted as damaged](950-a-busy-store-counted-as-damaged.md)
+- 951: [the JSON API committed something other than what was sent](951-json-is-read-exactly.md)
+- 952: [a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
+- 953: [a trade that could never settle showed as waiting](953-a-dead-trade-showed-as-waiting.md)
+- 954: [`reconciliation` left out what it had not compared](954-holdings-not-compared.md)
+- 955: [a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
+- 956: [a party that was not the issuer got an empty register](956-empty-answers-that-hid-ignorance.md)
+- 957: [a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)
+- 958: [a genuine receipt with a byte order mark was called no receipt](958-files-as-editors-save-them.md)
+- 959, 971, 973 and 975: [how the feed reaches its database](959-the-feed-and-libpq.md)
+- 960: [`REFUSED`, and then committed](960-refused-and-then-committed.md)
+- 961: [`resume-log` gave up commits that the archive held](961-an-offset-rested-on-an-old-look.md)
+- 962: [a suspension was blamed on the other side](962-a-suspension-was-blamed-on-the-other-side.md)
+- 963: [lowering a mandate's total refilled it](963-amending-a-mandate-refilled-it.md)
+- 964: [a second click revoked the next mandate](964-buttons-slid-under-the-pointer.md)
+- 965: [one deal, entered by both banks, settled twice](965-one-deal-entered-twice.md)
+- 966: ["no such trade", of one that had committed](966-no-such-trade-of-one-that-had-committed.md)
+- 967: [a match that was made too early could never settle](967-a-match-made-too-early-was-stuck.md)
+- 968: [a lost answer, a long amount and a stale rate](968-the-console-said-what-it-did-not-know.md)
+- 969: [side by side dropped an equal leg, and showed a leak that was none](969-side-by-side-dropped-a-leg.md)
+- 970: [with an expired API certificate, all was well](970-credentials-that-run-out.md)
+- 972: [behind nginx, a quiet stream gave neither updates nor an error](972-a-quiet-stream-behind-nginx.md)
+- 974: [a bucket with Object Lock took no upload, and some servers no deletion](974-a-bucket-with-object-lock.md)
+- 975: [a renewed key of the object store was not read](975-a-renewed-store-key-was-not-read.md)
+- 976: [Entra ID's and Keycloak's claims granted nothing](976-claims-as-providers-write-them.md)
+- 977: [`wrap-keys` failed on a module that demands a zeroed nonce](977-a-module-that-chooses-its-nonce.md)
+- 978: [six tabs of the demo starved each other](978-six-tabs-starved-each-other.md)
+- 978: [small wrong answers at the edge](978-small-wrong-answers-at-the-edge.md)
