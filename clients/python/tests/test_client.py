@@ -298,7 +298,7 @@ class ClientTest(unittest.TestCase):
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
 
     def test_a_repeat_keeps_its_deadline_and_another_deadline_is_refused(self) -> None:
-        sender, legs = client("bank-c"), [Leg("bank-c", "bank-b", "EUR", 1)]
+        sender, legs = client("bank-c"), [Leg("bank-c", "bank-c", "EUR", 1)]
         for trade_id, time_given in ("again", {}), ("again-within", {"settle_by": HOUR}):
             for _ in range(2):
                 status = sender.instruct("bank-c", trade_id, legs, **time_given)

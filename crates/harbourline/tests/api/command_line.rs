@@ -104,7 +104,7 @@ async fn a_command_with_a_span_can_be_repeated_but_cannot_change_its_deadline() 
         ("instruct --coordinator bank-a --id t1 --settle-within", &payment, &["1m", "2h"][..]),
         ("coordinate --id t1 --settle-within", &["bank-a"], &["1m", "2h"]),
         ("instruct --coordinator bank-a --id t2 --no-wait --expires-in", &payment, &["1m", "2h"]),
-        ("coordinate --id t3 --no-wait --expires-in", &["bank-b"], &["1m"]),
+        ("coordinate --id t3 --no-wait --expires-in", &["bank-a"], &["1m"]),
     ];
     for (words, rest, other_spans) in commands {
         let within = |span| command(&test, &format!("{words} {span} --as bank-a"), rest);
