@@ -12,4 +12,4 @@ It never claimed again, and would have differed from its twin if governance had 
 **How it was fixed.** A fate is provisional while its offset is ahead of the store. Each batch is searched before it is applied (`FateSearch::confirm`). If it has a decision, that replaces the old one, and the node gives up its store if the two differ.
 If the batch passes the offset without one, or the log's head is short of that offset, the node searches and claims again. No format changes. A whole new search at every subscription was not built, because each search ends with a new subscription.
 
-**Which tests show it.** `a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch`, in `simulator/tests/governance.rs`, was the expected failure. The test after it covers the sibling, and was not run without the fix.
+**Which tests show it.** `a_lost_claim_is_made_again_by_a_node_that_has_passed_its_offset_on_the_other_branch`, in `simulator/tests/governance.rs`, was the expected failure. The test after it covers the sibling. Both fail with that search taken out.

@@ -21,6 +21,7 @@ An expiry from before the upgrade ends only the instructions that saw its allege
 
 **What failed.** The first version looked up a latecomer in the ended instruction's legs. Those are pruned at each replica's own pace, so twins' stores differed, which seed 9500770000 showed within the first 400. The names now have a row of their own,
 which stays for ever, like the claim on the id. A settled instruction has none.
+Seed 53000790003 then left a coordinator waiting. It asks only once, and a side can instruct after that and expire before it is alleged. A contribution without a settle-by time now counts too, and a side that has sent nothing at all tells the coordinator.
 
 **Which tests show it.** Three in `simulator/tests/deadlines.rs` failed without the fix, the first over twelve orders of events. The transcript `settle_by_passes.txt` had asserted the bug.
 `a_counterparty_that_asks_again_and_again_is_answered_once` now lists the readers of each message: the hostile member still gets one, and the two honest parties are told of the expiry.

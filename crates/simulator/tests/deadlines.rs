@@ -160,6 +160,19 @@ fn a_late_coordinator_hears_that_the_only_side_which_instructed_has_expired() {
 }
 
 #[test]
+fn a_coordinator_that_has_asked_already_hears_of_a_side_that_expires_unalleged() {
+    for term in [Term::Once, Term::SettleBy] {
+        let mut stage = Stage::default();
+        give_within(&mut stage, "c", HOUR);
+        pass(&mut stage, 3 * SECOND);
+        let end = stage.now().plus(PERIOD);
+        give(&mut stage, "a", term(end)).unwrap();
+        pass(&mut stage, SECOND);
+        assert_eq!(stage.instruction("c", "c/t").unwrap().state, Expired, "{:?}", term(end));
+    }
+}
+
+#[test]
 fn an_allegement_goes_when_its_instruction_expires_early() {
     let mut stage = Stage::default();
     give_within(&mut stage, "a", HOUR);

@@ -20,8 +20,8 @@ use stream::MemberId;
 
 use super::{Step, Topic};
 use crate::schema::{
-    CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, Kept, LIVES, Life,
-    PARCELS, TRADES, Timer, TradeRecord,
+    ALLEGERS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, Kept, LIVES,
+    Life, PARCELS, TRADES, Timer, TradeRecord,
 };
 
 /// For some 15,000 contributions of one leg.
@@ -110,8 +110,13 @@ impl Step<'_> {
         let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
         self.forget_contribution(case)?;
         let coordinator = (case.1.submitter.clone(), case.1.clone());
-        // Only a release is sure to last as long as its instruction.
-        if given.is_some_and(|it| it.release.is_some() && it.expires_at <= now) {
+        // One that was recalled may end before its instruction does, whose allegement then still stands.
+        let is_alleged =
+            ALLEGERS.get(&self.db, &coordinator)?.is_some_and(|it| it.contains(&case.0));
+        let is_over =
+            |it: Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
+        // The coordinator's own may be left from an instruction that its coordination overtook.
+        if *case != coordinator && given.is_some_and(is_over) {
             self.note_expiry_of(&case.0, &coordinator, now)?;
         }
         let life = LIVES.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());

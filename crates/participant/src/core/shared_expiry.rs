@@ -66,9 +66,12 @@ impl Step<'_> {
         let Dossier { case, life, heard, .. } = dossier;
         let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
         let alleged_to = life.alleged_at.map(|_| dossier.addressees()).unwrap_or_default();
+        let has_sent_nothing = life.lack.is_some() && life.released.is_none();
         for other in dossier.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
             let waits_until = match alleged_to.contains(other) {
                 true => given.map_or(life.term.end(), |it| it.at),
+                // The coordinator may have asked before the party instructed, and asks only once.
+                false if has_sent_nothing && *other == case.1.submitter => Offset::MAX,
                 false => heard.get(other).map_or(now, |it| it.term.end()),
             };
             self.owe_expiry(case, other, waits_until, now);
