@@ -9,7 +9,7 @@ magnitude, and no more.
 
 ## The problem
 
-One of the [three failures](../docs/performance.md) that we set out to cure is a node that pauses. Its kernel still accepts connections, so nothing fails:
+One of the [three failures](runs-on-one-machine.md#the-three-failures) that we set out to cure is a node that pauses. Its kernel still accepts connections, so nothing fails:
 calls just wait. A client may have thousands in flight, and a hot standby is of no use unless they all move to it.
 
 ## Who dials

@@ -49,6 +49,6 @@ Ten minutes at 12,000/s did not hold: p99 was 11.3 s, with 84% of trades on time
 these steps won in short runs was gone once the stores had aged. Ten minutes at 9,000/s held, at 148 ms.
 
 There is little slack. On a machine whose host held its processors back for about 6% of the run, the same commit turned away a fifth of the trades at 12,000/s.
-And beyond capacity [the doors](overload.md) keep trades from timing out, but not from being late: goodput was 8,128/s at 18,000/s, and 6,216/s at 24,000/s ([today's figures](../docs/performance.md#overload) are better).
+And beyond capacity [the doors](overload.md) keep trades from timing out, but not from being late: goodput was 8,128/s at 18,000/s, and 6,216/s at 24,000/s ([today's figures](runs-on-one-machine.md#overload) are better).
 There the cash issuer's core is again the limit, at 52% running and 34% waiting, while refusals and the instructions of trades that will be refused
 take the processors that it needs. The driver, on the same machine, is itself up to half a second late.

@@ -44,7 +44,7 @@ Dates and holds fit the same frame: a date is one more timer of a life, a hold o
 
 ## What it costs
 
-[performance.md](../docs/performance.md#instructions-that-wait) has the figures and the commands. The code did not shrink, as we had hoped it would. The participant, `ledger` and `seal`
+[performance.md](runs-on-one-machine.md#instructions-that-wait) has the figures and the commands. The code did not shrink, as we had hoped it would. The participant, `ledger` and `seal`
 gained about 500 lines in all: the second kind of id, the claims and the working out of a state are gone, but the changes, the waitlists, the timers and the window are new.
 
 We later searched for what the single life cycle had left dead or doubled, and found little: an unused comparison, a life's own alarm and revision, and three copies of the grouping of notices by host (`6574a59`).

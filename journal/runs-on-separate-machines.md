@@ -1,4 +1,6 @@
-# Performance on separate machines
+# Runs on separate machines, up to format 4
+
+> This was docs/performance-machines.md, and is kept whole, with the aims of its time. [The manual](../docs/performance.md) has the current figures and targets.
 
 Small virtual machines, whose traffic goes through tunnels that use their own cores. **Every figure is from one run** of the full `peak`, with two
 replicas of the main cash issuer. No guarantee broke in any. The canary audit passed on every machine after runs 25, 26, 27, 29, 30, 31 and 46, and was not run after the others.
@@ -17,7 +19,7 @@ replicas of the main cash issuer. No guarantee broke in any. The canary audit pa
 
 ## Lost power and lost disks, on the present store
 
-The table above is from before participants had their [present store](sizing.md). This is one run at `97eda43` of `bench --seed 7 --replicas 2 --seconds 330 --cluster …`, on 15 machines with
+The table above is from before participants had their [present store](../docs/sizing.md). This is one run at `97eda43` of `bench --seed 7 --replicas 2 --seconds 330 --cluster …`, on 15 machines with
 90 cores in all, whose disks lose unsynced writes with the power. A machine of participants lost power, then an object server's, and then all sequencers, participants and object servers
 together. Three disks were wiped. Every guarantee held, and the canary audit passed on every machine. Of 1,292,845 fundable trades, 443 timed out and the rest committed.
 
@@ -28,11 +30,11 @@ together. Three disks were wiped. Every guarantee held, and the canary audit pas
 | a replica of the cash issuer | 1,100,000 trades | 3.0 s |
 
 A trade wrote 27 KB and left 8.2 KB, which includes the wiped disks' old data, against aims of 20 and 3.5.
-[The journal](../journal/machines-that-limp.md) has the runs with slow links, disks and processors.
+[The journal](machines-that-limp.md) has the runs with slow links, disks and processors.
 
 ## A day's trades
 
-The aim is 72 million trades at 12,000 a second or more, with nothing getting slower. **It is missed.** [The journal](../journal/a-day-in-an-hour.md) has both attempts. The second was at `2f98ea1`, on 32 machines with 168 cores, with faults, and with two minutes of history:
+The aim is 72 million trades at 12,000 a second or more, with nothing getting slower. **It is missed.** [The journal](a-day-in-an-hour.md) has both attempts. The second was at `2f98ea1`, on 32 machines with 168 cores, with faults, and with two minutes of history:
 `bench --seed 7 --replicas 2 --rate 19000 --seconds 3900 --drivers 3 --gzip-outcomes --cluster …`. Its record was not judged, and the canary audit was not run.
 
 | aim | measured | |
@@ -65,7 +67,7 @@ the p99 of many runs, so the table also has the p99 of the median second.
 ## Every run
 
 Build A is `fc2270c` less the eight commits that it was last rebased over, none of them to the sequencer. B is `86af223`. Runs 19 to 23 are
-[experiments](../journal/sparing-the-leader.md) that switched between designs as they went.
+[experiments](sparing-the-leader.md) that switched between designs as they went.
 
 | run | build | layout | trades/s, seconds | what else | p50, ms | p99 | of the median second | p99.9 | CPU a trade, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -98,7 +100,7 @@ Build A is `fc2270c` less the eight commits that it was last rebased over, none 
 | 45 | B | 151 | 4,000, 80 | 1,000 participants | 33.7 | 286 | 64 | 449 | 3.24 |
 | 46 | B | 151 | 4,000, 80 | 1,000 participants; relays | 20.9 | 244 | 44 | 983 | 3.51 |
 
-Runs 1 to 18, of earlier builds, are in [the journal](../journal/what-machines-uncovered.md#every-run).
+Runs 1 to 18, of earlier builds, are in [the journal](what-machines-uncovered.md#every-run).
 
 ## Thirty minutes at the peak
 
@@ -141,7 +143,7 @@ issuer's replicas, 36 other participants and the archive. No commit was lost, an
 
 ## Capacity
 
-![Goodput against machines](capacity-against-machines.svg)
+![Goodput against machines](../docs/capacity-against-machines.svg)
 
 Only 12,000/s was run for ten minutes. For a minute, 10 machines hold 12,000/s, and 13 or 19 hold 20,000/s. At 24,000/s most seconds are well inside the limit, and the run as a whole is not.
 On 151 smaller machines it did worse. More machines add nothing, because **the ceiling is the cash issuer's one core thread**, through which most trades pass. It is 87% busy at the top of the swing to 36,000/s, and 93% at 45,000/s.
@@ -151,7 +153,7 @@ The leader's packets, which used to give out first, no longer do: relays cut tho
 
 ## Growth
 
-Relays were a way to send through a follower, which [has since been removed](../journal/one-loop-for-a-sequencer.md#relay-is-gone).
+Relays were a way to send through a follower, which [has since been removed](one-loop-for-a-sequencer.md#relay-is-gone).
 
 | on 151 machines | CPU a trade | of which sequencers | bytes sequenced | memory of all nodes | p50 | within 1 s |
 | --- | --- | --- | --- | --- | --- | --- |
