@@ -1,55 +1,217 @@
 # Journal
 
-One entry for each key decision: the problem, what was tried with its numbers, and what we got wrong. An entry says what was
-true when it was written. [docs/](../docs) says what is true now.
+The journal has one entry for each design [decision](#decisions), [review](#reviews) and [bug](#bugs), and keeps past [measurements](#measurements).
+A decision's entry gives the problem, what was tried with its numbers, and what we got wrong. An entry says what was true when it was written,
+in the names that the code had then. [docs/](../docs) says what is true now.
 
-| | |
+## Ten decisions to read first
+
+1. [The job and the target](the-job-and-the-target.md) defines the number by which everything else is judged.
+2. [What we took as given](what-we-took-as-given.md) names the three parts of the design that came before any code.
+3. [Three ways in](three-ways-in.md) shows how a trade is put together when no node may see all of it.
+4. [The order of commits](commit-order.md) explains the main departure from Canton.
+5. [One id, one outcome](one-id-one-outcome.md) shows why a client can retry blindly.
+6. [Hot contracts](hot-contracts.md) shows how thousands of trades share one holding.
+7. [One kind of instruction](one-kind-of-instruction.md) follows an instruction that waits for its match and its funds.
+8. [The restart rule](restart-rule.md) adapts Raft to disks that forget.
+9. [Files that are the backup](files-that-are-the-backup.md) explains why a participant has a store of its own.
+10. [Upgrades](upgrades.md) shows how stored data outlives a release.
+
+## Decisions
+
+Each sentence says what was decided at the time. A *current* decision still holds, though later entries may have added to it or tuned its constants.
+
+### The job, and how it is measured
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [The job and the target](the-job-and-the-target.md) | The number is the p99 wait over all fundable trades offered, from when each is due, and a trade that never commits counts as infinite. | current |
+| [The first version](first-version.md) | The baseline locked whole contracts, wrapped a key for each recipient of each trade, and waited for a silent node. | replaced by [hot contracts](hot-contracts.md), [delivering keys](delivering-keys.md) and [a paused node](a-paused-node.md) |
+| [The driver](the-driver.md) | The driver counts its own lateness against the ledger, and cuts nodes off with TCP relays, so that no node has a switch for tests. | partly replaced by [a driver that streams](a-driver-that-streams.md) |
+| [A driver that streams](a-driver-that-streams.md) | The driver records to disk and judges the record afterwards, a part at a time, so its memory does not grow with the trades. | current |
+| [Figures and plots of a fault](figures-and-plots-of-a-fault.md) | A report gives each fault its gap between commits and the waits of the trades that did not need the node, and plots draw infinite waits too. | current |
+| [Workloads for a national market](workloads-for-a-national-market.md) | A central counterparty, bursts, width, waves and members that are down are options of `peak`, so that they combine. | current |
+| [A wave with a known optimum](a-wave-with-a-known-optimum.md) | The generator plants the best settlement together with a dual certificate, so judging a wave needs no solver. | current |
+
+### The commit
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [What we took as given](what-we-took-as-given.md) | The salted Merkle tree of legs, the mediator without a disk and mandates were adopted with no rival built. | current |
+| [Three ways in](three-ways-in.md) | Sealed, plain and instructed trades all end in the same request, and pass the same checks. | current |
+| [The order of commits](commit-order.md) | A trade takes effect at its verdict's timestamp and not its request's, so an undecided trade hides no later one. | current |
+| [One id, one outcome](one-id-one-outcome.md) | The submitter's node never sends an id that it has met, and the sequencer drops a rival that the node has not met yet. | current |
+| [Binding the sides](binding-the-sides.md) | Each named side is a blinded leaf that its host must approve, so a coordinator cannot leave a side out. | current |
+| [What a receipt proves](what-a-receipt-proves.md) | A receipt is a party's part of the tree, the mediator's signature on the root, and its own node's signature on the time. | current |
+| [Early verdicts](early-verdicts.md) | Mediators preview votes before the log has committed them, while votes stay logged and a verdict stays a function of the log. | current |
+| [Delivering keys](delivering-keys.md) | A sealer runs HPKE once for each recipient and 65,536 envelopes, and every envelope carries the encapsulation. | current |
+| [Tags in place of signatures](tags-for-signatures.md) | Recipients authenticate requests and verdicts by symmetric tags, verdicts stay signed for third parties, and votes travel in batches. | current |
+
+### Contracts and mandates
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [Which contracts a payment takes](choosing-contracts.md) | A payment locked whole contracts by age, from a start among the oldest 64. | replaced by [hot contracts](hot-contracts.md) |
+| [Hot contracts](hot-contracts.md) | A trade reserves an amount, waits its turn behind earlier trades, and gets its contracts only when it commits. | current |
+| [Dust as ranges](dust-as-ranges.md) | An account's contracts are keyed by their place in a queue, so a payment takes a few point reads and its update names one range. | current |
+| [The memory of a bulk issue](memory-of-a-bulk-issue.md) | Two causes of an issuer's peak of memory were found, and none of the remedies that were tried was kept. | replaced by [spans of contracts](spans-of-contracts.md) |
+| [Spans of contracts](spans-of-contracts.md) | A row holds 1, 32 or 1,024 like contracts, so an issue of 100,000 is about 300 rows. | current |
+| [Rights, totals, and revoking all](rights-and-totals.md) | A mandate names its rights and may limit its total, and one grantor's changes are a compare-and-set through the log. | current |
+| [No hidden mandates](no-hidden-mandates.md) | An issuer's node takes a change of mandates only if the sequencer has checked that the grantor's node gets the same ciphertext. | current |
+
+### Instructions
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [The life of an instruction](life-of-an-instruction.md) | An instruction with a deadline released one attempt at a time after matching, each under an id of its own. | replaced by [one kind of instruction](one-kind-of-instruction.md) |
+| [One kind of instruction](one-kind-of-instruction.md) | All attempts share the instruction's id, the first release travels with the instruction, and the state is a stored row. | current |
+| [What an allegement costs](what-an-allegement-costs.md) | An instruction without a deadline is alleged only after 2 s, and one member's unanswered allegements may take 4 MiB of a node. | current |
+| [What a client is told about an id](answers-about-an-id.md) | No answer may say "refused", or advise a new id outright, while the old id has settled or can settle. | partly replaced by [one kind of instruction](one-kind-of-instruction.md) |
+| [Whom a trade waits for](whom-a-trade-waits-for.md) | A party is told which of its own confirmers are silent and whether it queues for its own holding, but never who has voted. | current |
+
+### The sequencer
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [The Raft library](raft-library.md) | The sequencer uses `raft`, which has no I/O or clock, and which tied with `openraft` on speed for about a quarter less CPU. | current |
+| [The sequencer's log](the-sequencers-log.md) | Every replica cuts the same segments, writes them to disk, and serves recent entries from memory and older ones from the archive. | current |
+| [Sequencer time](sequencer-time.md) | A leader counts on from the last timestamp by its monotonic clock, and the median wall clock steers that by at most one per cent. | current |
+| [Once-tags and resends](once-tags-and-resends.md) | Once-tags are a function of the log and travel in snapshots, and each outbox numbers what it sends, so that a resend is dropped. | current |
+| [A bad replica or member](a-bad-replica-or-member.md) | Timeouts start short and stretch on evidence, a replica with a slow disk stands aside, and members take turns by bytes. | partly replaced by [machines that limp](machines-that-limp.md) and [quotas](quotas.md) |
+| [Machines that limp](machines-that-limp.md) | Every replica probes the others and judges itself by what two achieve without it, and a slow one gives up the lead and its readers. | current |
+| [One loop for a sequencer](one-loop-for-a-sequencer.md) | A replica runs on one thread, whose tasks move to a pool only under heavy load, and relaying through followers is gone. | current |
+| [Sparing the leader](sparing-the-leader.md) | A follower commits what it and the leader have both synced, sockets use CUBIC, and members could send through a relay. | partly replaced by [one loop for a sequencer](one-loop-for-a-sequencer.md) |
+| [The bytes of the log](bytes-of-the-log.md) | Smaller records, verdicts that are archived once and recycled files took the sequencers' writes from 17.1 KB a trade to 13.4. | current |
+| [Quiet members](quiet-members.md) | A member says when nothing of its own waits for the time, and then gets half as many empty batches. | current |
+
+### Sequencers that lose or forget their disks
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [The restart rule](restart-rule.md) | After every start a replica asks all the others twice, and helps to elect no log below the greatest that it heard of. | current |
+| [Losing most disks](losing-most-disks.md) | A high-water mark shows that a disk has lost something, and a majority of such disks halts the log until they are back or governance resumes it. | current |
+| [Old disks, found in time](old-disks.md) | Marks that replicas gossip, the leader's notes in the object store and a bounded wait for members expose old disks before they order anything. | partly replaced by the fix of [bug 103](103-old-sequencer-disks-spend-cash-twice.md) |
+| [Retiring a sequencer](retiring-a-sequencer.md) | An order that every message between replicas carries excuses a dead replica from the restart rule, and majorities stay as they were. | current |
+| [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
+| [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
+
+### The archive and the object store
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [The archive, and pruning it](archive-and-pruning.md) | An archived segment is regrouped by recipient, and segments are pruned oldest first once backups cover them. | partly replaced by the fix of [bug 110](110-resumed-log-strands-every-member.md) and the fix of [bug 122](122-a-member-that-is-down-holds-the-archive.md) |
+| [What the archive must keep](what-the-archive-must-keep.md) | The archive takes every envelope, even one that a backup covers, since members need those after the log has been resumed. | current |
+| [The wrong object store](the-wrong-object-store.md) | A label and high-water marks tell the store from another or an older one, and a replica that restores holds the log by a lease there. | current |
+| [Releasing the archive](releasing-the-archive.md) | Governance can stop the archive waiting for one member's backups, and nothing is sequenced for an id that no member has. | current |
+
+### A participant's store and threads
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [RocksDB as the store](participant-store.md) | RocksDB was chosen over `redb` and `fjall`, as the only one that stayed above 4,000 trades a second in every run. | replaced by [files that are the backup](files-that-are-the-backup.md) |
+| [Backups as change sets](backups.md) | A backup was a chain of change sets, which were journalled inside each write. | replaced by [files that are the backup](files-that-are-the-backup.md) |
+| [Staging writes](staging-writes.md) | A batch's changes are staged in memory and flushed to RocksDB by another thread, since the ledger's log is the write-ahead log. | partly replaced by [files that are the backup](files-that-are-the-backup.md) |
+| [Files that are the backup](files-that-are-the-backup.md) | The store is our own log-structured merge tree, whose immutable files are also its backup and are restored lazily. | current |
+| [Pruning history](pruning-history.md) | Each participant sweeps away history that is over a week old, on its own, and keeps every outcome. | partly replaced by [what a trade leaves](what-a-trade-leaves.md) |
+| [What a trade leaves](what-a-trade-leaves.md) | A trade's rows are encoded a quarter smaller, and pruning drops whole files in place of deleting rows. | current |
+| [Reconciling from the disk](reconciling-from-the-disk.md) | Owner and issuer compare digests that are made from the stored rows, off the core's thread, and remembered by range. | current |
+| [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
+
+### Pauses and overload
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [A paused node](a-paused-node.md) | Members report their progress to the leader, and a trade that needs a silent one is turned away with `NODE_SILENT` and a time to retry. | partly replaced by [held calls](held-calls.md) |
+| [Silence outlasts a connection](silence-outlasts-a-connection.md) | A member remembers who was present when it reconnects, and a new leader says at once whom it has heard. | current |
+| [Overload](overload.md) | The leader gives a reader that is 0.3 s behind one rate for all of its senders, whose nodes admit no more than that. | current |
+| [Held calls](held-calls.md) | The time to retry follows the age of the trouble, a node waits out a short one itself, and a reader that has recovered is no longer paced. | current |
+| [Instructions under overload](instructions-under-overload.md) | A node stops new instructions whose attempts would meet an overload, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry. | partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](209-expiry-said-under-overload.md) |
+| [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](209-expiry-said-under-overload.md) |
+| [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
+
+### Governance, keys and hostile members
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [Changing the registry](changing-the-registry.md) | The directory only grows, each change is made from the one before it, and retired keys count until a time that the roster names. | partly replaced by [the size of the registry](the-size-of-the-registry.md) and [a quorum of governors](a-quorum-of-governors.md) |
+| [The size of the registry](the-size-of-the-registry.md) | A change holds only what is new, and every reader gets every change. | current |
+| [A quorum of governors](a-quorum-of-governors.md) | A change to the registry is a link in a hash chain with a quorum of Ed25519 signatures, which the leader and every reader check. | current |
+| [Suspensions](suspensions.md) | A suspension is read as of a trade's request, so it cannot split a trade that is in flight. | current |
+| [Shutting out old keys](shutting-out-old-keys.md) | After a rotation, a member's certificate opens nothing without a secret from the new seed, whose hash is in the log. | current |
+| [A thief who votes](a-thief-who-votes.md) | A node applies a commit that it did not approve only after the sequencer has shown it an approval under its own keys. | current |
+| [Forged backups](forged-backups.md) | After a rotation, a node restores only a backup under the announced keys, or one that its operator names. | partly replaced by the fix of [bug 314](314-routine-rotation-strands-a-wiped-node.md) |
+| [Keys in hardware](keys-in-hardware.md) | A hardware token wraps one data key for each folder of secrets, which a process opens once, and a governor's key stays in the token. | current |
+| [Hostile members](hostile-members.md) | A sender may be only 512 envelopes ahead of each recipient, since one member's flood could otherwise stop the ledger. | partly replaced by [starved machines](starved-machines.md) |
+| [Quotas](quotas.md) | The leader holds each member to a leaky bucket that follows from the log, and requests pay for the votes that answer them. | current |
+
+### Clients and the API
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [A client that outlasts its node](a-client-that-outlasts-its-node.md) | The Rust library dials for itself and shares each dial's result, so all calls leave a frozen replica together. | current |
+| [A send that went out](a-send-that-went-out.md) | A call that has sent something is answered `UNAVAILABLE` in place of `NOT_READY`, which promises that nothing went out. | current |
+| [Waiting calls as a core](calls-as-a-core.md) | A waiting call is one polled state machine, which real nodes and the simulator share. | current |
+| [The cost of a call](the-cost-of-a-call.md) | `Exchange` carries a connection's calls on one stream, and a thread for each connection was tried and lost. | current |
+| [JSON from the definition](json-from-the-definition.md) | The HTTP API has no handlers, since a gateway turns each request into a gRPC call by the compiled definition. | current |
+| [Times that cannot be meant](times-that-cannot-be-meant.md) | The API refuses a time from before the ledger's founding or over 100 years ahead, except a deadline of "for ever", and never converts a unit. | current |
+| [Tokens that name many parties](tokens-that-name-many-parties.md) | A token is a JWT that names its parties, and a node checks it before reading the body and remembers that it has verified it. | current |
+| [A bank's own tokens](a-banks-own-tokens.md) | A participant takes JWTs from its bank's identity provider, and only a call with an unknown key waits for keys to be fetched. | current |
+| [The SQL feed](the-sql-feed.md) | The feed is an ordinary client whose offset is a row in the database, and every transaction is a compare-and-set of that row. | current |
+| [A newcomer's first trade](a-newcomers-first-trade.md) | A test runs the commands of the first trade as they are written, and the Python client has no dependencies. | current |
+| [The console](the-console.md) | The console is static pages that call the JSON API with the user's token, and the demo's powers are in another process. | current |
+| [What the demo shows](what-the-demo-shows.md) | The demo takes its evidence of privacy from the nodes' disks, and not from their APIs. | current |
+
+### Running and upgrading
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [Many clusters on one machine](local-clusters.md) | Each local cluster has a random loopback address, and a node is known by the lock that it holds on its pid file. | current |
+| [Bundles for separate machines](many-machines.md) | Each machine gets a bundle that holds no log and is never written to, and only an explicit `found` starts a ledger. | current |
+| [What operators are shown](what-operators-are-shown.md) | Cores hand out plain numbers for their shells to count, and one code names a fault in `status`, in an alert and in the runbook. | current |
+| [One format version](format-versions.md) | One number covers every format, and a node that meets another number stays up, unready, and says so. | partly replaced by [upgrades](upgrades.md) |
+| [Upgrades](upgrades.md) | A node writes in the version that governance has put in force, and reads each object by its own, so the old binary can return until the upgrade. | current |
+
+### The search for speed
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [Where the CPU of a trade goes](cpu-per-trade.md) | Six steps, among them fewer threads, no huge pages and quicker signatures, took a trade from about 8 ms of CPU to 4.6. | partly replaced by [tags in place of signatures](tags-for-signatures.md), [one thread for a quiet participant](one-thread-for-a-participant.md) and [one loop for a sequencer](one-loop-for-a-sequencer.md) |
+| [How often to wake whom](cadence.md) | Under heavy load entries are spaced out and a reader with little to read rests, while the busiest readers get every entry at once. | current |
+| [Toward 12,000 trades a second](capacity.md) | A filter of ids in front of RocksDB and a wider window for the log were chosen over a second thread for the cash issuer. | partly replaced by [files that are the backup](files-that-are-the-backup.md) |
+| [The CPU that batching cannot remove](what-batching-cannot-remove.md) | Release builds use thin LTO with one codegen unit, for about 5%, and the profile showed no large item that was left. | current |
+| [What separate machines uncovered](what-machines-uncovered.md) | A participant syncs its store with each backup, and readers fetch archived segments side by side, so nodes return quickly from a loss of power. | current |
+
+### Testing
+
+| entry | what was decided | status |
+| --- | --- | --- |
+| [A model of the commit](commit-model.md) | A model visits every short history of the commit, and does so again with each rule taken away. | current |
+| [The simulator](simulator.md) | One seeded event loop runs the production cores, and judges them against a log that is rebuilt from what the replicas write. | current |
+| [Faults on real processes](faults-on-real-processes.md) | A fault test must show, by a witness other than the driver, that its fault struck while trades were in flight. | current |
+| [The outside check](the-outside-check.md) | A check that is written from the documents alone records what clients see while nodes fail, and only then judges the record. | current |
+| [The canary audit](canary-audit.md) | The audit searches memory and decrypted traffic as well as disks, and must also find each memo where it belongs. | current |
+| [A faster CI](a-faster-ci.md) | All tests run in one pool under cargo-nextest, and everything else runs beside them. | current |
+
+## Measurements
+
+[docs/performance.md](../docs/performance.md) has the current figures. These entries keep the earlier ones, with their commits.
+
+- [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
+- [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
+- [A day in an hour](a-day-in-an-hour.md) has two attempts at 72 million trades, which both fell short.
+
+## Reviews
+
+| subject | entries |
 | --- | --- |
-| **The job** | [the job and the target](the-job-and-the-target.md), [the first version](first-version.md), [the driver](the-driver.md), [figures and plots of a fault](figures-and-plots-of-a-fault.md) |
-| **The commit** | [what we took as given](what-we-took-as-given.md), [three ways in](three-ways-in.md), [the life of an instruction](life-of-an-instruction.md), [what an allegement costs](what-an-allegement-costs.md), [one id, one outcome](one-id-one-outcome.md), [the order of commits](commit-order.md), [which contracts a payment takes](choosing-contracts.md), [what a receipt proves](what-a-receipt-proves.md) |
-| **Whole trades** | [binding the sides](binding-the-sides.md), [what a client is told about an id](answers-about-an-id.md) |
-| **Consent** | [rights, totals, and revoking all](rights-and-totals.md) |
-| **The sequencer** | [the Raft library](raft-library.md), [its log](the-sequencers-log.md), [its time](sequencer-time.md), [once-tags and resends](once-tags-and-resends.md), [the restart rule](restart-rule.md), [a bad replica or member](a-bad-replica-or-member.md), [the archive](archive-and-pruning.md) |
-| **What a sequencer costs** | [one loop, batching, the leader's bytes and the end of `relay`](one-loop-for-a-sequencer.md), [quiet members](quiet-members.md) |
-| **The object store** | [slow restores, the wrong store, and gaps in the archive](the-wrong-object-store.md) |
-| **Participants and clients** | [the store](participant-store.md), [backups](backups.md), [pruning history](pruning-history.md), [reconciling from the disk](reconciling-from-the-disk.md), [a send that went out](a-send-that-went-out.md), [a client that outlasts its node](a-client-that-outlasts-its-node.md) |
-| **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [what a trade leaves](what-a-trade-leaves.md), [spans of contracts](spans-of-contracts.md) |
-| **Integrating** | [JSON from the definition](json-from-the-definition.md), [tokens that name many parties](tokens-that-name-many-parties.md), [a bank's own tokens](a-banks-own-tokens.md), [a newcomer's first trade](a-newcomers-first-trade.md), [the console](the-console.md), [the demo](what-the-demo-shows.md) |
-| **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [the seeds that failed](the-seeds-that-failed.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [what it missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md) |
-| **Attacking it again** | [the fixes to backups](attacking-backups.md), [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
-| **Reading it again** | [attacking the later fixes](attacking-the-later-fixes.md), [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
-| **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
-| **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
-| **Governing it** | [changing the registry](changing-the-registry.md), [the size of the registry](the-size-of-the-registry.md), [shutting out old keys](shutting-out-old-keys.md), [a thief who votes](a-thief-who-votes.md), [forged backups](forged-backups.md) |
-| **No single key** | [a quorum of governors](a-quorum-of-governors.md), [suspending without splitting a trade](suspensions.md), [keys in hardware](keys-in-hardware.md) |
-| **Reading it** | [one trade, with fresh eyes](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
-| **Bounds on members** | [quotas](quotas.md), [releasing the archive](releasing-the-archive.md) |
-| **Speed** | [hot contracts](hot-contracts.md), [dust as ranges](dust-as-ranges.md), [the memory of a bulk issue](memory-of-a-bulk-issue.md), [a paused node](a-paused-node.md), [overload](overload.md), [delivering keys](delivering-keys.md), [CPU per trade](cpu-per-trade.md), [the cost of a call](the-cost-of-a-call.md), [tags for signatures](tags-for-signatures.md), [staging writes](staging-writes.md), [how often to wake whom](cadence.md), [toward 12,000 a second](capacity.md) |
-| **Fewer rounds** | [early verdicts, and a mediator on several threads](early-verdicts.md) |
-| **Instructions that wait** | [one kind of instruction](one-kind-of-instruction.md) |
-| **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
-| **The core and the lanes, attacked** | [three faults beside the fixes, and what held](attacking-the-core-and-the-lanes.md) |
-| **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
-| **Instructions under pressure** | [overload, and contributions that nobody asked for](instructions-under-overload.md), [reporting overload in time](reporting-overload-in-time.md) |
-| **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
-| **After a stall** | [calls that the node holds](held-calls.md) |
-| **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
-| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md), [the fixes to the sequencers' recovery](attacking-the-sequencers-recovery.md), [the last fixes to recovery](attacking-the-last-fixes-to-recovery.md) |
-| **The store, attacked** | [the fixes to the archive](attacking-the-archive.md), [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
-| **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
-| **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
-| **What a trade computes** | [the CPU that batching cannot remove](what-batching-cannot-remove.md) |
-| **Long runs** | [a driver that streams](a-driver-that-streams.md) |
-| **A back office** | [the SQL feed](the-sql-feed.md) |
-| **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
-| **Keys and governance, attacked** | [six faults in what a resumed log gets back, and what held](attacking-keys.md) |
-| **Age, on separate machines** | [a day in an hour](a-day-in-an-hour.md) |
-| | [a faster CI](a-faster-ci.md) |
-| | [a wave with a known optimum](a-wave-with-a-known-optimum.md) |
-| | [growing a ledger to four or six sequencers](growing-the-sequencers.md) |
-| | [even counts of replicas, and the prefix rule](prefix-rule.md) |
-| | [write in the version that is in force, and read by the object's own](upgrades.md) |
-| | [workloads for a national market](workloads-for-a-national-market.md) |
+| The protocol | [the protocol](attacking-the-protocol.md), [instructions](attacking-instructions.md), [the first fixes](attacking-the-fixes.md), [the later fixes](attacking-the-later-fixes.md), [the participant's core and the lanes](attacking-the-core-and-the-lanes.md) |
+| The API | [the API](attacking-the-api.md), [what clients are told](attacking-what-clients-are-told.md) |
+| Governance | [governors and early verdicts](attacking-governors-and-early-verdicts.md), [keys](attacking-keys.md) |
+| Recovery | [where the ways of recovering meet](attacking-recovery.md), [the sequencers' recovery](attacking-the-sequencers-recovery.md), [the last fixes to recovery](attacking-the-last-fixes-to-recovery.md) |
+| Storage | [the store](attacking-the-store.md), [backups](attacking-backups.md), [the archive](attacking-the-archive.md), [pruning by files](attacking-pruning-by-files.md) |
+| Code and documents | [one trade](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
+| Changed tests | [fault tests that went slack](fault-tests-that-went-slack.md), [a second reading](a-second-reading-of-changed-tests.md), [the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
+| What the tests can catch | [planted bugs](planted-bugs.md), [taking the fixes out again](taking-the-fixes-out.md), [the seeds that failed](the-seeds-that-failed.md), [what the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md) |
 
 ## Bugs
 
@@ -140,6 +302,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
 - 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
 - 760: [a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
+- 950: [an object store that was busy counted as damaged](950-a-busy-store-counted-as-damaged.md)
+- 961: [`resume-log` gave up commits that the archive held](961-an-offset-rested-on-an-old-look.md)
 
 **A client was told something untrue.**
 
@@ -209,6 +373,22 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 721: [a resumed log can have trades before its offset that no client was told of](721-a-resumed-log-keeps-what-was-never-committed.md)
 - 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
 - 702: [the console took another trade under the same id for the answer to an unconfirmed send](702-another-trade-settled-an-unconfirmed-id.md)
+- 951: [the JSON API committed something other than what was sent](951-json-is-read-exactly.md)
+- 952: [a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
+- 953: [a trade that could never settle showed as waiting](953-a-dead-trade-showed-as-waiting.md)
+- 954: [`reconciliation` left out what it had not compared](954-holdings-not-compared.md)
+- 955: [a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
+- 956: [a party that was not the issuer got an empty register](956-empty-answers-that-hid-ignorance.md)
+- 958: [a genuine receipt with a byte order mark was called no receipt](958-files-as-editors-save-them.md)
+- 960: [`REFUSED`, and then committed](960-refused-and-then-committed.md)
+- 962: [a suspension was blamed on the other side](962-a-suspension-was-blamed-on-the-other-side.md)
+- 963: [lowering a mandate's total refilled it](963-amending-a-mandate-refilled-it.md)
+- 964: [a second click revoked the next mandate](964-buttons-slid-under-the-pointer.md)
+- 965: [one deal, entered by both banks, settled twice](965-one-deal-entered-twice.md)
+- 966: ["no such trade", of one that had committed](966-no-such-trade-of-one-that-had-committed.md)
+- 968: [a lost answer, a long amount and a stale rate](968-the-console-said-what-it-did-not-know.md)
+- 969: [side by side dropped an equal leg, and showed a leak that was none](969-side-by-side-dropped-a-leg.md)
+- 978: [small wrong answers at the edge](978-small-wrong-answers-at-the-edge.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -301,6 +481,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
 - 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
 - 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
+- 957: [a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)
+- 959, 971, 973 and 975: [how the feed reaches its database](959-the-feed-and-libpq.md)
+- 967: [a match that was made too early could never settle](967-a-match-made-too-early-was-stuck.md)
+- 970: [with an expired API certificate, all was well](970-credentials-that-run-out.md)
+- 972: [behind nginx, a quiet stream gave neither updates nor an error](972-a-quiet-stream-behind-nginx.md)
+- 974: [a bucket with Object Lock took no upload, and some servers no deletion](974-a-bucket-with-object-lock.md)
+- 975: [a renewed key of the object store was not read](975-a-renewed-store-key-was-not-read.md)
+- 976: [Entra ID's and Keycloak's claims granted nothing](976-claims-as-providers-write-them.md)
+- 977: [`wrap-keys` failed on a module that demands a zeroed nonce](977-a-module-that-chooses-its-nonce.md)
+- 978: [six tabs of the demo starved each other](978-six-tabs-starved-each-other.md)
 
 **A stranger, a member or a thief could harm others.**
 
@@ -397,34 +587,3 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
 - 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
 - 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
-
-**Repeated calls, saved files, the console and outside services.**
-
-- 950: [an object store that was busy counted as damaged](950-a-busy-store-counted-as-damaged.md)
-- 951: [the JSON API committed something other than what was sent](951-json-is-read-exactly.md)
-- 952: [a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
-- 953: [a trade that could never settle showed as waiting](953-a-dead-trade-showed-as-waiting.md)
-- 954: [`reconciliation` left out what it had not compared](954-holdings-not-compared.md)
-- 955: [a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
-- 956: [a party that was not the issuer got an empty register](956-empty-answers-that-hid-ignorance.md)
-- 957: [a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)
-- 958: [a genuine receipt with a byte order mark was called no receipt](958-files-as-editors-save-them.md)
-- 959, 971, 973 and 975: [how the feed reaches its database](959-the-feed-and-libpq.md)
-- 960: [`REFUSED`, and then committed](960-refused-and-then-committed.md)
-- 961: [`resume-log` gave up commits that the archive held](961-an-offset-rested-on-an-old-look.md)
-- 962: [a suspension was blamed on the other side](962-a-suspension-was-blamed-on-the-other-side.md)
-- 963: [lowering a mandate's total refilled it](963-amending-a-mandate-refilled-it.md)
-- 964: [a second click revoked the next mandate](964-buttons-slid-under-the-pointer.md)
-- 965: [one deal, entered by both banks, settled twice](965-one-deal-entered-twice.md)
-- 966: ["no such trade", of one that had committed](966-no-such-trade-of-one-that-had-committed.md)
-- 967: [a match that was made too early could never settle](967-a-match-made-too-early-was-stuck.md)
-- 968: [a lost answer, a long amount and a stale rate](968-the-console-said-what-it-did-not-know.md)
-- 969: [side by side dropped an equal leg, and showed a leak that was none](969-side-by-side-dropped-a-leg.md)
-- 970: [with an expired API certificate, all was well](970-credentials-that-run-out.md)
-- 972: [behind nginx, a quiet stream gave neither updates nor an error](972-a-quiet-stream-behind-nginx.md)
-- 974: [a bucket with Object Lock took no upload, and some servers no deletion](974-a-bucket-with-object-lock.md)
-- 975: [a renewed key of the object store was not read](975-a-renewed-store-key-was-not-read.md)
-- 976: [Entra ID's and Keycloak's claims granted nothing](976-claims-as-providers-write-them.md)
-- 977: [`wrap-keys` failed on a module that demands a zeroed nonce](977-a-module-that-chooses-its-nonce.md)
-- 978: [six tabs of the demo starved each other](978-six-tabs-starved-each-other.md)
-- 978: [small wrong answers at the edge](978-small-wrong-answers-at-the-edge.md)

@@ -1,5 +1,7 @@
 # Carrying on past a bad replica, or a bad member
 
+> This decision has been partly replaced by [machines that limp](machines-that-limp.md) and [quotas](quotas.md).
+
 A frozen replica must be left within a second, yet an overloaded machine must not elect and reconnect for ever. No fixed
 timeout does both, so both start short and stretch on evidence. Elections take 300-460 ms, stretched by the number of
 terms in a row. A member waits 400 ms, doubled each time that every replica in turn has been too slow.

@@ -1,5 +1,7 @@
 # A paused node
 
+> This decision has been partly replaced by [held calls](held-calls.md).
+
 A trade that needs a paused node can only time out. It uses up its id, and holds its reservations for 2 s. With the
 busiest trader paused for 10 s, 798 of its 2,238 trades ended so, and with the cash issuer paused 2,434 of 3,197.
 `2bd6a47` turns such trades away at the door with `NODE_SILENT`, and the client sends them again under the same id.

@@ -1,5 +1,7 @@
 # What a client is told about an id
 
+> This decision has been partly replaced by [one kind of instruction](one-kind-of-instruction.md).
+
 **No answer says "refused", or advises a new id outright, while the old id has settled or can settle.** Built at `a8a3a0f`.
 
 ## `REFUSED` for an id that had settled

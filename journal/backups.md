@@ -1,5 +1,7 @@
 # Backups
 
+> This decision has been replaced by [files that are the backup](files-that-are-the-backup.md).
+
 The log is pruned up to a participant's backup, so the backup is the only other copy of its contracts. It has to be cheap
 at a node with 30 million contracts and 4,000 trades a second, survive any crash, be shared by two replicas, and not grow
 with age. The design is in `5cb8649`, and recovery in `a05063a`.

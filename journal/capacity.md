@@ -1,5 +1,7 @@
 # Toward 12,000 trades a second
 
+> This decision has been partly replaced by [files that are the backup](files-that-are-the-backup.md).
+
 At `6d2669c`, ten minutes at 12,000/s had a p99 of 11.3 s, and 84% of trades on time. We had blamed the cash issuer's core thread, and
 meant to give it a second. After the steps below the same run has a p99 of 630 ms, and 99.4% on time (`3e9a313`). **That still misses 250 ms.**
 

@@ -1,5 +1,7 @@
 # Changing the registry
 
+> This decision has been partly replaced by [the size of the registry](the-size-of-the-registry.md) and [a quorum of governors](a-quorum-of-governors.md).
+
 **The directory only grows, each change is made from the one before it, and retired keys count until a time that the
 roster names. Eight changes in a row under load cost none of 7,386 fundable trades.** The design was argued, and only one
 was built (`aa982fc`, `aac9fba`, `78b0aeb`). [Shutting out the old keys](shutting-out-old-keys.md) has its own entry.

@@ -1,5 +1,7 @@
 # Which contracts a payment takes
 
+> This decision has been replaced by [hot contracts](hot-contracts.md).
+
 A leg says "100 EUR from A", and A may hold 100,000 contracts of euros. [The first version](first-version.md) locks whole
 contracts, so it has to pick some when it confirms. Two payments that pick the same one collide, and the later aborts as
 `CONTENDED`. The code is `crates/participant/src/core/funds.rs` at `9cc4477`.

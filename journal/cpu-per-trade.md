@@ -1,5 +1,7 @@
 # Where the CPU of a trade goes
 
+> This decision has been partly replaced by [tags in place of signatures](tags-for-signatures.md), [one thread for a quiet participant](one-thread-for-a-participant.md) and [one loop for a sequencer](one-loop-for-a-sequencer.md).
+
 The first version spent about 8 ms of CPU on a trade, over all nodes, and so filled a 32-core machine near 2,500 trades a
 second. The aim is 2 ms. **These steps do not reach it:** on an idle machine they end at 4.6 ms at 4,000/s,
 with a p99 of 67 ms, which also misses the line of 50 ms. That is one run of 15 s, with half a million contracts.

@@ -1,5 +1,7 @@
 # The first version
 
+> This decision has been replaced by [hot contracts](hot-contracts.md), [delivering keys](delivering-keys.md) and [a paused node](a-paused-node.md).
+
 `9cc4477`, tagged `first-version`, is what every later version is measured against. It locks whole contracts, wraps a key
 for each recipient of each trade, and simply waits for a silent node.
 

@@ -1,5 +1,7 @@
 # Forged backups
 
+> This decision has been partly replaced by the fix of [bug 314](314-routine-rotation-strands-a-wiped-node.md).
+
 **After a rotation, a node restores only a chain that ends in a piece under the announced keys. If there is none it waits, until its
 operator names the backup to trust.**
 

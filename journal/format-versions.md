@@ -1,5 +1,7 @@
 # One format version, and who may speak it
 
+> This decision has been partly replaced by [upgrades](upgrades.md).
+
 **The problem.** After an upgrade from `3bd9cca`, a cancelled instruction came back as unmatched, and the sequencers halted without naming a cause.
 Postcard has no field names, so another build's bytes often decode, as something else. Bytes that did not decode were taken for damage, and damage is
 repaired by deleting it. Only a segment's header had a number, and nobody had ever raised it.

@@ -1,5 +1,7 @@
 # What a hostile member tried, and what it found
 
+> This decision has been partly replaced by [starved machines](starved-machines.md).
+
 Members may cheat. So the ledger was attacked by someone who had not written it, with one member's keys and a socket.
 All figures are from an unoptimised test build, on one machine that others kept at three to four times its 32 cores.
 

@@ -1,5 +1,7 @@
 # The life of an instruction
 
+> This decision has been replaced by [one kind of instruction](one-kind-of-instruction.md).
+
 **An instruction with a settle-by time allows no trade. Its own node releases one attempt at a time, as an ordinary
 instruction, once it is matched and funded.** Built in `42bf009`, and tested in `32524db`.
 

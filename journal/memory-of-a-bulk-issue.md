@@ -1,5 +1,7 @@
 # The memory of a bulk issue
 
+> This decision has been replaced by [spans of contracts](spans-of-contracts.md).
+
 **Issuers' nodes still pass 256 MiB for some seconds while contracts are issued in bulk. We know the two causes, and have
 bounded neither.**
 

@@ -1,5 +1,7 @@
 # Old disks, found in time
 
+> This decision has been partly replaced by the fix of [bug 103](103-old-sequencer-disks-spend-cash-twice.md).
+
 Built at `a691cb0`. [docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Which store for a participant
 
+> This decision has been replaced by [files that are the backup](files-that-are-the-backup.md).
+
 **RocksDB, provided that a scan starts at a cursor and never walks over spent contracts.** It was the only one of three
 that stayed above the peak's 4,000 trades a second in every run. It does so by a factor of two, not of ten.
 

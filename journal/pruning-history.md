@@ -1,5 +1,7 @@
 # Pruning history
 
+> This decision has been partly replaced by [what a trade leaves](what-a-trade-leaves.md).
+
 **Each participant removes what is older than a week, on its own, in the background. Nothing that it removes is ever read by a
 vote or a commit, and every outcome stays.** Built in `7e7a6ac`.
 

@@ -1,5 +1,7 @@
 # Sparing the leader
 
+> This decision has been partly replaced by [one loop for a sequencer](one-loop-for-a-sequencer.md).
+
 [The last entry](what-machines-uncovered.md) ended with the leader's packets as the ceiling: 20,000 trades a second collapsed, and 1,000 participants fell
 behind. The runs are numbered as in [docs/performance-machines.md](runs-on-separate-machines.md#every-run).
 

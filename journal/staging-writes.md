@@ -1,5 +1,7 @@
 # Taking RocksDB out of a trade's way
 
+> This decision has been partly replaced by [files that are the backup](files-that-are-the-backup.md).
+
 [The last profile](cpu-per-trade.md) put RocksDB at 0.79 ms of a trade's 4.7, with a system call for each batch on top. Every
 batch was one write. A flight was written and deleted within milliseconds, a busy account was rewritten for each trade, and each
 write was copied once more for the backups' journal. But the log is the write-ahead log, so none of that had to happen *then*.

@@ -1,5 +1,7 @@
 # The driver
 
+> This decision has been partly replaced by [a driver that streams](a-driver-that-streams.md).
+
 `replay` and `bench` (`d23932d`) give every figure that this project reports, so each doubt about them is a doubt about
 all of those. The driver was written against the API's definition before any node ran. All figures here are from a
 32-core machine that was shared with several builds and clusters, at a load average of 30 to 100.
