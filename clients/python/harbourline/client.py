@@ -1,6 +1,5 @@
 """One party's calls to its participant."""
 
-import json
 import logging
 import random
 import time
@@ -29,7 +28,7 @@ from .messages import (
     UpdateBatch,
     parse,
 )
-from .transport import SILENCE_SECONDS, NotDialled, Transport, server_name, unavailable
+from .transport import SILENCE_SECONDS, NotDialled, Transport, read_text, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
 # The most by which a client's reckoning of the ledger's time is taken to run ahead.
@@ -93,8 +92,7 @@ class Client:
     @classmethod
     def from_profile(cls, file: str | PathLike[str]) -> Self:
         """From a party's profile, as `harbourline init` writes it."""
-        saved = Path(file).read_bytes()
-        profile = tomllib.loads(saved.decode(json.detect_encoding(saved)))
+        profile = tomllib.loads(read_text(file))
         urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
         authority = Path(file).parent / profile["authority"]
         party, token = profile["party"], profile["token"]
@@ -209,7 +207,8 @@ class Client:
 
     def reconciliation(self) -> list[Comparison]:
         """Only the comparisons of `reconciliation_report`, which may not cover every holding."""
-        return self.reconciliation_report().comparisons
+        answer = self.call("/v1/reconciliation", party=self.party)
+        return parse(list[Comparison], answer["comparisons"])
 
     def grant(
         self,

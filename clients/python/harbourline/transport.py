@@ -7,6 +7,7 @@ from collections.abc import Callable, Generator, Sequence
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from os import PathLike
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from .messages import Json, Problem, parse
@@ -17,6 +18,21 @@ SILENCE_SECONDS = 10
 
 # OpenSSL's code for a certificate that the authority has issued, but for another name.
 _NAME_MISMATCH = 62
+
+
+def read_text(file: str | PathLike[str]) -> str:
+    """Reads a file in UTF-8, or in UTF-16 as Windows saves it."""
+    saved = Path(file).read_bytes()
+    return saved.decode(json.detect_encoding(saved))
+
+
+def _refuse_rounded(value: object) -> None:
+    """From 2**53 on a float stands for several whole numbers, and `json` writes any of them."""
+    if isinstance(value, dict | list | tuple):
+        for item in value.values() if isinstance(value, dict) else value:
+            _refuse_rounded(item)
+    elif isinstance(value, float) and abs(value) >= 2**53:
+        raise Problem("INVALID_REQUEST", "A float of 2**53 or more is not exact. Give an int.")
 
 
 def server_name(party: str, participant: str | None) -> str:
@@ -60,7 +76,9 @@ class Transport:
         token: Callable[[], str],
     ) -> None:
         self._hosts = [urlsplit(url).netloc for url in urls]
-        self._tls = ssl.create_default_context(cafile=authority)
+        # Only comments can be other than ASCII. Given no text, `ssl` would trust the system's roots.
+        certificates = read_text(authority).encode("ascii", "replace").decode() + "\n"
+        self._tls = ssl.create_default_context(cadata=certificates)
         self._name = name
         self._token = token
         # The replicas whose certificates have failed since any was last accepted.
@@ -72,6 +90,7 @@ class Transport:
 
     def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
+        _refuse_rounded(request)
         replica, body = self._selection.replica, json.dumps(request).encode()
         host = self._hosts[replica]
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
