@@ -77,7 +77,11 @@ impl ConnInfo {
                 this.0.entry(keyword.into()).or_insert(Setting { value, variable: Some(variable) });
             }
         }
-        this.0.retain(|_, setting| !setting.value.is_empty());
+        // An empty value stands for the default. An empty `sslmode` in the address is kept, and so
+        // refused, since it would hide the variable's demand for TLS.
+        this.0.retain(|keyword, setting| {
+            !setting.value.is_empty() || keyword == "sslmode" && setting.variable.is_none()
+        });
         Ok(this)
     }
 
@@ -156,6 +160,11 @@ impl ConnInfo {
             }
             _ => drop(self.0.insert(keyword.into(), Setting { value, variable: None })),
         }
+    }
+
+    /// Forgets a setting if it came from a variable, for when the user has given one that overrides it.
+    pub fn override_variable(&mut self, keyword: &str) {
+        self.0.retain(|it, setting| it != keyword || setting.variable.is_none());
     }
 
     pub fn text(&mut self, keyword: &str) -> Option<String> {

@@ -219,6 +219,8 @@ impl From<tokio_postgres::Error> for FeedError {
         let mut why = cause.map_or(error.to_string(), |cause| format!("{error}: {cause}"));
         if why.ends_with("server does not support TLS") {
             why += " (`sslmode=disable` would send the trades in the clear)";
+        } else if why.contains("UnsupportedCertVersion") {
+            why += " (only a certificate of X.509 version 3 can be verified, so issue one with a subjectAltName)";
         }
         let io = cause.and_then(|cause| cause.downcast_ref::<std::io::Error>());
         let is_distrust = io.and_then(|io| io.get_ref()).is_some_and(|it| it.is::<rustls::Error>());

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, SupportedProtocolVersion};
 use tokio_postgres::config::{SslMode, SslNegotiation};
@@ -16,7 +17,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::FeedError;
 use crate::conninfo::ConnInfo;
-use crate::verifier::{Trust, Verifier};
+use crate::verifier::{Trust, Verifier, public_key};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Mode {
@@ -59,7 +60,7 @@ struct PemFile {
 }
 
 impl Tls {
-    /// An `authority` takes the place of `sslrootcert`, and has the server verified in any mode.
+    /// An `authority` takes the place of `sslrootcert` and `PGSSLMODE`, and has the server verified in any mode.
     pub fn take_from(
         settings: &mut ConnInfo,
         authority: Option<&Path>,
@@ -76,10 +77,11 @@ impl Tls {
             (file("sslcert", "postgresql.crt"), file("sslkey", "postgresql.key"));
         if let Some(authority) = authority {
             (roots.setting, roots.named) = ("--database-authority", Some(authority.into()));
+            settings.override_variable("sslmode");
         }
 
         let older = settings.choice("requiressl", &[("0", None), ("1", Some(Mode::Require))])?;
-        let mut mode = settings.choice("sslmode", &MODES)?.or(older.flatten());
+        let mut mode = settings.choice("sslmode", &MODES)?.max(older.flatten());
         if authority.is_some() || roots.is_system() {
             mode = match mode {
                 Some(Mode::Disable) => return Err(conflict("sslmode=disable", roots.setting)),
@@ -149,18 +151,22 @@ impl Tls {
             })?);
         }
         let verifier = Verifier { trust, algorithms: provider.signature_verification_algorithms };
-        let config = ClientConfig::builder_with_provider(provider)
+        let config = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&self.versions)
             .expect("the provider has them")
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier));
         let mut config = if is_used && self.sends_certificate && self.certificate.is_given() {
             let chain = self.certificate.read::<CertificateDer>()?;
-            let config =
-                config.with_client_auth_cert(chain, self.key.read::<PrivateKeyDer>()?.remove(0));
-            config.map_err(|why| {
-                FeedError::Refused(format!("`sslcert` or `sslkey` is unfit: {why}"))
-            })?
+            let key = self.key.read::<PrivateKeyDer>()?.remove(0);
+            let key = (provider.key_provider.load_private_key(key))
+                .map_err(|why| FeedError::Refused(format!("`sslkey` is unfit: {why}")))?;
+            // The same check in rustls would refuse a certificate of version 1.
+            if key.public_key() != public_key(&chain[0]).ok() {
+                return Err(FeedError::Refused("`sslkey` is not the key of `sslcert`".into()));
+            }
+            let own = SingleCertAndKey::from(CertifiedKey::new(chain, key));
+            config.with_client_cert_resolver(Arc::new(own))
         } else {
             config.with_no_client_auth()
         };

@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use api::token::{Claims, Parties};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
+use x509_cert::der::asn1::BitString;
+use x509_cert::der::{Decode, Encode};
 
 use crate::support::{PATIENCE, consortium, eventually};
 use crate::{BackOffice, Feed};
@@ -14,7 +17,7 @@ const ENCRYPTED: &str = "connected by TLS";
 const PLAIN: &str = "connected in the clear";
 
 impl BackOffice {
-    /// `settings` has keywords for the address, and variables. Returns how the feed has connected,
+    /// `settings` has keywords for the address, options and variables. Returns how the feed has connected,
     /// as the server sees it, or else the error with which it has ended.
     async fn connect(&self, settings: &str) -> String {
         let (name, mut command) = (rand::random::<u64>(), self.bare_command("bank-c"));
@@ -22,7 +25,8 @@ impl BackOffice {
         for (key, value) in settings.split(' ').filter_map(|it| it.split_once('=')) {
             match key {
                 "host" => address = address.replace("host=", &format!("host={value} hostaddr=")),
-                _ if key.starts_with("PG") => _ = command.env(key, value),
+                _ if key.starts_with("--") => _ = command.args([key, value]),
+                _ if key.starts_with(char::is_uppercase) => _ = command.env(key, value),
                 _ => address += &format!(" {key}={value}"),
             }
         }
@@ -98,6 +102,11 @@ async fn each_sslmode_is_honoured_from_the_address_and_from_the_environment() {
             ),
             ("sslmode=require sslrootcert=clients/authority.pem", "invalid peer certificate"),
             ("sslmode=require sslrootcert=missing.pem", "missing.pem"),
+            ("sslrootcert=system", "invalid peer certificate"),
+            ("sslrootcert=system SSL_CERT_FILE=own.pem", ENCRYPTED),
+            ("sslrootcert=system SSL_CERT_FILE=own.pem host=other", "not valid for name"),
+            ("--database-authority=own.pem PGSSLMODE=verify-ca host=other", "not valid for name"),
+            ("--database-authority=own.pem PGSSLMODE=disable", ENCRYPTED),
         ])
         .await;
 
@@ -109,6 +118,8 @@ async fn each_sslmode_is_honoured_from_the_address_and_from_the_environment() {
             ("", PLAIN),
             ("sslmode=disable PGSSLMODE=require", PLAIN),
             ("PGSSLMODE=require", "does not support TLS"),
+            ("requiressl=1 PGSSLMODE=prefer", "does not support TLS"),
+            ("sslmode='' PGSSLMODE=require", "`sslmode` must be"),
             ("PGSSLMODE=verify-full PGSSLROOTCERT=own.pem", "does not support TLS"),
         ])
         .await;
@@ -189,6 +200,43 @@ async fn the_feed_logs_in_by_password_or_certificate_and_heeds_a_revocation() {
             ("user=robot", "client certificate"),
             ("sslmode=verify-full sslrootcert=root.pem", ENCRYPTED),
             ("sslmode=verify-full sslrootcert=root.pem PGSSLCRL=revoked.pem", "Revoked"),
+        ])
+        .await;
+}
+
+/// PostgreSQL's manual has certificates made with `openssl x509 -req`, which long gave that version.
+#[tokio::test(flavor = "multi_thread")]
+async fn certificates_of_version_1_encrypt_and_log_in_but_never_pass_for_verified() {
+    let mut office = BackOffice::open(&consortium(3)).await;
+    office.database.query("CREATE USER robot SUPERUSER");
+    // In TLS 1.2, PostgreSQL takes a client's key only on this curve.
+    let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let (params, _) = authority_named("robot");
+    let mut old =
+        x509_cert::Certificate::from_der(params.self_signed(&key).unwrap().der()).unwrap();
+    (old.tbs_certificate.version, old.tbs_certificate.extensions) = (x509_cert::Version::V1, None);
+    let signature = key.sign(&old.tbs_certificate.to_der().unwrap()).unwrap();
+    old.signature = BitString::from_bytes(&signature).unwrap();
+    let encoded = BASE64_STANDARD.encode(old.to_der().unwrap());
+    let pem = format!("-----BEGIN CERTIFICATE-----\n{encoded}\n-----END CERTIFICATE-----\n");
+    office.save("old.pem", &pem);
+    office.save(".postgresql/postgresql.crt", &pem);
+    office.save(".postgresql/postgresql.key", &key.serialize_pem());
+    office
+        .database
+        .restart_with(&[
+            ("certificate.pem", &pem),
+            ("key.pem", &key.serialize_pem()),
+            ("data/root.pem", &pem),
+            ("data/pg_hba.conf", "hostssl all robot all cert\nhostssl all feed all trust"),
+            ("data/postgresql.auto.conf", "ssl = on\nssl_ca_file = 'root.pem'"),
+        ])
+        .await;
+    office
+        .assert_connections(&[
+            ("sslmode=require user=robot", "connected by TLSv1.3"),
+            ("sslmode=require ssl_max_protocol_version=TLSv1.2", "connected by TLSv1.2"),
+            ("sslmode=verify-ca sslrootcert=old.pem", "X.509 version 3"),
         ])
         .await;
 }
