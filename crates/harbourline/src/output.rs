@@ -35,19 +35,22 @@ impl Output {
 
     /// Whether there is still a reader.
     fn write(self, text: impl Display, json: serde_json::Value) -> Result<bool, Failure> {
-        let mut stdout = io::stdout().lock();
-        let written = match self {
-            Self::Text => writeln!(stdout, "{text}"),
-            Self::Json => writeln!(stdout, "{json}"),
-        };
-        match written {
-            Ok(()) => Ok(true),
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
-            Err(error) => Err(Failure::new(
-                "OUTPUT_FAILED",
-                format!("Cannot write the result: {error}. Send it somewhere else."),
-            )),
+        match self {
+            Self::Text => print_part(format_args!("{text}\n")),
+            Self::Json => print_part(format_args!("{json}\n")),
         }
+    }
+}
+
+/// Prints a part of a result that is too long to hold, and returns whether there is still a reader.
+pub fn print_part(part: impl Display) -> Result<bool, Failure> {
+    match write!(io::stdout().lock(), "{part}") {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        Err(error) => Err(Failure::new(
+            "OUTPUT_FAILED",
+            format!("Cannot write the result: {error}. Send it somewhere else."),
+        )),
     }
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 use client::{Holdings, ReadAt};
 use cluster::Consortium;
 use futures::TryStreamExt;
+use serde_json::json;
 
 use crate::curl::Curl;
 use crate::helpers::*;
-use crate::support::{consortium, failure, harbourline};
+use crate::support::{consortium, failure, harbourline, success};
 
 #[tokio::test]
 async fn the_pages_of_one_listing_keep_their_offset_while_trades_consume_what_they_list() {
@@ -117,4 +118,23 @@ async fn a_listing_of_updates_tells_a_pruned_history_from_an_empty_one() {
     assert!(Offset(pruned_through) >= issued.offset);
     let quiet = Curl::of(&test, "bank-c").get("/v1/updates?party=bank-c").await.ok();
     assert_eq!(quiet["pruned_through"], "0");
+}
+
+#[tokio::test]
+async fn the_command_line_prints_a_long_listing_page_by_page_as_one_result() {
+    let test = market().await;
+    let dust = vec![issue("registrar", "registrar", "LU0001", 5_001, 5_001); 2];
+    let offset = commit(test.cluster(), trade("registrar", "dust", dust)).await.offset;
+    let list = |more: &[&str]| {
+        let words = format!("contracts LU0001 --as registrar --at {offset}");
+        crate::command_line::command(&test, &words, more)
+    };
+    for (limit, count) in [("0", 0), ("10000", 10_000), ("10001", 10_001), ("20000", 10_002)] {
+        let listed = success(&mut list(&["--limit", limit]));
+        assert_eq!(listed["contracts"].as_array().unwrap().len(), count);
+        assert_eq!((&listed["more"], &listed["offset"]), (&json!(count < 10_002), &json!(offset)));
+    }
+    let text = String::from_utf8(list(&[]).output().unwrap().stdout).unwrap();
+    assert_eq!((text.matches("owner").count(), text.matches("LU0001").count()), (2, 10_002));
+    assert!(text.ends_with(&format!("Contracts: 10002, as of offset {offset}.\n")));
 }
