@@ -175,6 +175,9 @@ async fn the_command_line_refills_a_total_only_if_it_is_given_a_new_expiry() {
     assert_eq!(collect(&grantee, "too-much", &[21]).await, DENIED);
     assert_eq!(collect(&grantee, "the-rest", &[20]).await, Outcome::Committed);
 
-    grant("EUR --total-limit 80 --for 1d");
+    assert_eq!(grant("EUR --total-limit 80")["amended"], serde_json::json!(["EUR"]));
+    assert_eq!(collect(&grantee, "repeated", &[1]).await, DENIED);
+
+    assert_eq!(grant("EUR --total-limit 80 --for 1d")["amended"], serde_json::json!([]));
     assert_eq!(collect(&grantee, "renewed", &[80]).await, Outcome::Committed);
 }

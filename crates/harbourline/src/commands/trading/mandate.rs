@@ -24,6 +24,8 @@ Within its terms, the grantee can act for the grantor at will. So give only the 
   issue    your instruments can be issued in your name
   redeem   your holdings can be redeemed
 
+Repeating or amending a total limit keeps its expiry, and what has been used of it. To renew it, give --for.
+
 Examples:
   harbourline mandate grant central-bank EUR --rights receive --total-limit 1_000_000 --as bank-b
   harbourline mandate grant bank-a EUR XS0001 --limit 1_000 --total-limit 50_000 --for 30d --as bank-b
@@ -112,11 +114,16 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
             Some(_) => expiries_of_totals(client, grantor, &grantee, now).await?,
             None => BTreeMap::new(),
         };
-        let (mut by_expiry, mut is_refilled) = (BTreeMap::<_, Vec<_>>::new(), false);
+        let mut by_expiry = BTreeMap::<_, Vec<_>>::new();
+        let (mut amended, mut refilled) = (Vec::new(), Vec::new());
         for instrument in instruments {
             let on_file = counted.get(&instrument).copied();
             let expires_at = chosen.or(on_file).unwrap_or(now.plus(DEFAULT_SPAN));
-            is_refilled |= on_file.is_some_and(|it| it != expires_at);
+            match on_file {
+                Some(kept) if kept == expires_at => amended.push(instrument.to_string()),
+                Some(_) => refilled.push(instrument.to_string()),
+                None => {}
+            }
             by_expiry.entry(expires_at).or_default().push(instrument);
         }
         let rights = rights.into_iter().collect();
@@ -127,21 +134,24 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         let offset = client.set_mandates(grantor, &mandates, &[]).await?;
 
         let earliest = mandates[0].terms.expires_at;
-        let text = format!(
-            "Granted, from offset {offset} until {}{}.{}",
+        let mut text = format!(
+            "Granted, from offset {offset} until {}{}.",
             render::date(earliest),
             if mandates.len() > 1 { ", and later for some instruments" } else { "" },
-            if is_refilled {
-                "\nThe expiry is new, so the whole total can be used again."
-            } else {
-                ""
-            },
         );
-        output.print(text, json!({ "offset": offset, "expires_at": earliest }))
+        for (instruments, effect) in [
+            (&amended, "keeps its expiry, and what was used stays used. To renew it, give --for"),
+            (&refilled, "has a new expiry, so its whole total can be used again"),
+        ] {
+            if !instruments.is_empty() {
+                text += &format!("\nThe mandate for {} {effect}.", instruments.join(", "));
+            }
+        }
+        output.print(text, json!({ "offset": offset, "expires_at": earliest, "amended": amended }))
     })
 }
 
-/// When each of the grantee's mandates with a total limit expires, however far the replica lags.
+/// Returns when each of the grantee's mandates with a total limit expires, however far the replica lags.
 async fn expiries_of_totals(
     client: &Client,
     grantor: &Party,
