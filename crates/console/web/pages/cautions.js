@@ -15,6 +15,7 @@ import { instructionOrNothing, tradesById } from "./lookup.js";
 
 const PAGE_SIZE = 1000;
 const MOST_PAGES = 5;
+const HAS_SETTLED = /_(COMMITTED|SETTLED)$/;
 const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ALLEGED|UNMATCHED|MISMATCHED)$/;
 
 /** @type {(leg: Leg) => string} */
@@ -70,15 +71,24 @@ async function openInstructions(api, party, signal) {
  * @param {Api} api
  * @param {string} party
  * @param {Draft} draft
+ * @param {boolean} isRepeat
  * @param {AbortSignal} [signal]
  * @returns {Promise<{cautions: Caution[], gap?: string}>}
  */
-async function duplicates(api, party, draft, signal) {
+async function duplicates(api, party, draft, isRepeat, signal) {
   // These are read in the order of a trade's life, so that one which moves on meanwhile is still met.
   const open = await openInstructions(api, party, signal);
   const inFlight = await api.call("trades-in-flight", { party }, signal);
   const { updates } = await api.call("updates", { party, page_size: PAGE_SIZE }, signal);
   const namesakes = await tradesById(api, party, draft.id, signal);
+
+  // A node takes the same terms under a used id for a retry, and answers with the earlier outcome.
+  const submitter = draft.way === "mandates" ? party : draft.coordinator;
+  const earlier = namesakes.trades.find((it) => it.submitter === submitter);
+  if (earlier && HAS_SETTLED.test(earlier.status) && !isRepeat) {
+    const text = "This id has settled already, so nothing more would move. A new deal needs a new id.";
+    return { cautions: [{ text, trades: [earlier] }] };
+  }
 
   /** @type {(Reference & {legs: Leg[]})[]} */
   const recent = [
@@ -93,7 +103,7 @@ async function duplicates(api, party, draft, signal) {
   ];
   const alike = [...recent.filter((it) => mayBeOneDeal(draft.legs, it.legs)), ...namesakes.trades];
   const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
-  byKey.delete(`${draft.way === "mandates" ? party : draft.coordinator} ${draft.id}`);
+  byKey.delete(`${submitter} ${draft.id}`);
   const trades = [...byKey.values()].filter((it) => MAY_SETTLE.test(it.status));
 
   const text =
@@ -184,7 +194,7 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
  * @returns {Promise<{cautions: Caution[], gap?: string, term?: Term}>}
  */
 export async function examine(api, party, draft, isRepeat, signal) {
-  const { cautions, gap } = await duplicates(api, party, draft, signal);
+  const { cautions, gap } = await duplicates(api, party, draft, isRepeat, signal);
   if (draft.way === "mandates") return { cautions, gap };
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 

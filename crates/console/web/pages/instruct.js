@@ -278,7 +278,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
                   name="namesSides"
                   checked=${draft.namesSides}
                   disabled=${isMatch}
-                  onChange=${(event) => onChange({ ...draft, namesSides: event.target.checked })}
+                  onChange=${(event) => onChange({ namesSides: event.target.checked })}
                 />
                 <span>
                   <strong>Name every side</strong>

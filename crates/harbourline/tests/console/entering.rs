@@ -253,3 +253,13 @@ async fn a_send_that_broke_off_is_finished_under_its_first_deadline_after_a_relo
     instruct(&test, "bank-b", "bank-a", &[CASH, BONDS]);
     browser.sees("main", &["Settled"]).await;
 }
+
+#[tokio::test]
+async fn a_second_deal_under_an_id_that_has_settled_does_not_pass_for_settled() {
+    let test = market().await;
+    trust(test.cluster(), "bank-b", "bank-a", &["EUR", "XS0001"]).await;
+    command(&test, "bank-a", "submit --id daily", &[CASH, BONDS]);
+    let buyer = signed_in(&test, "bank-a").await;
+    review_purchase(&buyer, "daily", "").await;
+    is_held_back(&buyer, &["settled already", "daily by bank-a Committed"]).await;
+}
