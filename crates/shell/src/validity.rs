@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use x509_cert::Certificate;
 use x509_cert::der::{DateTime, Decode};
 
@@ -24,6 +25,12 @@ impl Validity {
             from: periods.iter().map(|it| it.not_before.to_date_time()).max()?,
             until: periods.iter().map(|it| it.not_after.to_date_time()).min()?,
         })
+    }
+
+    /// Returns that of the longest-lived certificate in a file of authorities, since any one may vouch for a node.
+    pub fn of_authorities(pem: &str) -> Option<Self> {
+        let authorities = CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok);
+        authorities.filter_map(|it| Self::of(&[it])).max_by_key(|it| it.until)
     }
 
     /// Returns the rest of a sentence that begins with "the certificate", if an operator should act.

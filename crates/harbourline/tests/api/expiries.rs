@@ -70,3 +70,16 @@ fn status_and_a_command_warn_of_a_profile_whose_token_is_running_out() {
         assert_eq!(said.starts_with(b"warning[TOKEN_EXPIRING]"), is_warned);
     }
 }
+
+#[test]
+fn status_warns_once_of_an_authority_that_runs_out_and_has_no_successor() {
+    let test = TestCluster::init(&consortium(3));
+    let file = test.profile("bank-a").authority;
+    let mut params = CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let expired = params.self_signed(&KeyPair::generate().unwrap()).unwrap().pem();
+    fs::write(&file, expired.clone() + &fs::read_to_string(&file).unwrap()).unwrap();
+    assert!(found(&test, "CERTIFICATE_EXPIRING").is_empty());
+    fs::write(&file, expired).unwrap();
+    assert_eq!(found(&test, "CERTIFICATE_EXPIRING"), ["clients/authority.pem"]);
+}

@@ -1,12 +1,14 @@
 //! `harbourline status`: every node's health, and then what is wrong, worst first.
 
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cluster::{Cluster, NodeStatus, Role};
 use serde::Serialize;
 use serde_json::json;
-use shell::Alarm;
+use shell::{Alarm, Validity};
 
 use crate::calls::render::align_right;
 use crate::calls::{TOKEN_EXPIRING, token_warning};
@@ -50,7 +52,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         findings.extend(silent_members(&cluster, &statuses));
     }
     findings.extend(statuses.iter().flat_map(troubles));
-    findings.extend(expiring_tokens(&cluster));
+    findings.extend(expiring_credentials(&cluster));
     let (verdict, sentence, exit_code) = match findings.len() {
         _ if is_halted => ("halted", "No trade can settle.", 3),
         0 => ("well", "All is well.", 0),
@@ -164,16 +166,28 @@ fn silent_members(cluster: &Cluster, statuses: &[NodeStatus]) -> Vec<Finding> {
 }
 
 /// It looks at those of the profiles in the cluster's folder that the caller may read.
-fn expiring_tokens(cluster: &Cluster) -> impl Iterator<Item = Finding> {
+fn expiring_credentials(cluster: &Cluster) -> Vec<Finding> {
     let profiles = cluster.participants.iter().flat_map(|host| {
         let parties = host.parties.iter().map(|party| cluster.party_profile(party));
         parties.chain([cluster.participant_profile(&host.name)])
     });
-    profiles.filter_map(|file| {
-        let message = token_warning(&client::Profile::load(&file).ok()?)?;
-        let subject = file.strip_prefix(cluster.dir()).ok().map(|it| it.display().to_string());
-        Some(Finding { code: TOKEN_EXPIRING.to_owned(), subject, message })
-    })
+    let (mut findings, mut authorities) = (Vec::new(), BTreeMap::new());
+    let mut note = |code: &str, file: &Path, message: Option<String>| {
+        let subject = Some(file.strip_prefix(cluster.dir()).unwrap_or(file).display().to_string());
+        findings.extend(message.map(|message| Finding { code: code.to_owned(), subject, message }));
+    };
+    for file in profiles {
+        let Ok(profile) = client::Profile::load(&file) else { continue };
+        note(TOKEN_EXPIRING, &file, token_warning(&profile));
+        authorities.entry(profile.authority.canonicalize().ok()).or_insert(profile.authority);
+    }
+    for file in authorities.into_values() {
+        let validity = input::read_text(&file).ok().and_then(|it| Validity::of_authorities(&it));
+        let warning = validity.and_then(|it| it.warning(SystemTime::now()));
+        let message = warning.map(|it| format!("the authority's certificate {it}"));
+        note(Alarm::CertificateExpiring.code(), &file, message);
+    }
+    findings
 }
 
 fn troubles(status: &NodeStatus) -> Vec<Finding> {
