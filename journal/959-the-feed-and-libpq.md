@@ -13,7 +13,7 @@ So the default is `require` for another machine, and `prefer` on loopback. It go
 
 **Where rustls is stricter than libpq.** `openssl req -x509` makes a certificate that is marked as an authority's and has only a common name. rustls refuses each. The feed takes the first only if that very
 certificate is among the roots, and the second only if there is no alternative name. Both lean on the order of webpki's checks (dates first, name last), so tests pin an expired certificate, and an unknown issuer under a wrong name.
-A certificate of X.509 version 1 is still refused.
+A certificate of X.509 version 1 [serves to encrypt](review-the-edges.md), but cannot be verified.
 
 **971: it stayed on a standby.** Only a timeout moved it to the next host. `target_session_attrs=read-write` would cure that case alone. Now the feed itself goes through each address of each host, and takes the first at which its
 opening transaction, which writes, commits. After any later failure it begins with the next host. It gives up only if every server refuses for good.

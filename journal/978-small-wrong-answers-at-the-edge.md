@@ -10,4 +10,4 @@
 | A profile that only reads needed a sealing key | The key is optional, and sealing without one fails with `INVALID_PROFILE`. A random key in its place would have turned every retry after a restart into an `ID_CONFLICT`. |
 | The definition had no `go_package` or `java_package` | It has both. Java's is the name that `protoc` chose anyway, so no import changes. |
 
-`harbourline contracts` still holds a whole listing in memory.
+[A second reading](review-the-edges.md) had `harbourline contracts` print page by page.
