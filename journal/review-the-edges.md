@@ -41,3 +41,8 @@ It covered bugs 951, 954, 956, 958, 959, 963 to 973 and 975 to 978.
 | Python's check against the schemas | It is as strict. The alias has the new class checked too. |
 | The browser's `press` and `fill` | They are stricter: a click must arrive, and typing fires a user's events. `press` repeats only a click that did not arrive. It moves the pointer away first, so only `clicks.rs` and `exploring.rs` meet the guard. |
 | The console's tests of bugs 702 and 283 | Every assertion stands. One waives the new warning, and the other avoids it with a second amount. |
+
+## One chance failure
+
+In one of ten runs of the test of bug 1101, at a load of about 270, the test's PostgreSQL did not answer within two minutes. Its log was not kept, so the cause is unproven.
+The likely one is that a recovery syncs every file, which took 2.7 s on that machine, against 0.3 s with `-F`. The tests' server now has `-F`. That eases nothing, since only its process ever crashes.

@@ -138,7 +138,8 @@ impl Postgres {
     }
 
     pub async fn resume(&mut self) {
-        let options = "-D data -p 15432 --unix_socket_directories= \
+        // The machine never crashes, and without `-F` each recovery syncs every file of the database.
+        let options = "-D data -F -p 15432 --unix_socket_directories= \
                        --ssl_cert_file=../certificate.pem --ssl_key_file=../key.pem";
         let mut server = self.program("postgres");
         server.args(options.split(' ')).args(["-h", &self.host]).stderr(Stdio::null());
