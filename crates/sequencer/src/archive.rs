@@ -38,7 +38,7 @@ use shell::version::Mismatch;
 use stream::{Batch, MemberId, StreamError, Timestamp};
 use tokio::sync::OnceCell;
 
-pub use self::ends::End;
+pub use self::ends::{End, PartialEnd};
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
 use self::kept::{Beginnings, Direction};
 pub use self::key::Key;

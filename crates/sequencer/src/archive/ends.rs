@@ -40,6 +40,14 @@ pub struct End {
     pub(crate) damaged: Option<Path>,
 }
 
+/// What could be read of an archive that cannot vouch for a log. It still bears witness against one.
+pub struct PartialEnd {
+    /// Every one of these was committed.
+    pub(crate) positions: Vec<Position>,
+    /// The end of the newest segment is among them, if there is one.
+    pub(crate) covers_segments: bool,
+}
+
 impl End {
     pub(crate) fn heads(&self) -> impl Iterator<Item = Position> {
         self.notes.iter().map(|note| note.head)
@@ -166,16 +174,15 @@ impl Archive<'_> {
         Ok(End { base, position, notes: notes.all()?, has_damaged_note, damaged })
     }
 
-    /// Committed positions, for when [`Self::end`] has failed. Whatever can be read still bears witness
-    /// against a log that lacks it, although it vouches for none.
-    pub(super) async fn readable_positions(&self) -> Result<Vec<Position>, Error> {
+    /// Reads what it can of the notes and the newest segment, for when [`Self::end`] has failed.
+    pub(super) async fn partial_end(&self) -> Result<PartialEnd, Error> {
         let mut positions = Vec::from_iter(self.notes().await?.heads());
-        if let Some(last) = self.list(SEGMENTS).await?.pop()
-            && let Ok(Some(opened)) = self.open(last).await
-        {
-            positions.push(opened.directory.through);
-        }
-        Ok(positions)
+        let newest = match self.list(SEGMENTS).await?.pop() {
+            Some(last) => self.open(last).await,
+            None => Ok(None),
+        };
+        positions.extend(newest.iter().flatten().map(|opened| opened.directory.through));
+        Ok(PartialEnd { positions, covers_segments: newest.is_ok() })
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use shell::version::Protocol;
-use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+use stream::{Batch, MemberId, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};
 use super::records::FailedRead;
-use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
+use super::{Archive, Boundary, Directories, End, Error, Findings, Key, PartialEnd, Pruning};
 use crate::ConnectionId;
 use crate::entry::{Base, Stamp};
 use crate::lineage::{Epoch, Lineage};
@@ -64,7 +64,7 @@ pub enum Outcome {
     /// real one, beside a log that has gone on from copies.
     PartialEnd {
         problem: String,
-        heads: Vec<Position>,
+        end: PartialEnd,
     },
     /// Whether or not it worked. A store that fails is reported by the reviews.
     HeadNoted {
@@ -154,9 +154,10 @@ impl Session {
         };
         let found = match guard.check_against(store, local.at.0, local.at.0).await {
             Err(error) if matches!(job.task, Task::FindEnd) && WrongStore::is_older(&error) => {
-                let heads =
+                let positions =
                     Vec::from_iter(under(guard.serial(store).await?).notes().await?.heads());
-                return Ok(Outcome::PartialEnd { problem: report(error.into()), heads });
+                let end = PartialEnd { positions, covers_segments: false };
+                return Ok(Outcome::PartialEnd { problem: report(error.into()), end });
             }
             found => found?,
         };
@@ -181,8 +182,8 @@ impl Session {
             Task::FindEnd => {
                 let end = match archive.end().await {
                     Err(error @ Error::Unreadable(_)) => {
-                        let heads = archive.readable_positions().await?;
-                        return Ok(Outcome::PartialEnd { problem: report(error), heads });
+                        let end = archive.partial_end().await?;
+                        return Ok(Outcome::PartialEnd { problem: report(error), end });
                     }
                     end => end?,
                 };

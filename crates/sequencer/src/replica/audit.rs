@@ -21,12 +21,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shell::Fingerprint;
+use shell::{Alarm, Fingerprint};
 use stream::{MemberId, Policy, Position, Run, Timestamp};
 
 use super::Replica;
 use super::heads::Heads;
-use crate::archive::{End, Note, Task};
+use crate::archive::{End, Note, PartialEnd, Task};
 use crate::consensus::Loss;
 use crate::entry::Resumed;
 use crate::lineage::{self, Placement};
@@ -92,8 +92,12 @@ pub struct Audit {
     halted_at: Option<Duration>,
     /// `None` until the first answer.
     found: Option<Result<Box<End>, String>>,
-    /// Whether the latest look began while the store was there, so that waiting for another is no use.
+    /// What the last look could read, if it failed.
+    partial: Option<PartialEnd>,
+    /// Whether the latest look began while the store was there.
     was_store_present: bool,
+    /// The last look failed all the same, so the store's absence does not explain it.
+    has_look_failed: bool,
     /// Whether the log has held all that a look found, since the start or the last hearing.
     has_passed: bool,
     /// Once this question of [`Heads`] is reached, the log must hold what was found.
@@ -114,7 +118,9 @@ impl Audit {
             is_look_stale: false,
             halted_at: None,
             found: None,
+            partial: None,
             was_store_present: false,
+            has_look_failed: false,
             has_passed: false,
             check_at: None,
             claim: None,
@@ -176,6 +182,7 @@ impl Audit {
             self.look_at = Some(now);
             return;
         }
+        (self.partial, self.has_look_failed) = (None, end.is_err() && self.was_store_present);
         self.check_at = end.is_ok().then(|| heads.want());
         (self.look_at, self.found) = (Some(now + LOOK_AGAIN), Some(end));
     }
@@ -233,7 +240,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn hear_a_partial_end(&mut self, notes: &[Position]) {
+    pub(super) fn hear_a_partial_end(&mut self, end: PartialEnd) {
+        let notes = &self.audit.partial.insert(end).positions;
         if self.candidacy.is_waiting() {
             notes.iter().for_each(|note| self.candidacy.witness(note.offset));
         }
@@ -262,6 +270,7 @@ impl Replica {
 
     /// A log that has forked must not be archived among the segments of the history that it lacks,
     /// until an operator has given that up. One that is merely behind may be, or it could not catch up.
+    /// A look that has failed rules out no fork, unless it has at least read the newest segment.
     pub(super) fn may_archive(&self) -> bool {
         // What it has yet to apply may show the fork.
         let has_forked = |position: Position| match self.history.place(position) {
@@ -273,11 +282,20 @@ impl Replica {
         };
         match &self.audit.found {
             _ if self.audit.has_passed => true,
-            Some(Ok(_)) if self.has_unchecked_resumption() => false,
+            _ if self.has_unchecked_resumption() => false,
             Some(Ok(found)) => !found.positions().any(has_forked),
-            Some(Err(_)) => self.audit.was_store_present && self.audit.look_at.is_some(),
+            Some(Err(_)) => (self.audit.partial.iter())
+                .any(|it| it.covers_segments && !it.positions.iter().copied().any(has_forked)),
             None => false,
         }
+    }
+
+    /// No upload is tried while a failed look holds them back, so none could raise the alarm.
+    pub(super) fn unchecked_archive(&self) -> Option<(Alarm, String)> {
+        let problem = self.audit.found.as_ref()?.as_ref().err()?;
+        (self.audit.has_look_failed && !self.may_archive()).then(|| {
+            (Alarm::ArchiveFailing, format!("the archive's end cannot be read ({problem})"))
+        })
     }
 
     /// Its order may be void, and the archive that of the disks which went on without it. That would pass

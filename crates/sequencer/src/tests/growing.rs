@@ -1,13 +1,17 @@
 //! A ledger gains replicas. The new ones start on empty disks, and the old ones restart with the longer list.
 
+use futures::executor::block_on;
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use stream::Class;
+use stream::wire::Reply;
+use stream::{Class, Start};
 
+use super::archive::trade;
+use super::damage::names;
 use super::lost_disks::{running, stays_halted};
-use super::world::World;
+use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::{Retention, archive};
 
 const GROWTHS: [(usize, usize); 4] = [(3, 4), (3, 6), (4, 6), (5, 6)];
 
@@ -64,4 +68,57 @@ fn new_replicas_do_not_hide_that_most_of_the_old_disks_are_lost() {
         (0..after).for_each(|replica| world.start(replica));
         stays_halted(&mut world);
     }
+}
+
+#[test]
+fn a_ledger_grows_while_a_minority_is_far_behind_or_one_replica_is_retired() {
+    for (before, after) in GROWTHS {
+        for is_retired in [false, true].into_iter().filter(|it| !it || before > 3) {
+            let (mut world, member) = running(before, SMALL);
+            (0..(before - 1) / 2).for_each(|replica| world.lose_power(replica));
+            trade(&mut world, member, 2);
+            if is_retired {
+                (1..(before - 1) / 2).for_each(|replica| world.start(replica));
+                world.until("it is retired", |world| {
+                    world.set_retired(before - 1, 0, true);
+                    world.run_ms(100);
+                    world.told_of_retirement == Some(Reply::Retired(Some(0)))
+                });
+            }
+            world.say(member, "last");
+            (0..before).for_each(|replica| world.lose_power(replica));
+            list(&mut world, after);
+            (usize::from(is_retired)..after).for_each(|replica| world.start(replica));
+
+            // It is served only if the log has all that the first member has read.
+            let position = world.members[member].position;
+            let updated = world.join(2, Start::After(position), after - 1);
+            world.say(updated, "grown");
+            world.until("all are ready", |world| (1..after).all(|it| world.health(it).ready));
+        }
+    }
+}
+
+/// Governance may have copied the key from a folder that has missed its replacement.
+#[test]
+fn a_new_replica_with_a_replaced_archive_key_raises_an_alarm_and_stores_nothing_under_it() {
+    let (mut world, member) = running(3, Retention { archive_ms: 60_000, ..SMALL });
+    trade(&mut world, member, 1);
+    (0..3).for_each(|replica| world.lose_power(replica));
+    let new = KEY.successor();
+    block_on(archive::rekey(&world.store, LEDGER, &KEY, &new)).unwrap();
+    list(&mut world, 4);
+    world.start(3);
+    world.key = new;
+    for replica in 0..3 {
+        world.start(replica);
+        // The new replica is then the first to find a segment missing, as it would be as leader.
+        world.machines[replica].store_hangs = true;
+    }
+    let updated = world.join(2, Start::After(world.members[member].position), 0);
+    let archived = |world: &World| ["segments", "ends"].map(|folder| names(world, folder));
+    let before = archived(&world);
+    trade(&mut world, updated, 10);
+    assert_eq!(archived(&world), before);
+    assert!(world.health(3).alarms["ARCHIVE_FAILING"].contains("another archive key"));
 }

@@ -5,16 +5,19 @@ use std::time::Duration;
 use object_store::path::Path;
 use stream::{MemberId, Timestamp};
 
+use super::SMALL;
 use super::archive::{alarm, pruned_through, trade};
 use super::damage::{
     flip_last_bit, get, names, review_at, try_review_at, with_a_member_long_stopped,
     with_a_stopped_member,
 };
+use super::lost_disks::{running, stays_halted};
 use super::old_disks::{
     copy_disks, halts_before_anything_new, join_a_latecomer, roll_back, running_with_two_members,
 };
 use super::pruning::{reads_from_the_beginning, start_of_newest_segment};
 use super::world::World;
+use crate::Retention;
 use crate::archive::{Backups, Pruning};
 
 fn note_of(replica: usize) -> Path {
@@ -186,5 +189,50 @@ fn a_new_object_that_cannot_be_read_back_is_not_taken_for_a_full_store() {
         let before = held(&world);
         try_review_at(at, &mut world, pruning, victim, u64::MAX).unwrap_err();
         assert_eq!(held(&world), before, "{folder}");
+    }
+}
+
+#[test]
+fn a_log_that_has_forked_leaves_the_archive_alone_whichever_object_cannot_be_read() {
+    for folder in ["heads", "ends", "registries"] {
+        for archive_ms in [1000, 0, 60_000] {
+            let (mut world, member) = running(3, Retention { archive_ms, ..SMALL });
+            let idle = world.join_from_the_beginning(3, 0);
+            let now = world.true_time();
+            world.run_ms(1000);
+            world.members[idle].outbox.backed_up(now);
+            let copies = copy_disks(&world);
+            trade(&mut world, member, 4);
+            assert_eq!(pruned_through(&world) > now, archive_ms < 60_000);
+            world.members[idle].is_frozen = true;
+            (world.members[member].is_frozen, world.store_is_away) = (true, true);
+            roll_back(&mut world, &copies, 0..3);
+            let latecomer = world.join_from_the_beginning(2, 0);
+            trade(&mut world, latecomer, 1);
+            world.say(latecomer, "forked");
+
+            world.unreadable = names(&world, folder).pop();
+            world.store_is_away = false;
+            let archived = |world: &World| ["segments", "ends"].map(|it| names(world, it));
+            let before = archived(&world);
+            world.run_ms(10_000);
+            assert_eq!(archived(&world), before, "{folder}, kept for {archive_ms} ms");
+            world.unreadable = None;
+            stays_halted(&mut world);
+        }
+    }
+}
+
+#[test]
+fn a_note_or_a_checkpoint_that_cannot_be_read_stops_no_upload_after_a_start() {
+    for folder in ["heads", "ends", "registries"] {
+        let (mut world, member) = running(3, Retention { archive_ms: 60_000, ..SMALL });
+        trade(&mut world, member, 2);
+        world.unreadable = names(&world, folder).pop();
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        trade(&mut world, member, 4);
+        let newest = names(&world, "segments").pop();
+        trade(&mut world, member, 1);
+        assert!(names(&world, "segments").pop() > newest, "{folder}");
     }
 }
