@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use http::StatusCode;
-use object_store::client::{HttpError, HttpResponse};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 
@@ -72,34 +72,49 @@ async fn get(
     Ok(Content { bytes, size })
 }
 
-/// The library takes every 404 for a missing object. One whose body gives another reason, such as a
-/// missing bucket or a gateway's missing route, becomes a failure here.
-pub(super) async fn refuse_foreign_not_found(
-    answer: HttpResponse,
+/// Makes a request, and turns the answers that the library would take for facts into failures.
+///
+/// The library takes every 404 for a missing object, although its body may name a missing bucket or a gateway's
+/// missing route. And it takes any XML with status 200 for a whole listing, although that may be an error.
+pub(super) async fn execute_strictly(
+    client: &HttpClient,
+    request: HttpRequest,
 ) -> Result<HttpResponse, HttpError> {
-    if answer.status() != StatusCode::NOT_FOUND {
-        return Ok(answer);
-    }
+    let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+    let answer = client.execute(request).await?;
+    let is_genuine = match answer.status() {
+        StatusCode::NOT_FOUND => |body: &str| body.is_empty() || body.contains("NoSuchKey"),
+        status if status.is_success() && is_listing => is_page_of_a_listing,
+        _ => return Ok(answer),
+    };
     let (mut head, body) = answer.into_parts();
     let body = body.bytes().await?;
-    if !body.is_empty() && !String::from_utf8_lossy(&body).contains("NoSuchKey") {
+    if !is_genuine(&String::from_utf8_lossy(&body)) {
         head.status = StatusCode::BAD_GATEWAY;
     }
     Ok(HttpResponse::from_parts(head, body.into()))
 }
 
+/// A page that is not the last must say how to ask for the next.
+fn is_page_of_a_listing(body: &str) -> bool {
+    body.contains("ListBucketResult")
+        && (!body.contains("<IsTruncated>true<") || body.contains("<NextContinuationToken>"))
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
     use super::*;
     use crate::objects::tests::bucket_on_loopback;
 
-    /// Reads the second and third byte from a server that gives `answer` to that. Its object has this `size`.
-    async fn read_from(answer: String, size: usize) -> Result<Option<Bytes>, Unreadable> {
-        let (config, listener, _folder) = bucket_on_loopback().await;
+    /// A bucket that gives the first answer to a request for a range, and the second to any other.
+    async fn bucket_answering(answer: String, whole: String) -> Arc<dyn ObjectStore> {
+        let (config, listener, folder) = bucket_on_loopback().await;
         tokio::spawn(async move {
-            let whole = answer_with("200 OK", &"x".repeat(size));
+            let _kept = folder;
             while let Ok((line, _)) = listener.accept().await {
                 let (mut line, mut head) = (BufReader::new(line), String::new());
                 while line.read_line(&mut head).await.unwrap() > "\r\n".len() {}
@@ -107,7 +122,13 @@ mod tests {
                 line.write_all(answer.as_bytes()).await.unwrap();
             }
         });
-        let content = read(&*config.open().unwrap(), &"object".into(), Some(1..3)).await?;
+        config.open().unwrap()
+    }
+
+    /// Reads the second and third byte from a server that gives `answer` to that. Its object has this `size`.
+    async fn read_from(answer: String, size: usize) -> Result<Option<Bytes>, Unreadable> {
+        let store = bucket_answering(answer, answer_with("200 OK", &"x".repeat(size))).await;
+        let content = read(&*store, &"object".into(), Some(1..3)).await?;
         Ok(content.map(|it| it.bytes))
     }
 
@@ -142,5 +163,26 @@ mod tests {
         let short = answer_with("416 Range Not Satisfiable", "");
         assert_eq!(read_from(short, 1).await.unwrap().unwrap(), "");
         assert_eq!(read_from(answer_with(PARTIAL, "xy"), 9).await.unwrap().unwrap(), "xy");
+    }
+
+    #[tokio::test]
+    async fn no_failure_passes_for_an_empty_or_a_short_listing() {
+        let list = async |body: &str| {
+            let store = bucket_answering(String::new(), answer_with("200 OK", body)).await;
+            store.list_with_delimiter(None).await
+        };
+        let result = |within| format!("<ListBucketResult>{within}</ListBucketResult>");
+        assert!(list(&result("<IsTruncated>false</IsTruncated>")).await.is_ok());
+        let mut passed = Vec::new();
+        for body in [
+            "",
+            "<Error><Code>SlowDown</Code></Error>",
+            "<html><body>The store is being serviced.</body></html>",
+            "<ListBucketResult><Name>ledger</Name>",
+            &result("<IsTruncated>true</IsTruncated>"),
+        ] {
+            passed.extend(list(body).await.map(|_| body.to_owned()));
+        }
+        assert_eq!(passed, [""; 0]);
     }
 }

@@ -14,7 +14,7 @@ use object_store::client::{
     ReqwestConnector,
 };
 
-use super::read::refuse_foreign_not_found;
+use super::read::execute_strictly;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// An upload that is slower than this is given up.
@@ -45,7 +45,7 @@ impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let allowance_s = request.body().content_length() / LEAST_BYTES_PER_S;
         if allowance_s == 0 {
-            return refuse_foreign_not_found(self.others.execute(request).await?).await;
+            return execute_strictly(&self.others, request).await;
         }
         let exchange = async {
             let (answer, body) = self.uploads.execute(request).await?.into_parts();
