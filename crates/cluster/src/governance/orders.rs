@@ -12,6 +12,7 @@ use stream::{Addresses, Approval, Charter, Order, Submission, ask_once};
 
 use super::proposal::{not_approved, wall_clock};
 use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
+use crate::layout::CLUSTER_FILE;
 use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
 
@@ -271,6 +272,11 @@ async fn resume_log(
             Some(Reply::Resumption(Resumption::Begun { at, kept_through })) => {
                 begun = Some((at, kept_through));
                 "the others to elect it".to_owned()
+            }
+            Some(Reply::Redirect(best)) if best >= count => {
+                return Err(ClusterError::config(format!(
+                    "sequencer-{best} has the best log, and {CLUSTER_FILE} lacks it. Use this ledger's latest files."
+                )));
             }
             Some(Reply::Redirect(best)) => {
                 replica = best;
