@@ -57,14 +57,16 @@ fn runtime(threads: NonZero<usize>) -> std::io::Result<Runtime> {
     builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()
 }
 
-async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {
+async fn serve(mut node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {
     let stop_signal = stop_signal()?;
     // With a handler, a limit on the size of files fails a write as a full disk does, and kills nobody.
     let _file_too_large =
         signal(SignalKind::from_raw(nix::libc::SIGXFSZ)).map_err(out_of_resources)?;
     let (report, reports) = watch::channel(Health::waiting("its keys and its data"));
     let (data_dir, seed_file) = (node.role.data_dir(), node.role.member().map(|(_, seed)| seed));
-    tokio::spawn(health::serve(shell::listen(&node.health)?, reports, data_dir, seed_file));
+    let sequencer_count = node.role.sequencers().map(|listed| listed.len());
+    let listener = shell::listen(&node.health)?;
+    tokio::spawn(health::serve(listener, reports, data_dir, seed_file, sequencer_count));
     pid_file.map(PidFile::announce).transpose()?;
     let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, pid, version, format_version = Version::newest().0, "starting");

@@ -230,6 +230,10 @@ async fn grows_by_one(count: usize) {
     for _repeat in 0..2 {
         assert_eq!(success(&mut add())["sequencers"], count + 1);
     }
+    let mut status = harbourline();
+    let status = status.args(["status", "--dir"]).arg(test.dir()).output().expect("it runs");
+    let names_old_lists = String::from_utf8_lossy(&status.stdout).contains("SEQUENCERS_DIFFER");
+    assert!(names_old_lists, "{status:?}");
     run("down");
     run("up");
     assert_eq!(advice_when_well().await, serde_json::json!([]));

@@ -67,6 +67,8 @@ pub struct Health {
     pub disk: Option<Disk>,
     /// The newest format that the node's build reads and writes.
     pub format_version: u32,
+    /// The node's file listed so many sequencer replicas when it started. An object server lists none.
+    pub sequencer_count: Option<usize>,
 }
 
 impl Health {
@@ -104,6 +106,7 @@ struct Source {
     health: watch::Receiver<Health>,
     data_dir: Option<PathBuf>,
     seed_file: Option<PathBuf>,
+    sequencer_count: Option<usize>,
 }
 
 impl Source {
@@ -114,6 +117,7 @@ impl Source {
         }
         Health {
             format_version: Version::newest().0,
+            sequencer_count: self.sequencer_count,
             warning: health.alarms.values().cloned().reduce(|all, next| format!("{all}; {next}")),
             backup_age_ms: health.backed_up_at.map(|at| at.elapsed().as_millis() as u64),
             usage: Usage::of(std::process::id()),
@@ -130,6 +134,7 @@ pub async fn serve(
     health: watch::Receiver<Health>,
     data_dir: Option<PathBuf>,
     seed_file: Option<PathBuf>,
+    sequencer_count: Option<usize>,
 ) -> io::Result<()> {
     let routes = Router::new()
         .route("/healthz", get(report))
@@ -137,7 +142,7 @@ pub async fn serve(
         .route("/seeds", get(list_seeds));
     axum::serve(
         Reception::new(listener, MAX_CONNECTIONS).paced(Duration::from_micros(50)),
-        routes.with_state(Source { health, data_dir, seed_file }),
+        routes.with_state(Source { health, data_dir, seed_file, sequencer_count }),
     )
     .await
 }
@@ -194,7 +199,7 @@ mod tests {
         let listener = crate::listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (node, health) = watch::channel(Health::waiting("a leader"));
-        tokio::spawn(serve(listener, health, None, None));
+        tokio::spawn(serve(listener, health, None, None, None));
         let answer = probe(&address).await.unwrap();
         assert!(answer.usage.is_some_and(|usage| usage.rss_kib > 0));
         assert_eq!(answer.format_version, Version::CURRENT.0);

@@ -53,6 +53,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     }
     findings.extend(statuses.iter().flat_map(troubles));
     findings.extend(expiring_credentials(&cluster));
+    findings.extend(statuses.iter().filter_map(|it| other_count(&cluster, it)));
     let (verdict, sentence, exit_code) = match findings.len() {
         _ if is_halted => ("halted", "No trade can settle.", 3),
         0 => ("well", "All is well.", 0),
@@ -116,6 +117,19 @@ fn odd_count(cluster: &Cluster) -> Option<Finding> {
             "{count} sequencers can lose a commit if one's machine is put back to a snapshot of its \
              memory, and {} cannot. See `harbourline govern add-sequencers`.",
             count + 1
+        ),
+    })
+}
+
+/// A member that has missed the ledger's growth works until a new replica leads, and is then cut off.
+fn other_count(cluster: &Cluster, status: &NodeStatus) -> Option<Finding> {
+    let count = cluster.nodes_with(Role::Sequencer).count();
+    let listed = status.health.as_ref()?.sequencer_count.filter(|listed| *listed != count)?;
+    Some(Finding {
+        code: "SEQUENCERS_DIFFER".to_owned(),
+        subject: Some(status.node.name.clone()),
+        message: format!(
+            "started with a list of {listed} sequencers, and cluster.toml has {count}"
         ),
     })
 }
