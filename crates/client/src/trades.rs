@@ -368,10 +368,12 @@ impl Client {
 }
 
 /// Whether the deadline can have been reckoned as `span` ahead, by a call that then took up to
-/// [`DEFAULT_LIFETIME`] to reach the log.
+/// [`DEFAULT_LIFETIME`] to reach the log. A slow call looks like one with a shorter span, so the
+/// allowance is at most a third of the span, or a real extension would pass for a repeat.
 fn may_have_span(Deadline { at, given_at }: Deadline, span: Duration) -> bool {
     let left = at.since(given_at);
-    (left.saturating_sub(CLOCK_TOLERANCE)..=left + DEFAULT_LIFETIME).contains(&span)
+    let allowance = (span / 3).clamp(CLOCK_TOLERANCE, DEFAULT_LIFETIME);
+    (left.saturating_sub(CLOCK_TOLERANCE)..=left + allowance).contains(&span)
 }
 
 fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
@@ -436,6 +438,31 @@ where
                 backoff.wait(problem.retry_after).await;
             }
             result => return result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether `span` passes for a repeat of a call that reached the log with `left` to go. Both are in ms.
+    fn is_repeat(left: u64, span: u64) -> bool {
+        let (given_at, [left, span]) = (Offset(1), [left, span].map(Duration::from_millis));
+        may_have_span(Deadline { at: given_at.plus(left), given_at }, span)
+    }
+
+    #[test]
+    fn an_extension_of_a_short_span_does_not_pass_for_a_repeat() {
+        for (left, span) in [(1_990, 4_000), (4_990, 10_000), (4_990, 30_000), (29_990, 50_000)] {
+            assert!(!is_repeat(left, span), "{span} ms after {left} ms");
+        }
+    }
+
+    #[test]
+    fn a_call_that_was_slow_to_reach_the_log_can_be_repeated() {
+        for (left, span) in [(1_100, 2_000), (21_000, 30_000), (3_571_000, 3_600_000)] {
+            assert!(is_repeat(left, span), "{span} ms after {left} ms");
         }
     }
 }
