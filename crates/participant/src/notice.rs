@@ -70,7 +70,8 @@ pub enum Notice {
     Account { ends: Vec<Offset>, replica: Option<u8>, has_withdrawn: bool },
     /// From a party's host to itself: no replica is to send anything in this role under the id any more.
     /// It has the tag of what it rules out, so the sequencer takes only one of the two.
-    Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool },
+    /// `named` has the other parties that the refused call named.
+    Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool, named: BTreeSet<Party> },
     /// From a party's host to itself, and to the host of a party that may be waiting for it: its time is over.
     Expiry { from: Party, key: TradeKey, to: Party },
 }

@@ -113,7 +113,7 @@ pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v
 pub const UNTOLD_CANCELLATIONS: Table<(MemberId, Case), (Term, BTreeSet<Party>)> = Table::new(b'V');
 /// The parties that have yet to be told that a case has expired: since when, and until when that is of use.
 pub const UNTOLD_EXPIRIES: Table<(MemberId, (Case, Party)), (Offset, Offset)> = Table::new(b'&');
-/// The parties that a case named, if it ended without a trade, until each has asked after it. None is ever pruned.
+/// The parties that a case named, if it was refused or ended without a trade, until each has asked after it. None is ever pruned.
 pub const UNANSWERED: Table<Case, BTreeSet<Party>> = Table::new(b'?');
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on

@@ -217,23 +217,43 @@ fn no_call_under_an_id_that_is_cancelled_or_expired_is_told_that_it_may_settle()
     }
 }
 
+/// The party gives its part without an expiry, and that does not reach the log in time.
+fn have_refused(stage: &mut Stage, refused: &str) {
+    let first = stage.ask(&party(refused), |it| errand(it, refused, it.default_expiry().into()));
+    let first = HandIn::new(first.unwrap(), true).with_default_expiry();
+    let mut first = PendingCommand::new(first, Duration::ZERO);
+    let answer = (0..40).find_map(|age| {
+        stage.have_no_room_for(if age < 30 { &["c"] } else { &[] });
+        let polled = stage.poll_at(member(refused), &mut first, age * SECOND).unwrap();
+        pass(stage, SECOND);
+        if let Poll::Ready(answer) = polled { Some(answer.status.state) } else { None }
+    });
+    assert_eq!(answer, Some(TradeState::Refused));
+}
+
+#[test]
+fn a_side_expires_once_a_call_that_it_needs_has_been_refused_for_good() {
+    for (refused, is_late) in [("a", false), ("a", true), ("c", false), ("c", true)] {
+        let mut stage = Stage::default();
+        let term = Term::Once(stage.now().plus(HOUR));
+        if !is_late {
+            give(&mut stage, "b", term).unwrap();
+            pass(&mut stage, 3 * SECOND);
+        }
+        have_refused(&mut stage, refused);
+        give(&mut stage, "b", term).unwrap();
+        pass(&mut stage, 4 * SECOND);
+        assert_eq!(stage.instruction("b", "c/t").unwrap().state, Expired, "{refused}, {is_late}");
+    }
+}
+
 /// The second call stands for one that was held up on its way to a twin.
 #[test]
 fn a_call_without_an_expiry_that_was_refused_never_commits() {
     for refused in ["a", "c"] {
         let mut stage = Stage::default();
         stage.fund("a", "10 EUR");
-        let first =
-            stage.ask(&party(refused), |it| errand(it, refused, it.default_expiry().into()));
-        let first = HandIn::new(first.unwrap(), true).with_default_expiry();
-        let mut first = PendingCommand::new(first, Duration::ZERO);
-        let answer = (0..40).find_map(|age| {
-            stage.have_no_room_for(if age < 30 { &["c"] } else { &[] });
-            let polled = stage.poll_at(member(refused), &mut first, age * SECOND).unwrap();
-            pass(&mut stage, SECOND);
-            if let Poll::Ready(answer) = polled { Some(answer.status.state) } else { None }
-        });
-        assert_eq!(answer, Some(TradeState::Refused));
+        have_refused(&mut stage, refused);
 
         pass(&mut stage, 11 * SECOND);
         stage.restart(refused, Default::default());

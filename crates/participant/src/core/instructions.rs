@@ -99,6 +99,8 @@ impl Step<'_> {
         &mut self,
         row: (Case, Role),
         is_overloaded: bool,
+        named: &BTreeSet<Party>,
+        now: Offset,
     ) -> Result<(), StoreError> {
         let (case, role) = &row;
         let coordinates = LIVES.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_some());
@@ -107,6 +109,7 @@ impl Step<'_> {
             && REFUSALS.get(&self.db, &row)?.is_none()
         {
             REFUSALS.insert(&mut self.db, &row, &is_overloaded);
+            self.announce_refusal(case, named, now)?;
             self.effects.touched.push(Topic::Trade(case.1.clone()));
         }
         Ok(())

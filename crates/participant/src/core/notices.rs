@@ -38,8 +38,9 @@ impl Step<'_> {
                 {
                     self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
                 }
-                Notice::Refusal { party, key, role, is_overloaded } if is_own(party) => {
-                    self.file_refusal(((party.clone(), key.clone()), *role), *is_overloaded)?;
+                Notice::Refusal { party, key, role, is_overloaded, named } if is_own(party) => {
+                    let row = ((party.clone(), key.clone()), *role);
+                    self.file_refusal(row, *is_overloaded, named, delivery.timestamp)?;
                 }
                 Notice::Allegement { from, key, term, to } if speaks_for(from) => {
                     self.on_allegement(from, key, *term, to, delivery)?;

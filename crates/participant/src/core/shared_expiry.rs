@@ -16,7 +16,7 @@ use store::StoreError;
 
 use super::Step;
 use crate::dossier::Dossier;
-use crate::schema::{Case, DEADLINES, LIVES, Life, Role, UNANSWERED, UNTOLD_EXPIRIES};
+use crate::schema::{ALLEGEMENTS, Case, DEADLINES, LIVES, Life, Role, UNANSWERED, UNTOLD_EXPIRIES};
 
 /// A party that will see the end within this long anyway is not told.
 const SOON: Duration = Duration::from_secs(1);
@@ -79,6 +79,28 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// A refusal has closed the id of a party that has no instruction under it. Each of the `named` parties
+    /// is told once it has alleged its own.
+    pub(super) fn announce_refusal(
+        &mut self,
+        case: &Case,
+        named: &BTreeSet<Party>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if named.is_empty() || LIVES.get(&self.db, case)?.is_some() {
+            return Ok(());
+        }
+        let mut unanswered = UNANSWERED.get(&self.db, case)?.unwrap_or_default();
+        unanswered.extend(named.iter().cloned());
+        UNANSWERED.put(&mut self.db, case, &unanswered);
+        for other in named {
+            if let Some(alleged) = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))? {
+                self.answer_latecomer(case, other, alleged.term.end(), now)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The case's allegement, which says that it stands `until` then, may have crossed its expiry.
     pub(super) fn correct_allegement(
         &mut self,
@@ -125,10 +147,12 @@ impl Step<'_> {
         Ok(dossier.life)
     }
 
-    /// It is empty unless the case is out of time. The others keep a cancellation only until its time, so
+    /// It is empty unless the case is refused or out of time. The others keep a cancellation only until its time, so
     /// from then on that counts as an expiry.
     fn owed_an_answer(&mut self, case: &Case, now: Offset) -> Result<BTreeSet<Party>, StoreError> {
-        let Some(life) = LIVES.get(&self.db, case)? else { return Ok(BTreeSet::new()) };
+        let Some(life) = LIVES.get(&self.db, case)? else {
+            return Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default());
+        };
         match life.fate(now) {
             // Its timer is behind many others.
             Some(InstructionState::Expired) if !life.state.is_final() => {

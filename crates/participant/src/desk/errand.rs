@@ -84,6 +84,17 @@ impl Errand {
         ((party.clone(), self.key.clone()), role)
     }
 
+    /// The parties whose instructions may be waiting for it.
+    fn named(&self) -> Vec<&Party> {
+        match &self.task {
+            Task::Instruct(side, _) => {
+                side.counterparties().into_iter().chain([&self.key.submitter]).collect()
+            }
+            Task::Coordinate(it, _) => it.sides.iter().collect(),
+            Task::Submit { .. } => Vec::new(),
+        }
+    }
+
     /// Whether it is a coordination, or its coordinator's own instruction.
     fn is_of_the_coordinator(&self) -> bool {
         match &self.task {
@@ -284,7 +295,8 @@ impl Desk<'_> {
             Role::Side => self.instruction_tag(&party, &key),
             Role::Submitter => self.request_tag(&key),
         });
-        let notice = Notice::Refusal { party, key, role, is_overloaded };
+        let named = errand.named().into_iter().filter(|it| **it != party).cloned().collect();
+        let notice = Notice::Refusal { party, key, role, is_overloaded, named };
         Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
     }
 
