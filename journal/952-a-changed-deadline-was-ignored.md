@@ -13,7 +13,7 @@
 | Refuse, and have clients take over whichever time stands | `--settle-within 3s` after `--settle-within 1h` would succeed, which is this bug again |
 | Refuse with the time that stands and when it was given | Chosen. A client takes that time over only if it fits the span that it was asked for |
 
-The code is `ID_CONFLICT`, because existing clients already know that it speaks for the log and not for one try. A span fits if it is at most 1 s shorter than the time that was left at filing, or 30 s longer. So an extension by less than 30 s passes for a repeat, and the command prints the time that stands.
+The code is `ID_CONFLICT`, because existing clients already know that it speaks for the log and not for one try. A span fits if it is at most 1 s shorter than the time that was left at filing, or 30 s longer. So an extension by less than 30 s passes for a repeat, and the command prints the time that stands. [1110](1110-a-short-extension-passed-for-a-repeat.md) narrowed that for short spans.
 
 **A party that both instructs and coordinates** may have given two times, and its life keeps only the earlier. Comparing with that would refuse an honest retry of the other call. A new table has both while the instruction is open. For one that an earlier build filed, only an earlier time is refused.
 The table was at first written only from format 5 on, and seed 170000770000 then had an extension ignored before the upgrade. The old build passes over the table, so it needs no gate.

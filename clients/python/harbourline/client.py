@@ -398,10 +398,14 @@ class Client:
 
 
 def _may_have_span(deadline: Deadline, span: timedelta) -> bool:
-    """Whether a call can have reckoned it as `span` ahead, and reached the log within LIFETIME."""
+    """Whether a call can have reckoned it as `span` ahead, and reached the log within LIFETIME.
+
+    A slow call looks like one with a shorter span, so the allowance is at most a third of the span.
+    """
+    allowance = min(max(span / 3, CLOCK_TOLERANCE), LIFETIME)
     microsecond = timedelta(microseconds=1)
     took = span // microsecond - (deadline.at - deadline.given_at)
-    return -CLOCK_TOLERANCE // microsecond <= took <= LIFETIME // microsecond
+    return -CLOCK_TOLERANCE // microsecond <= took <= allowance // microsecond
 
 
 def _in_doubt(last: Exception, request: Json) -> Problem:

@@ -22,7 +22,7 @@ from unittest import mock
 
 import harbourline
 from harbourline import Client, Leg, Problem, UpdateBatch
-from harbourline.client import LIFETIME
+from harbourline.client import LIFETIME, _may_have_span
 from harbourline.messages import Json
 from harbourline.transport import Transport, unavailable
 
@@ -296,6 +296,11 @@ class ClientTest(unittest.TestCase):
         keys.write_text(json.dumps(receiver.call("/v1/public-keys")))
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
+
+    def test_an_extension_of_a_short_span_does_not_pass_for_a_repeat(self) -> None:
+        standing = harbourline.Deadline(at=4_990_001, given_at=1)
+        repeats = [it for it in (3, 5, 10, 30) if _may_have_span(standing, timedelta(seconds=it))]
+        self.assertEqual(repeats, [5])
 
     def test_a_repeat_keeps_its_deadline_and_another_deadline_is_refused(self) -> None:
         sender, legs = client("bank-c"), [Leg("bank-c", "bank-c", "EUR", 1)]
