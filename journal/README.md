@@ -209,6 +209,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Governance | [governors and early verdicts](attacking-governors-and-early-verdicts.md), [keys](attacking-keys.md) |
 | Recovery | [where the ways of recovering meet](attacking-recovery.md), [the sequencers' recovery](attacking-the-sequencers-recovery.md), [the last fixes to recovery](attacking-the-last-fixes-to-recovery.md) |
 | Storage | [the store](attacking-the-store.md), [backups](attacking-backups.md), [the archive](attacking-the-archive.md), [pruning by files](attacking-pruning-by-files.md) |
+| The fixes of format 5 | [keeping data](review-keeping-data.md), [deadlines and the upgrade](review-deadlines-and-upgrade.md), [the edges and the console](review-the-edges.md) |
 | Code and documents | [one trade](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
 | Changed tests | [fault tests that went slack](fault-tests-that-went-slack.md), [a second reading](a-second-reading-of-changed-tests.md), [the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
 | What the tests can catch | [planted bugs](planted-bugs.md), [taking the fixes out again](taking-the-fixes-out.md), [the seeds that failed](the-seeds-that-failed.md), [what the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md) |
@@ -389,6 +390,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 968: [a lost answer, a long amount and a stale rate](968-the-console-said-what-it-did-not-know.md)
 - 969: [side by side dropped an equal leg, and showed a leak that was none](969-side-by-side-dropped-a-leg.md)
 - 978: [small wrong answers at the edge](978-small-wrong-answers-at-the-edge.md)
+- 1110: [a short extension passed for a repeat](1110-a-short-extension-passed-for-a-repeat.md)
+- 1111: [sides waited for a call that had been refused for good](1111-sides-waited-for-a-refused-call.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
