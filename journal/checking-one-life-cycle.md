@@ -31,4 +31,4 @@ Two more things had depended on the old ids or the old design.
 I10 first followed a table by which `GetTrade` said `REFUSED` to a side whose instruction had ended, and held. The authors' simulator then found that a later trade
 could abort under that id, which gave the side two outcomes, and `c94ab3c` changed the table. **This check had missed that**, since it held the node to the page.
 
-To run it again: `checks/promises/check BINARY 1 0 short`. The results are in [promises.md](../docs/promises.md#the-result).
+To run it again: `checks/promises/check BINARY 1 0 short`. The results are in [the record of the outside check](review-promises-through-format-4.md).

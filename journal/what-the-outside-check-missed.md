@@ -46,7 +46,7 @@ The short form's first version waited for a case that the API hardly ever shows,
 
 ## What it found after the fixes
 
-[docs/promises.md](../docs/promises.md#the-result) has the runs. All three were met by chance. The last two now have an episode that meets them every time.
+[The record of the outside check](review-promises-through-format-4.md) has the runs. All three were met by chance. The last two now have an episode that meets them every time.
 
 - Noise, handed in as a sealed trade, got the retryable `STALE_REGISTRY` in 22 tries of 3,000.
 - A restore from S3 began again for ever if one object took more than 30 s, although its bytes kept coming.
