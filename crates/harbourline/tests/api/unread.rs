@@ -1,5 +1,6 @@
 //! A caller that never reads its answers cannot fill a node's memory, with a token or without.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,6 +9,8 @@ use std::time::{Duration, Instant};
 use api::v1;
 use client::Holdings;
 use futures::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
 use tonic::codegen::http;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic_reflection::pb::v1::ServerReflectionRequest;
@@ -36,14 +39,32 @@ fn wordy(id: &str) -> ledger::Trade {
     trade("bank-b", id, vec![noted(leg("bank-b", "bank-b", "EUR", 1), &"m".repeat(4000)); 64])
 }
 
-/// Only headers get through it, and the first few bytes of a body.
-async fn deaf_connection(test: &TestCluster) -> Raw {
+/// Only headers get through its connections, and the first few bytes of a body.
+fn deaf_endpoint(test: &TestCluster) -> Endpoint {
     let profile = test.profile("bank-b");
     let authority = Certificate::from_pem(std::fs::read(&profile.authority).unwrap());
     let endpoint = Endpoint::from_shared(format!("https://{}", profile.endpoints[0])).unwrap();
     let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority)).unwrap();
+    endpoint.initial_stream_window_size(512)
+}
+
+async fn deaf_connection(test: &TestCluster) -> Raw {
+    let mut raw = Raw::connect(test.profile("bank-b")).await;
+    raw.channel = deaf_endpoint(test).connect().await.unwrap();
+    raw
+}
+
+/// An ordinary channel dials again if its connection is closed between two calls, which would hide the closing.
+async fn deaf_connection_that_dials_once(test: &TestCluster) -> Raw {
+    let profile = test.profile("bank-b");
+    let socket = TcpStream::connect(profile.endpoints[0].to_string()).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let mut socket = Some(TokioIo::new(socket));
+    let connector = tower::service_fn(move |_| {
+        std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+    });
     let mut raw = Raw::connect(profile).await;
-    raw.channel = endpoint.initial_stream_window_size(512).connect().await.unwrap();
+    raw.channel = deaf_endpoint(test).connect_with_connector(connector).await.unwrap();
     raw
 }
 
@@ -134,10 +155,10 @@ async fn reflections_kept(channel: &Channel, most: usize) -> usize {
 async fn unread_reflection_ends_its_connection_whether_or_not_a_token_was_shown_on_it() {
     let test = market_with_long_answers().await;
     let most = |bytes: usize| bytes / (3 * v1::FILE_DESCRIPTOR_SET.len());
-    let (stranger, limit) = (deaf_connection(&test).await, most(64 << 20));
+    let (stranger, limit) = (deaf_connection_that_dials_once(&test).await, most(64 << 20));
     assert!(reflections_kept(&stranger.channel, limit).await < limit);
 
-    let (known, limit) = (deaf_connection(&test).await, most(5 * BUDGET_BYTES));
+    let (known, limit) = (deaf_connection_that_dials_once(&test).await, most(5 * BUDGET_BYTES));
     known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await.unwrap();
     assert!(reflections_kept(&known.channel, limit).await < limit);
 }
