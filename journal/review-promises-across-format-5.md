@@ -6,11 +6,12 @@ The checker worked from the documents, the journal and `proto/`, and read no nod
 
 ## The runs
 
-The machine was shared, with a load of 85 to 650 on 32 cores, and the runs shared six of those. The nodes kept their data in memory, and the builds were optimised debug builds unless a row says otherwise.
+The machine was shared, with a load of 35 to 650 on 32 cores, and the runs shared six of those. The nodes kept their data in memory, and the builds were optimised debug builds unless a row says otherwise.
 So no run says anything about speed. None was at full size or beyond capacity, and none had more random storms than the least that its form allows.
 
 | build | run | sequencers | seed | trades | result |
 | --- | --- | --- | --- | --- | --- |
+| `2cdfb8a1` | short, twice | 3, and 6 | 1, 15015 | 1,599, 2,313 | All 72 rules held. |
 | `19e5f5a6` | upgrade, begun by `72e20d23` | 3, then 6 | 15012 | 6,781 | All 90 rules held. |
 | `19e5f5a6` | lost | 3 | 15013 | 2,578 | All 42 held. |
 | `19e5f5a6` | short | 3 | 1 | 1,532 | All 72 held. |
