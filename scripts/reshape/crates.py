@@ -179,7 +179,8 @@ def follow_dependencies() -> None:
             pattern = rf"(?<![\w:.]){word}::"
             is_own, in_tests = bool(re.search(pattern, own)), bool(re.search(pattern, tests))
             entry = rf"(?m)^{name}(\.workspace| =).*\n"
-            may_add = (crate.name in NEW or name in (*NEW, "shell")) and word not in modules and name != crate.name
+            is_module = word in modules and f"{word}::read_keys" not in own
+            may_add = (crate.name in NEW or name in (*NEW, "shell")) and not is_module and name != crate.name
             if not is_own and not in_tests:
                 text = re.sub(entry, "", text)
             elif may_add and not re.search(entry, text):

@@ -14,7 +14,10 @@ PAGES = {
     "develop": "simulator measuring traces workloads",
 }
 READERS_OF_PAGES = {"checks/promises/rules_operation.py", "checks/scenarios/operating.py"}
-REVIEW = re.compile(r"attacking-|reading-|review-|a-(\w+-)?reading-|checking-|the-last-changed-tests")
+REVIEW = re.compile(
+    r"attacking-|reading-|review-|a-(\w+-)?reading-|checking-|the-last-changed-tests|fault-tests-that|planted-bugs"
+    + "|taking-the-fixes-out|the-seeds-that-failed|what-the-storm-|what-the-outside-check-missed"
+)
 LINK = re.compile(r"(?<=\]\()[^)#\s:]+(?=[)#])")
 
 

@@ -83,3 +83,4 @@ def run() -> None:
             moves[f"{old_parent}::{old}"] = f"{new_parent}::{new or old}"
     moves["participant::outline"] = "participant::admission"
     rust.move(moves, {name: comment for name, (comment, _, _) in FOLDERS.items()})
+    rust.substitute("crates/sequencer/src/consensus/tests.rs", r"(?<!::)\bcontact::", "rollback::contact::")
