@@ -13,7 +13,7 @@ FOLDERS = {
     "participant::core::instruction": (
         "The life of an instruction, from its filing until it settles, fails, expires or is cancelled.",
         "participant::core",
-        "instructions>life_cycle allegements contributions expiries reminders",
+        "instructions>life_cycle allegements contributions expiries reminders shared_expiry",
     ),
     "participant::core::recovery": (
         "What the core does when votes, legs, keys or part of the log have been lost or stolen.",
@@ -23,7 +23,7 @@ FOLDERS = {
     "participant::snapshot::queries": (
         "The calls that only read: holdings, history, instructions and receipts.",
         "participant::desk",
-        "history holdings instructions news>update_page receipts",
+        "lookup history holdings instructions news>update_page receipts",
     ),
     "participant::snapshot::submissions": (
         "The calls that send something to the log, and the submissions that are made for them.",
@@ -53,7 +53,7 @@ FOLDERS = {
     "sequencer::consensus::rollback": (
         "The rules that keep a replica with an old or empty disk from undoing a commit.",
         "sequencer::consensus",
-        "restart recovery contact doubt marks survey retirement",
+        "restart recovery contact doubt marks survey retirement prefix",
     ),
 }
 

@@ -89,12 +89,15 @@ def renamed(source: str, file: Path, names: dict[str, str]) -> str:
     def words(text: str) -> str:
         return re.sub(r"\w+", lambda word: names.get(word[0], word[0]), text)
 
+    def code_span(found: re.Match[str]) -> str:
+        return found[0] if "/" in found[0] else words(found[0])
+
     def piece(kind: str, text: str) -> str:
         if kind == "code":
             return words(text)
         if kind == "literal":
             return re.sub(r"\{\w+[:}]", lambda found: words(found[0]), text)
-        return reworded(re.sub(r"`[^`/]+`|\]\([\w:]+\)", lambda found: words(found[0]), text), file)
+        return reworded(re.sub(r"`[^`]+`|\]\([\w:]+\)", code_span, text), file)
 
     return "".join(piece(*it) for it in rust.pieces(source)) if file.suffix == ".rs" else piece("comment", source)
 

@@ -12,7 +12,7 @@ use commit::{Keyring, Message, Roster};
 use ledger::Code;
 use serde_json::{Value, json};
 use stream::{Class, Event, MemberId, Position, Start, Submission, Timestamp};
-use support::load::{self, Turn};
+use support::load::{self};
 use support::replay::{Results, replay, write_trace};
 use support::{TestCluster, eventually, harbourline, scratch};
 
@@ -31,7 +31,7 @@ fn legs(trace: &mut [Value]) -> impl Iterator<Item = &mut Value> {
 
 #[test]
 fn under_load_and_faults_canaries_are_at_their_stakeholders_and_nowhere_else() {
-    let (_turn, dir) = (Turn::wait(), scratch());
+    let dir = scratch();
     let faults = [
         (2000, "wipe", "p-solo", 2500),
         (3000, "kill", "sequencer-leader", 1000),
@@ -66,7 +66,7 @@ impl Drop for Running {
 
 #[tokio::test]
 async fn a_canary_in_traffic_a_health_check_or_an_error_fails_the_audit() {
-    let (_turn, dir) = (Turn::wait(), scratch());
+    let dir = scratch();
     let faults = [(1000, "cut", "sequencer-follower", 4000), (1000, "kill", "p-other", 4000)];
     let mut trace = load::trace(10_000, &faults);
     // Nothing makes a node quote a memo, so these two memos quote what a node will say.
@@ -151,7 +151,7 @@ async fn used_cluster(trace: &Path, results: &Path) -> TestCluster {
 
 #[tokio::test]
 async fn the_audit_of_one_machine_passes_and_finds_a_canary_planted_anywhere() {
-    let (_turn, dir) = (Turn::wait(), scratch());
+    let dir = scratch();
     let mut lines = load::trace(3000, &[]);
     let running = used_cluster(&write_trace(dir.path(), &lines), dir.path()).await;
     let audit = |lines: &[Value]| -> Command {

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::stalls::Stalls;
-use crate::support::load::{self, Fault, Turn};
+use crate::support::load::{self, Fault};
 use crate::support::replay::{Results, replay, write_trace};
 use crate::support::scratch;
 
@@ -85,7 +85,7 @@ impl Run {
     fn replay(sequencers: usize, faults: &[Fault]) -> Self {
         let end_ms = faults.iter().map(|(at_ms, .., for_ms)| at_ms + for_ms).max();
         let trace = load::trace(end_ms.expect("a fault") + TAIL_MS, faults);
-        let (_turn, mut dir) = (Turn::wait(), scratch());
+        let mut dir = scratch();
         dir.disable_cleanup(true);
         eprintln!("If this fails, the nodes' logs and the report stay in {}", dir.path().display());
         let mut command = replay(&write_trace(dir.path(), &trace), dir.path());

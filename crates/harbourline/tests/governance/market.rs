@@ -12,7 +12,6 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::support::load::Turn;
 use crate::support::trading::{balance, fund, leg, party, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, harbourline, success};
 
@@ -28,12 +27,10 @@ pub struct Market {
     commits: Arc<[AtomicU64; WAYS_IN]>,
     closing: CancellationToken,
     traders: Vec<JoinHandle<()>>,
-    _turn: Turn,
 }
 
 impl Market {
     pub async fn open() -> Self {
-        let _turn = Turn::wait();
         let test = TestCluster::start_with(&consortium()).await;
         let cluster = test.cluster();
         fund(cluster, "bank-a", "EUR", FUNDS).await;
@@ -45,7 +42,7 @@ impl Market {
             let clients = (buyer.clone(), seller.clone());
             tokio::spawn(keep_trading(way, clients, Arc::clone(&commits), closing.clone()))
         });
-        let market = Self { traders: traders.collect(), test, buyer, commits, closing, _turn };
+        let market = Self { traders: traders.collect(), test, buyer, commits, closing };
         market.more_commits().await;
         market
     }

@@ -12,7 +12,6 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::starvation::Starvation;
-use crate::support::load::Turn;
 use crate::support::trading::{leg, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
 use crate::{credentials, market, member, sequencers};
@@ -200,7 +199,6 @@ async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_starts() {
-    let _turn = Turn::wait();
     let market = market().await;
     trade_during_flood(&market, [Class::Starts; 2].map(|class| small_request(&market, class)))
         .await;
@@ -208,7 +206,6 @@ async fn trades_commit_during_a_flood_of_starts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_that_calls_itself_finishes() {
-    let _turn = Turn::wait();
     let market = market().await;
     trade_during_flood(&market, [Class::Finishes; 2].map(|class| small_request(&market, class)))
         .await;
@@ -217,7 +214,6 @@ async fn trades_commit_during_a_flood_that_calls_itself_finishes() {
 /// Votes have a larger allowance, of their own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_votes_as_well() {
-    let _turn = Turn::wait();
     let market = market().await;
     let request = small_request(&market, Class::Starts);
     let vote = Submission {

@@ -8,7 +8,6 @@ use stream::{Class, Event, MemberId, OnceTag, Submission, Timestamp};
 
 use crate::flood::{Payer, link};
 use crate::support::TestCluster;
-use crate::support::load::Turn;
 use crate::support::trading::trade;
 use crate::{market, member, role};
 
@@ -59,7 +58,6 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers() {
-    let _turn = Turn::wait();
     let market = market().await;
     let (keyring, rng) = (keyring(&market).await, &mut rand::rng());
     let confirmers = (0..20_000).map(MemberId).collect();
@@ -75,7 +73,6 @@ async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers(
 /// Each is as large as an honest one may be, and each change is a write.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
-    let _turn = Turn::wait();
     let market = market().await;
     let mandate = Mandate {
         grantee: "bank-a".parse().unwrap(),
@@ -90,7 +87,6 @@ async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_while_their_issuer_is_sent_notices_of_half_a_million_names() {
-    let _turn = Turn::wait();
     let market = market().await;
     let notice = Notice::Cancellation {
         from: "bank-c".parse().unwrap(),

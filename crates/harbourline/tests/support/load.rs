@@ -1,6 +1,4 @@
-//! A steady load for traces with faults, and a limit on how many clusters bear one at a time.
-
-use std::sync::{Condvar, Mutex};
+//! A steady load for traces with faults.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
@@ -11,7 +9,6 @@ pub const BANKS: [&str; 3] = ["solo", "twin", "other"];
 const STEADY_GAP_MS: usize = 20;
 /// Around the start of a fault a trade is due every millisecond, so some are at each step.
 const BURST_MS: (u64, u64) = (40, 60);
-const CORES_PER_CLUSTER: usize = 4;
 
 /// A fault on a node whose name starts so brings that node into the trace.
 const SLEEPER: &str = "p-sleeper";
@@ -71,27 +68,4 @@ pub fn trace(length_ms: u64, faults: &[Fault]) -> Vec<Value> {
     }
     events.sort_by_key(|event| event["at_ms"].as_u64());
     [lines, events].concat()
-}
-
-static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
-
-/// The right to run a cluster under load. The test harness allows a test for each core, and a
-/// cluster is ten processes.
-pub struct Turn(());
-
-impl Turn {
-    pub fn wait() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let is_full = |running: &mut usize| *running >= cores.div_ceil(CORES_PER_CLUSTER);
-        let running = RUNNING.0.lock().expect("counting does not panic");
-        *RUNNING.1.wait_while(running, is_full).expect("counting does not panic") += 1;
-        Self(())
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *RUNNING.0.lock().expect("counting does not panic") -= 1;
-        RUNNING.1.notify_one();
-    }
 }

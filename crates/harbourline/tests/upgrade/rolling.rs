@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use shell::version::{NEXT_FORMAT_VARIABLE, Version};
 use tokio::task::spawn_blocking;
 
-use crate::support::load::Turn;
 use crate::support::trading::{balance, commit, fund, leg, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
 
@@ -71,7 +70,7 @@ fn payment(id: &str) -> ledger::Trade {
 
 #[tokio::test]
 async fn a_rolling_upgrade_of_every_role_aborts_no_trade_among_twins() {
-    let (_turn, mixed) = (Turn::wait(), Mixed::start().await);
+    let mixed = Mixed::start().await;
     let (cluster, client) = (mixed.test.cluster(), mixed.test.client("bank-a").await);
     let (commits, is_over) = (RefCell::new(Vec::<(Instant, Offset)>::new()), Cell::new(false));
     let trader = async |trader: usize| {
