@@ -31,6 +31,19 @@ pub(crate) struct Note {
     pub epochs: EpochHistory,
 }
 
+#[cfg(test)]
+impl Note {
+    /// Rewrites a stored note so that it says no more than one of format 4.
+    pub fn without_epochs(key: &super::Key, path: &Path, stored: bytes::Bytes) -> Vec<u8> {
+        let (version, value) = key.take_bytes(stored, Place::start_of(path)).unwrap().unwrap();
+        let note: Self = v4::Note::decode(version, &value).unwrap();
+        let value = v4::Note::encode(version, &Self { epochs: EpochHistory::default(), ..note });
+        let mut bytes = Vec::new();
+        key.writing(version).put_bytes(&mut bytes, Place::start_of(path), &value);
+        bytes
+    }
+}
+
 /// What has come of reading each note that is listed.
 #[derive(Default)]
 pub(super) struct Notes {

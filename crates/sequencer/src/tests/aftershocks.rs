@@ -331,8 +331,8 @@ impl Storm {
                 fork.flatten().or(self.end_of_tail(lost_after, at)).unwrap_or(lost_after);
             self.narrate(format!("begun at {at}, lost after {lost_after}"));
             assert!(
-                !cuts_the_archive || archived <= kept_through,
-                "the archive has more: {archived} {kept_through}"
+                !cuts_the_archive || archived <= fork.flatten().unwrap_or(lost_after),
+                "the archive has more: {archived} {lost_after} {kept_through}"
             );
             self.orders.push(Order {
                 lost_after,

@@ -1,13 +1,15 @@
 //! Random disasters. Leaders are deposed amid submissions, each disk is then kept, emptied or put
 //! back to a copy, real disks may turn up again, and an operator resumes the log if it has halted.
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
-use stream::{Class, Delivery, MemberId};
+use stream::{Class, Delivery, MemberId, Timestamp};
 
 use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, replica_count, submission, sweep};
-use crate::Retention;
+use crate::{Entry, Log, Retention, Seat};
 
 /// `DISASTERS=3000` makes it a sweep, which begins at `FIRST_DISASTER`.
 #[test]
@@ -40,6 +42,16 @@ fn trade_through_failovers(world: &mut World, members: [usize; 2]) -> Vec<FakeDi
         }
     }
     copies
+}
+
+/// The timestamps of the submissions that any disk holds.
+fn on_disks(world: &World) -> BTreeSet<Timestamp> {
+    let entries = (0..).zip(&world.machines).flat_map(|(replica, machine)| {
+        let seat = Seat::new(replica, world.machines.len()).unwrap();
+        Log::open(machine.disk.copy(), seat).unwrap().1.entries
+    });
+    let entries = Vec::from_iter(entries);
+    entries.iter().filter_map(Entry::records).flatten().map(|it| it.timestamp).collect()
 }
 
 fn disaster(seed: u64) {
@@ -84,6 +96,7 @@ fn disaster(seed: u64) {
         return;
     }
     world.members[members[0]].is_frozen = true;
+    let held = on_disks(&world);
     let lost_after = is_halted(&world).then(|| world.resume_log());
     world.until("all are ready", |world| {
         for replica in 0..count {
@@ -101,6 +114,7 @@ fn disaster(seed: u64) {
     for delivery in &committed {
         let must_be_kept = lost_after.is_none() || delivery.timestamp <= world.kept_through;
         assert_eq!(is_kept(delivery), must_be_kept, "{delivery:?}, {lost_after:?}");
+        assert!(must_be_kept || !held.contains(&delivery.timestamp), "a disk had {delivery:?}");
     }
     // A client that follows again from the offset misses nothing.
     let Some(named) = lost_after else { return };

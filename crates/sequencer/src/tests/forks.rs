@@ -1,6 +1,9 @@
 //! Where the readers of a branch that is given up are sent back to, if the log has entries that they lack.
 
+use futures::TryStreamExt;
+use futures::executor::block_on;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use stream::{Class, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
@@ -9,6 +12,7 @@ use super::old_disks::{copy_disks, roll_back, running_with_two_members};
 use super::world::World;
 use super::{SMALL, submission};
 use crate::Retention;
+use crate::archive::Note;
 
 /// The disks and the store as they were at some time.
 struct Copies {
@@ -194,6 +198,18 @@ fn sent_back_to(world: &mut World, member: usize) -> Timestamp {
     range.shared_through
 }
 
+fn drop_epochs_from_notes(world: &World) {
+    block_on(async {
+        let notes: Vec<_> = world.store.list(Some(&"heads".into())).try_collect().await.unwrap();
+        assert!(!notes.is_empty());
+        for path in notes.into_iter().map(|it| it.location) {
+            let stored = world.store.get(&path).await.unwrap().bytes().await.unwrap();
+            let bare = Note::without_epochs(&world.key, &path, stored);
+            world.store.put(&path, bare.into()).await.unwrap();
+        }
+    });
+}
+
 /// Bug 724. The real disks may have been started after the copies were made too, so that both branches begin a
 /// run at the same entry. After a second start of the old disks, only epochs say where they were copied.
 #[test]
@@ -204,7 +220,8 @@ fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
         let (mut world, member) = running(3, SMALL);
         fill_a_segment(&mut world);
         world.say(member, "shared");
-        let shared = world.members[member].read.last().unwrap().timestamp;
+        let offsets = world.members[member].read.iter().rev().map(|it| it.timestamp);
+        let [shared, archived] = *Vec::from_iter(offsets).first_chunk().unwrap();
         world.run_ms(500);
         let old = Copies::of(&world);
         if is_real_restarted {
@@ -225,14 +242,20 @@ fn a_reader_of_old_disks_misses_nothing_whatever_is_left_of_its_branch() {
         }
         if is_noted {
             world.store = other;
+            if !has_epochs {
+                drop_epochs_from_notes(&world);
+            }
             world.label_store(1);
             stays_halted(&mut world);
             world.resume_log();
         } else {
             resume_on_the_word_of(&mut world, forked);
         }
-        let least =
-            if has_epochs || is_noted || !is_other_restarted { shared } else { Timestamp(1) };
+        let least = match (is_other_restarted && !has_epochs, is_noted) {
+            (false, _) => shared,
+            (true, true) => archived,
+            (true, false) => Timestamp(1),
+        };
         assert!(sent_back_to(&mut world, forked) >= least);
     }
 }

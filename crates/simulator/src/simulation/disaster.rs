@@ -163,6 +163,10 @@ impl Simulation<'_> {
             self.nodes.governance.rotate_now(&mut self.env)?;
             self.recover(&mut wreck, None)?;
         }
+        require!(
+            self.env.witness.log.has_all_that_was_spared(),
+            "the log has lost commits that a sound disk had"
+        );
         self.require_agreement(wreck.head)?;
         self.settle_what_is_left(wreck.head).map(|()| wreck)
     }

@@ -84,8 +84,10 @@ pub struct TrueLog {
     abandoned: BTreeSet<Key>,
     /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
     once_synced: BTreeSet<(ProcessId, Key)>,
-    /// Entries that had yet to be committed when a later leader was elected.
-    left_to_an_election: BTreeSet<Key>,
+    /// Replicas that have not been ready since they last started.
+    pub starting: BTreeSet<ProcessId>,
+    /// Entries that some disk had at a cold start, but no majority. Copies that are made later prove nothing.
+    unproven: BTreeSet<Key>,
     disaster: Option<Disaster>,
     /// The end of time from a disaster's first failure until every node has recovered from it.
     pub disaster_ended_at: Duration,
@@ -121,7 +123,8 @@ impl TrueLog {
             lost: BTreeSet::new(),
             abandoned: BTreeSet::new(),
             once_synced: BTreeSet::new(),
-            left_to_an_election: BTreeSet::new(),
+            starting: BTreeSet::new(),
+            unproven: BTreeSet::new(),
             disaster: None,
             disaster_ended_at: Duration::ZERO,
             proposed: BTreeMap::new(),
@@ -190,7 +193,7 @@ impl TrueLog {
         may_pass_unseen: bool,
         witnessed: Position,
     ) {
-        let spared = self.spared_without(&victims, false);
+        let spared = self.spared_without(&victims);
         self.disaster =
             Some(Disaster { spared, may_pass_unseen, witnessed, ..Disaster::default() });
         self.proposed.values_mut().for_each(|it| it.predates_the_disaster = true);
@@ -199,30 +202,72 @@ impl TrueLog {
     }
 
     /// The other disks can tell that an entry was committed if too many entries follow it, or if they and its author
-    /// make a majority. That majority proves nothing if an election, perhaps among old disks, may have copied the entry.
-    fn spared_without(&self, victims: &[ProcessId], may_be_copied: bool) -> Spared {
-        let ends =
-            Vec::from_iter((0..self.disks.len()).map(|replica| self.readable_through(replica)));
+    /// make a majority. That majority proves nothing if a cold start, perhaps of old disks, may have copied the entry.
+    fn spared_without(&self, victims: &[ProcessId]) -> Spared {
+        let ends = self.readable_ends();
         let (mut later_entries, mut held_through) = (0, Timestamp::ZERO);
         for position in self.positions[1..].iter().rev() {
-            let spared = self.disks.iter().enumerate().filter(|(it, _)| !victims.contains(it));
-            let holders = spared.filter(|(it, disk)| {
-                position.offset <= ends[*it] && disk.0.borrow().has_synced(&position.mac)
-            });
-            let mut holders = BTreeSet::from_iter(holders.map(|(replica, _)| replica));
-            if holders.is_empty() {
-                continue;
-            }
-            holders.insert(self.proposed[&key(*position)].author);
+            let Some(has_majority) = self.has_majority(*position, &ends, victims) else { continue };
             held_through = held_through.max(position.offset);
-            let may_be_copied = may_be_copied || self.left_to_an_election.contains(&key(*position));
-            let has_majority = 2 * holders.len() > self.disks.len() && !may_be_copied;
-            if has_majority || later_entries == DOUBTFUL_ENTRIES {
+            let is_proven = has_majority && !self.unproven.contains(&key(*position));
+            if is_proven || later_entries == DOUBTFUL_ENTRIES {
                 return Spared { held_through, proven_through: position.offset };
             }
             later_entries += 1;
         }
         Spared { held_through, proven_through: Timestamp::ZERO }
+    }
+
+    /// Whether an entry's holders and its author make a majority. `None` if no disk but the victims' holds it.
+    fn has_majority(
+        &self,
+        position: Position,
+        ends: &[Timestamp],
+        victims: &[ProcessId],
+    ) -> Option<bool> {
+        let spared = self.disks.iter().enumerate().filter(|(it, _)| !victims.contains(it));
+        let holders = spared.filter(|(it, disk)| {
+            position.offset <= ends[*it] && disk.0.borrow().has_synced(&position.mac)
+        });
+        let mut holders = BTreeSet::from_iter(holders.map(|(replica, _)| replica));
+        if holders.is_empty() {
+            return None;
+        }
+        holders.insert(self.proposed[&key(position)].author);
+        Some(2 * holders.len() > self.disks.len())
+    }
+
+    fn readable_ends(&self) -> Vec<Timestamp> {
+        (0..self.disks.len()).map(|replica| self.readable_through(replica)).collect()
+    }
+
+    pub fn started(&mut self, replica: ProcessId) {
+        self.starting.insert(replica);
+        self.note_unproven();
+    }
+
+    /// Does nothing unless most replicas are starting, and their disks allow them to go on.
+    fn note_unproven(&mut self) {
+        let must_halt =
+            self.is_in_a_disaster() && self.disaster.as_ref().is_some_and(|it| !it.may_pass_unseen);
+        if must_halt || 2 * self.starting.len() <= self.disks.len() {
+            return;
+        }
+        let ends = self.readable_ends();
+        for entry in self.proposed.values().rev() {
+            let position = entry.stamp.position;
+            let Some(has_majority) = self.has_majority(position, &ends, &[]) else { continue };
+            if !has_majority {
+                self.unproven.insert(key(position));
+            } else if self.contains(position) {
+                break;
+            }
+        }
+    }
+
+    /// Whether the log has every commit that the spared disks held.
+    pub fn has_all_that_was_spared(&self) -> bool {
+        self.positions.binary_search_by_key(&self.spared().held_through, |it| it.offset).is_ok()
     }
 
     /// Where a copy of a replica's log ends. A torn write can leave an entry's MAC without the rest.
@@ -240,8 +285,7 @@ impl TrueLog {
 
     /// Every disk is back as the disaster found it, but for those of the `victims`.
     pub fn put_back_all_but(&mut self, victims: &[ProcessId]) {
-        let has_elected = self.disaster.as_ref().is_some_and(|it| it.may_pass_unseen);
-        let Spared { held_through, proven_through } = self.spared_without(victims, has_elected);
+        let Spared { held_through, proven_through } = self.spared_without(victims);
         let disaster = self.disaster.as_mut().expect("only a lost disk is put back");
         disaster.spared.held_through = disaster.spared.held_through.max(held_through);
         disaster.spared.proven_through = disaster.spared.proven_through.max(proven_through);
@@ -404,8 +448,7 @@ impl TrueLog {
     /// A replica is about to write these. The first that does is their author.
     pub fn proposed(&mut self, author: ProcessId, entries: &[Entry], now: Timestamp) -> Checked {
         if entries.iter().any(|entry| entry.stamp().is_none()) {
-            let later = self.proposed.range((Bound::Excluded(key(self.head())), Bound::Unbounded));
-            self.left_to_an_election.extend(later.map(|(key, _)| *key));
+            self.note_unproven();
         }
         for entry in entries {
             let Some(stamp @ Stamp { position, .. }) = entry.stamp() else { continue };
