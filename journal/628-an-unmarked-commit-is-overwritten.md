@@ -45,6 +45,7 @@ in `sequencer/src/tests/put_back.rs`, fail without the fix. `a_deposed_leader_is
 
 **What is left.** A real disk is still refilled if it is back before its seat has marked anything on another disk, if its replica was retired, or if the others ran on from snapshots of their memory. Its last entries are copied to `overwritten-OFFSET` first.
 A disk that has no room for that copy loses it if the process ends just after it has installed a snapshot.
+[A second reading](review-resumption.md#bug-1120-the-last-copy-was-set-aside-in-silence-and-later-deleted) has since made the first two cases raise an alarm, and keep their copy.
 
 ## A damaged log
 

@@ -203,7 +203,7 @@ groups:
         expr: harbourline_alarm{code="LOG_DAMAGED"} == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has found its log damaged, and has set files aside."
+          summary: "{{ $labels.instance }} has set aside part of its log, which was damaged or may hold lost commits."
           runbook: docs/runbook.md#log_damaged
 
       - alert: SPARE_FULL

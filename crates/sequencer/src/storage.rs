@@ -14,7 +14,7 @@
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //! | `N.free` | the file of a discarded segment, which a later one will be written over |
 //! | `overwritten-OFFSET` | the last entries that the log had at a start, if a leader has replaced them. Nothing reads it, and the latest eight stay |
-//! | `NAME.aside-N` | a file that was damaged or could not be read at a start, or that was cut off by one. Only an operator removes it |
+//! | `NAME.aside-N` | a file that was damaged or could not be read at a start, or that was cut off by one, or overwritten entries that may have been committed. Only an operator removes it |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.
 

@@ -384,6 +384,24 @@ impl Consensus {
         tail.filter(|entry| entry.records().is_some_and(|it| !it.is_empty())).cloned().collect()
     }
 
+    /// Whether what replaces the `overwritten` entries may be the work of old disks, which no order has accepted.
+    /// An election in doubt [skips terms](Self::skip_lost_terms), and an ordinary one does not.
+    pub(super) fn may_be_last_copy(
+        &self,
+        overwritten: &[Entry],
+        snapshot: Option<&Base>,
+        entries: &[Entry],
+    ) -> bool {
+        let Some(last) = overwritten.last() else { return false };
+        let checkpoint = snapshot.map(|it| (it.checkpoint.id, Some(it.checkpoint.stamp)));
+        let next = checkpoint.or_else(|| entries.first().map(|it| (it.id, it.stamp())));
+        next.is_some_and(|(id, stamp)| {
+            let resumed_at = self.resumed_at().max(stamp.unwrap_or_default().resumed.at);
+            id.term >= last.id.term + LEAST_TERMS_SKIPPED
+                && resumed_at == self.last_stamp().resumed.at
+        })
+    }
+
     /// The disk has lost its marks if it was taken for an old one. It gets them back before the replica
     /// ends, or the next start would refill it.
     pub(super) fn become_last_witness(&mut self, now: Duration) {

@@ -77,13 +77,22 @@ impl Consensus {
             && std::mem::take(&mut self.must_empty_disk);
         let snapshot = snapshot.or_else(|| replaces_all.then(Base::default));
         let overwritten = self.overwritten_by(snapshot.as_ref(), &entries);
+        let may_be_last_copy = self.may_be_last_copy(&overwritten, snapshot.as_ref(), &entries);
         let store = self.node.mut_store();
         snapshot.iter().for_each(|base| store.restart_at(base.checkpoint));
         store.append(&entries);
         let snapshot = snapshot.map(Box::new);
         self.submit(
             now.monotonic,
-            Write { term, snapshot, entries, overwritten, intact_through, ..Write::default() },
+            Write {
+                term,
+                snapshot,
+                entries,
+                overwritten,
+                may_be_last_copy,
+                intact_through,
+                ..Write::default()
+            },
         );
     }
 

@@ -22,7 +22,7 @@ use super::files::{
     self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, SPARE, STARTS,
     SegmentFile, TERM, segment_name,
 };
-use super::quarantine::{self, Findings, Kept};
+use super::quarantine::{self, ASIDE, Findings, Kept};
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
 use crate::checked::Salt;
@@ -49,6 +49,8 @@ pub struct Write {
     pub(crate) entries: Vec<Entry>,
     /// Entries that the two above destroy, and of which a copy must be kept.
     pub(crate) overwritten: Vec<Entry>,
+    /// Those may have been committed, so their copy goes into [quarantine].
+    pub(crate) may_be_last_copy: bool,
     /// What comes before this is archived, and may go.
     pub(crate) discard: Option<Box<Base>>,
     /// That base has tags that are still in their window, so a start would not do for it.
@@ -93,6 +95,7 @@ impl Write {
         self.loss = later.loss.or(self.loss);
         self.lost_changes = later.lost_changes.or(self.lost_changes.take());
         self.overwritten.append(&mut later.overwritten);
+        self.may_be_last_copy |= later.may_be_last_copy;
         if later.snapshot.is_some() {
             (self.snapshot, self.discard) = (later.snapshot, None);
             self.entries.clear();
@@ -380,13 +383,13 @@ impl<D: Disk> Log<D> {
         if let Some(lost) = &write.lost_changes {
             self.replace(REPLAY, |buffer, version| checked::put_value(buffer, version, lost))?;
         }
-        match (self.keep_overwritten(&write.overwritten), &write.snapshot) {
+        match (self.keep_overwritten(write), &write.snapshot) {
             (Ok(()), None) => {}
             (Ok(()), Some(base)) => self.install(base)?,
             // The log that the snapshot replaces may be what fills the disk.
             (Err(error), Some(base)) if is_for_want_of_room(&error) => {
                 self.install(base)?;
-                self.keep_overwritten(&write.overwritten)?;
+                self.keep_overwritten(write)?;
             }
             (Err(error), _) => return Err(error),
         }
@@ -409,12 +412,14 @@ impl<D: Disk> Log<D> {
     }
 
     /// It never spends the reserve, which it would not give back.
-    fn keep_overwritten(&mut self, entries: &[Entry]) -> io::Result<()> {
+    fn keep_overwritten(&mut self, write: &Write) -> io::Result<()> {
+        let entries = &write.overwritten;
         let offsets = || entries.iter().filter_map(|it| Some(it.stamp()?.position.offset));
         let Some((first, last)) = offsets().min().zip(offsets().max()) else { return Ok(()) };
-        let name = format!("{OVERWRITTEN}{:020}", first.0);
+        let suffix = if write.may_be_last_copy { format!("{ASIDE}1") } else { String::new() };
+        let name = format!("{OVERWRITTEN}{:020}{suffix}", first.0);
         let mut earlier = self.disk.list()?;
-        earlier.retain(|it| it.starts_with(OVERWRITTEN) && *it != name);
+        earlier.retain(|it| it.starts_with(OVERWRITTEN) && !it.contains(ASIDE) && *it != name);
         earlier.sort_unstable();
         for oldest in earlier.iter().rev().skip(MAX_OVERWRITTEN_FILES - 1) {
             self.disk.remove(oldest)?;

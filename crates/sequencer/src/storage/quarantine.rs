@@ -12,7 +12,7 @@ use super::log::replace_file;
 use super::reserve::is_for_want_of_room;
 
 /// It comes between a file's old name and a number, which is the same for all that one start sets aside.
-const ASIDE: &str = ".aside-";
+pub const ASIDE: &str = ".aside-";
 
 /// What a start has read from the disk.
 pub struct Findings<'a> {

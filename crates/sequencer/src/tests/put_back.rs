@@ -11,6 +11,7 @@ use super::lost_disks::{running, stays_halted};
 use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
 use super::world::World;
 use super::{SMALL, submission};
+use crate::storage::files_set_aside;
 use crate::{Disk, Entry, Log, Retention, Seat, checked};
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
@@ -206,6 +207,15 @@ fn a_commit_that_a_real_disk_has_yet_to_mark_is_set_aside_before_it_is_overwritt
         world.restart(turns_up, |_, _| {});
         world.all_ready();
         assert_eq!(set_aside(&mut world.machines[turns_up].disk), ["lost"]);
+
+        let quarantined = files_set_aside(&mut real.clone()).unwrap();
+        assert_eq!(quarantined.len(), 1, "no alarm is raised");
+        if !is_full {
+            let latecomer = world.join_from_the_beginning(3, 0);
+            (0..60).for_each(|_| refill_a_deposed_leader(&mut world, latecomer));
+            assert_eq!(overwritten_count(&mut real.clone()), 1 + 8);
+            assert_eq!(files_set_aside(&mut real.clone()).unwrap(), quarantined);
+        }
     }
 }
 
@@ -246,27 +256,38 @@ fn a_real_disk_whose_log_is_damaged_is_turned_away_for_its_marks() {
     assert_eq!(turn_up(&mut world, 0, real).as_deref(), Some("LOG_ABANDONED"));
 }
 
-/// Its entries were never committed, and are as many as can be. Each time, it has to start before it learns that.
+fn overwritten_count(disk: &mut FakeDisk) -> usize {
+    disk.list().unwrap().iter().filter(|it| it.starts_with("overwritten-")).count()
+}
+
+/// Its entries were never committed, and are as many as can be. It has to start before it learns that.
+fn refill_a_deposed_leader(world: &mut World, member: usize) {
+    let deposed = world.leader();
+    world.say(member, &format!("{:?}", world.now));
+    world.machines[deposed].is_cut_off = true;
+    for _ in 0..150 {
+        world.send(member, submission(Class::Starts, "tail", &[2]));
+        world.run_ms(1);
+    }
+    world.leader();
+    world.restart(deposed, |_, _| {});
+    world.machines[deposed].is_cut_off = false;
+    world.all_ready();
+}
+
 #[test]
 fn a_deposed_leader_is_refilled_however_long_its_tail_and_keeps_only_the_last_few() {
     let (mut world, member) = running(3, Retention::default());
-    for _ in 0..30 {
-        let deposed = world.leader();
-        world.say(member, &format!("{:?}", world.now));
-        world.machines[deposed].is_cut_off = true;
-        for _ in 0..150 {
-            world.send(member, submission(Class::Starts, "tail", &[2]));
-            world.run_ms(1);
-        }
-        world.leader();
-        world.restart(deposed, |_, _| {});
-        world.machines[deposed].is_cut_off = false;
-        world.all_ready();
-    }
-    let kept = world.machines.iter_mut().map(|machine| {
-        machine.disk.list().unwrap().iter().filter(|it| it.starts_with("overwritten-")).count()
-    });
+    (0..30).for_each(|_| refill_a_deposed_leader(&mut world, member));
+    let kept = world.machines.iter_mut().map(|machine| overwritten_count(&mut machine.disk));
     assert_eq!(kept.max(), Some(8));
+    assert_no_alarm(&mut world);
+}
+
+fn assert_no_alarm(world: &mut World) {
+    for machine in &mut world.machines {
+        assert_eq!(files_set_aside(&mut machine.disk).unwrap(), [""; 0]);
+    }
 }
 
 /// A cold start would have gone on from that entry, had the disk been there. With the small segments, the leader
@@ -342,6 +363,7 @@ fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
         world.restart(deposed, |_, _| {});
         world.machines[deposed].is_cut_off = false;
         world.all_ready();
+        assert_no_alarm(&mut world);
         passed_over += set_aside(&mut world.machines[deposed].disk).len();
     }
     assert!(passed_over > 0);
