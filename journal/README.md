@@ -212,7 +212,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | The fixes of format 5 | [keeping data](review-keeping-data.md), [deadlines and the upgrade](review-deadlines-and-upgrade.md), [the edges and the console](review-the-edges.md) |
 | Code and documents | [one trade](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
 | The promises | [the runs through format 4](review-promises-through-format-4.md), [across format 5](review-promises-across-format-5.md) |
-| Changed tests | [fault tests that went slack](fault-tests-that-went-slack.md), [a second reading](a-second-reading-of-changed-tests.md), [the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md) |
+| Changed tests | [fault tests that went slack](fault-tests-that-went-slack.md), [a second reading](a-second-reading-of-changed-tests.md), [the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](review-resumption.md) |
 | What the tests can catch | [planted bugs](planted-bugs.md), [taking the fixes out again](taking-the-fixes-out.md), [the seeds that failed](the-seeds-that-failed.md), [what the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md) |
 
 ## Bugs
