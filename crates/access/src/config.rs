@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::num::NonZero;
 use std::path::PathBuf;
 
+use base::NodeError;
 use jsonwebtoken::{Algorithm, AlgorithmFamily};
 use serde::{Deserialize, Serialize};
-use shell::NodeError;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

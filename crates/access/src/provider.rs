@@ -7,9 +7,9 @@
 use std::time::{Duration, Instant};
 
 use api::token::Claims;
+use base::NodeError;
 use jsonwebtoken::Header;
 use ledger::{Code, Problem};
-use shell::NodeError;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use api::token::Revocations;
-use shell::NodeError;
+use base::NodeError;
 
 use crate::{Accounts, connection};
 

@@ -5,9 +5,9 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use base::NodeError;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, Client, Url};
-use shell::NodeError;
 
 use crate::config::{ProviderConfig, bad_config};
 use crate::keys::KeySet;

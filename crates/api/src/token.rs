@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use base::Fingerprint;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use ledger::{Code, Party, Problem};
@@ -17,7 +18,7 @@ use parking_lot::RwLock;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use shell::{Fingerprint, RENEWAL_NOTICE};
+use shell::RENEWAL_NOTICE;
 
 const ISSUER: &str = "harbourline";
 const AUDIENCE: &str = "harbourline.v1.Ledger";

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use base::version::Version;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use shell::version::Version;
 use store::lsm::{Run, RunHead, Table};
 use stream::Timestamp;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use shell::objects::Unreadable;
+use shell::version_alarm::RaiseAlarm;
 use store::{LsmStore, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 

@@ -72,7 +72,7 @@ pub enum BackupError {
     /// The member's folder holds an object of another version. It may be the only copy of what the log
     /// has pruned, so nothing is restored past it, and nothing is written or deleted beside it.
     #[error(transparent)]
-    Version(#[from] shell::version::Mismatch),
+    Version(#[from] base::version::Mismatch),
 }
 
 /// For a caller that can do without an object, and assumes nothing about one that is unreadable.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use base::version::Version;
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
-use shell::version::Version;
 use stream::Timestamp;
 
 pub type Hash = [u8; 20];

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use base::version::Feature;
 use envelope::SymmetricKey;
-use futures::{StreamExt, TryStreamExt, stream::iter};
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use object_store::{Error, ObjectStoreExt};
-use shell::version::Feature;
 use store::StoreError;
 use store::lsm::{Remote, Table, TableRange};
 

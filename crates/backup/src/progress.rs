@@ -1,6 +1,6 @@
 //! What backups keep in the store itself: how far its writes reach, and the name of its last backup.
 
-use shell::version::Version;
+use base::version::Version;
 use store::{Changes, LsmStore, Read, StoreError};
 use stream::Timestamp;
 

@@ -5,10 +5,11 @@
 //!
 //! **Invariant:** no copy that is later than the start is deleted.
 
-use futures::{StreamExt, TryStreamExt, stream::iter};
+use base::version::Version;
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use shell::version::Version;
 use stream::Timestamp;
 
 use crate::{BackupError, Vault, names};

@@ -3,16 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use base::version::{Frozen, Protocol};
 use bytes::Bytes;
 use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream::iter};
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rand::TryRng;
 use rand::rngs::SysRng;
 use shell::objects::{self, Guard};
-use shell::version::{Frozen, Protocol};
 use stream::{Abandoned, MemberId, Timestamp};
 
 use crate::catalog::{Catalog, LocationCache, Needs};

@@ -38,10 +38,10 @@ pub struct Consortium {
     #[serde(default = "default_backup_interval_ms")]
     pub backup_interval_ms: NonZero<u32>,
     /// For how long each participant keeps updates, and holdings as of past offsets.
-    #[serde(default = "participant::Config::default_history_seconds")]
+    #[serde(default = "participant_node::Config::default_history_seconds")]
     pub history_seconds: NonZero<u32>,
     /// How often each participant has its peers compare the contracts that they share.
-    #[serde(default = "participant::Config::default_reconcile_interval_ms")]
+    #[serde(default = "participant_node::Config::default_reconcile_interval_ms")]
     pub reconcile_interval_ms: NonZero<u32>,
     /// No longer has any effect. It is read so that a file which names it still loads.
     #[serde(default, skip_serializing)]
@@ -73,7 +73,7 @@ pub struct Consortium {
 }
 
 fn default_backup_interval_ms() -> NonZero<u32> {
-    participant::BackupConfig::DEFAULT_INTERVAL_MS
+    participant_node::BackupConfig::DEFAULT_INTERVAL_MS
 }
 
 fn default_decision_timeout_ms() -> u32 {
@@ -203,8 +203,8 @@ impl Consortium {
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
             objects: None,
             backup_interval_ms: default_backup_interval_ms(),
-            history_seconds: participant::Config::default_history_seconds(),
-            reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
+            history_seconds: participant_node::Config::default_history_seconds(),
+            reconcile_interval_ms: participant_node::Config::default_reconcile_interval_ms(),
             relay: false,
             retention: Retention::default(),
             quota: Quota::default(),

@@ -38,8 +38,8 @@ impl ClusterError {
     }
 }
 
-impl From<shell::NodeError> for ClusterError {
-    fn from(shell::NodeError { code, message, retryable }: shell::NodeError) -> Self {
+impl From<base::NodeError> for ClusterError {
+    fn from(base::NodeError { code, message, retryable }: base::NodeError) -> Self {
         Self { code: code.to_owned(), message, retryable }
     }
 }

@@ -23,12 +23,13 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use base::Fingerprint;
+use base::version::Mismatch;
 use commit::Roster;
 use ledger::Offset;
 use seal::{Change, Governor, Standing, Unreadable};
 use serde::{Deserialize, Serialize};
-use shell::version::{self, Mismatch};
-use shell::{Authority, DataDir, Fingerprint};
+use shell::{Authority, DataDir};
 use stream::{Amendment, Approval, Council, Event, MemberId, Quota, StreamError, Submission};
 
 pub use self::admission::Application;
@@ -69,8 +70,8 @@ pub struct Governance {
     /// The folder with the consortium's file and the authority's key. Not every governor has it.
     records: PathBuf,
     governor: Governor,
-    link: stream::Sender,
-    events: stream::Receiver,
+    link: link::Sender,
+    events: link::Receiver,
     /// The offset of the last change that it has read.
     changed_at: Offset,
     _alone: DataDir,
@@ -143,7 +144,7 @@ impl Governance {
     async fn open_at(cluster: Cluster, folder: &Path, replica: u8) -> Result<Self, ClusterError> {
         let credentials = Credentials::load(&cluster, folder)?;
         let _alone = DataDir::lock(folder)?;
-        let (link, events) = stream::connect_near(
+        let (link, events) = link::connect_near(
             sequencer_addresses(&cluster),
             Some(replica),
             &credentials.tls,
@@ -407,7 +408,7 @@ impl Governance {
             Ok(Some(Event::Head(head))) => self.governor.on_head(head),
             Ok(Some(Event::Batch(batch))) => {
                 self.governor.on_batch(&batch).map_err(|error| match error {
-                    Unreadable::Version(mismatch) => shell::NodeError::from(mismatch).into(),
+                    Unreadable::Version(mismatch) => base::NodeError::from(mismatch).into(),
                     Unreadable::WrongKey => {
                         not_governance(format!("{error}. Use a governor's own."))
                     }
@@ -422,11 +423,11 @@ impl Governance {
                     "{folder} is not that of a present governor. Use the folder of one."
                 )));
             }
-            Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
+            Ok(Some(Event::Broken(error))) => return Err(base::NodeError::from(error).into()),
             Ok(Some(Event::Abandoned(_) | Event::Epochs(_) | Event::Disconnected))
                 if Instant::now() < deadline => {}
             _ => {
-                if let Some(refusals) = version::alarm() {
+                if let Some(refusals) = shell::version_alarm::text() {
                     let message = format!("{refusals}. Use a build of the sequencers' version.");
                     return Err(ClusterError::new(Mismatch::CODE, message));
                 }

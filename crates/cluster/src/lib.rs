@@ -37,7 +37,7 @@ pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;
 pub use node::{raise_open_files_limit, run_node, stop_signal};
 pub use node_file::{NodeFile, RoleConfig};
-pub use participant::TokenQuota;
+pub use participant_node::TokenQuota;
 pub use processes::{
     NodeStatus, START_PATIENCE, Supervisor, down, has_running_thread, pid, restart, run_machine,
     status, up,

@@ -4,9 +4,9 @@ use std::num::NonZero;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use base::version::{Mismatch, Version};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shell::metrics::{self, Gauge};
-use shell::version::{Mismatch, Version};
 use shell::{Health, health};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -79,7 +79,9 @@ async fn serve(mut node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(),
         let ended = match node.role {
             RoleConfig::Sequencer(config) => sequencer::run(config, report, stop.clone()).await,
             RoleConfig::Mediator(config) => mediator::run(config, report, stop.clone()).await,
-            RoleConfig::Participant(config) => participant::run(config, report, stop.clone()).await,
+            RoleConfig::Participant(config) => {
+                participant_node::run(config, report, stop.clone()).await
+            }
             RoleConfig::Objects(config) => objects::run(config, report, stop.clone()).await,
         };
         match ended {

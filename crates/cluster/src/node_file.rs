@@ -33,7 +33,7 @@ pub struct NodeFile {
 pub enum RoleConfig {
     Sequencer(sequencer::Config),
     Mediator(mediator::Config),
-    Participant(participant::Config),
+    Participant(participant_node::Config),
     Objects(objects::Config),
 }
 

@@ -46,7 +46,7 @@ pub fn revoke_token(node_file: &Path, token: &str) -> Result<Vec<PathBuf>, Clust
     }
     let (_locks, id) = (files::lock_folders_of(&key_files)?, api::token::id_of(token).to_string());
     let add = |key_file: &PathBuf| {
-        let path = key_file.with_file_name(participant::REVOKED_TOKENS_FILE);
+        let path = key_file.with_file_name(participant_node::REVOKED_TOKENS_FILE);
         let list = match input::read_text(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
             read => read.map_err(ClusterError::io("read", &path))?,
@@ -107,7 +107,7 @@ pub(crate) fn write_api_authority(
     folder: &Path,
     keys: &SecretKeys,
 ) -> Result<(String, PathBuf), ClusterError> {
-    let (name, authority) = participant::api_authority(keys)?;
+    let (name, authority) = participant_node::api_authority(keys)?;
     let path = folder.join(format!("{}.pem", name.split('.').next().unwrap_or_default()));
     files::replace(&path, &authority.certificate(), Readers::Anyone).map(|()| (name, path))
 }
@@ -120,7 +120,7 @@ pub(crate) fn renew_profiles(
     announced: &PublicKeys,
 ) -> Result<Vec<PathBuf>, ClusterError> {
     let seed_files = cluster.replicas_of(host).map(|node| cluster.node_dir(&node.name).join(SEED));
-    let mut keychains = seed_files.filter_map(|it| commit::read_keys(&it).ok());
+    let mut keychains = seed_files.filter_map(|it| link::read_keys(&it).ok());
     let parties =
         cluster.participants.iter().filter(|it| it.name == host).flat_map(|it| &it.parties);
     let profiles = parties.map(|party| (cluster.party_profile(party), ""));

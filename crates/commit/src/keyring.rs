@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use base::NodeError;
+use base::version::Protocol;
 use envelope::{Channels, Keychain, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
-use shell::NodeError;
-use shell::version::Protocol;
 use stream::{MemberId, Timestamp};
 use tree::Hash;
 

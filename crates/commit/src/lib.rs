@@ -17,9 +17,7 @@ mod verdict;
 mod vote;
 
 pub use keyring::{Keyring, MissingKey};
-pub use keys::{
-    Announcement, passes, passes_in, read_keys, read_lost_keys, reread_keys, with_stand_ins,
-};
+pub use keys::{Announcement, passes, with_stand_ins};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret,
     Vouched,

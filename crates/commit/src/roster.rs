@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use base::version::{self, Mismatch, Protocol};
 use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
-use shell::version::{self, Mismatch, Protocol};
 use stream::{
     Amendment, Charter, Council, Delivery, MemberId, PassHashes, Pins, Policy, Terms, Timestamp,
 };

@@ -232,7 +232,7 @@ impl Source<'_> {
             answer => answer?,
         };
         let is_of_this_commit = receipt.finality.committed_at == update.offset;
-        let json = gateway::to_json(&api::v1::Receipt::from(receipt));
+        let json = json_api::to_json(&api::v1::Receipt::from(receipt));
         Ok(is_of_this_commit.then(|| String::from_utf8_lossy(&json).into_owned()))
     }
 

@@ -103,7 +103,7 @@ pub mod api_messages {
 /// Whatever is read can be written, and is then read as the same.
 pub mod json_messages {
     use api::v1;
-    use gateway::{from_json, to_json};
+    use json_api::{from_json, to_json};
 
     fn survives<M: prost::Name + Default + PartialEq>(input: &[u8]) -> bool {
         let Some(message) = from_json::<M>(input) else { return false };
@@ -126,7 +126,7 @@ pub mod json_messages {
 /// A query says nothing that a body could not.
 pub mod queries {
     use api::v1;
-    use gateway::{from_json, from_query, to_json};
+    use json_api::{from_json, from_query, to_json};
 
     fn survives<M: prost::Name + Default + PartialEq>(query: &str) -> bool {
         let Some(message) = from_query::<M>(query) else { return false };

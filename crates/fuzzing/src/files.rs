@@ -63,13 +63,13 @@ pub mod backups {
     use std::sync::Arc;
 
     use backup::{Advanced, Limits, Vault, Writer};
+    use base::version::Version;
     use commit::codec::encode;
     use futures::TryStreamExt;
     use futures::executor::block_on;
     use object_store::memory::InMemory;
     use object_store::path::Path;
     use object_store::{ObjectStore, ObjectStoreExt};
-    use shell::version::Version;
     use simulator::stage::{keys, member};
     use store::{LsmStore, MemoryDisk, lsm};
     use stream::Timestamp;

@@ -2,6 +2,7 @@
 //! `Arguments` and `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
 mod governing;
+#[cfg(feature = "lab")]
 mod measuring;
 mod reading;
 mod running;
@@ -26,6 +27,7 @@ pub enum Command {
     #[command(flatten)]
     Reading(reading::Command),
     #[command(flatten)]
+    #[cfg(feature = "lab")]
     Measuring(measuring::Command),
 }
 
@@ -36,6 +38,7 @@ impl Command {
             Self::Governing(command) => command.run(output),
             Self::Trading(command) => command.run(output),
             Self::Reading(command) => command.run(output),
+            #[cfg(feature = "lab")]
             Self::Measuring(command) => command.run(output),
         }
     }
@@ -49,6 +52,7 @@ pub fn help_template() -> StyledStr {
         ("Changing the consortium", listing::<governing::Command>()),
         ("Trading", listing::<trading::Command>()),
         ("Reading and proving", listing::<reading::Command>()),
+        #[cfg(feature = "lab")]
         ("Measuring and checking", listing::<measuring::Command>()),
     ];
     let groups =

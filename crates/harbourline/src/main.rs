@@ -11,8 +11,8 @@ mod process;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
+use base::version::Version;
 use clap::Parser;
-use shell::version::Version;
 
 use crate::commands::Command;
 use crate::failure::Failure;

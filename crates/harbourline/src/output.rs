@@ -17,7 +17,7 @@ impl Output {
     /// For a result that is a file to keep. It is the API's JSON either way, indented for people.
     pub fn print_message(self, message: &impl prost::Name) -> Result<(), Failure> {
         let json: serde_json::Value =
-            serde_json::from_slice(&gateway::to_json(message)).expect("it has just been written");
+            serde_json::from_slice(&json_api::to_json(message)).expect("it has just been written");
         self.print(format!("{json:#}"), json)
     }
 

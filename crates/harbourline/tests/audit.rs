@@ -99,11 +99,11 @@ async fn leak_as(cluster: &Cluster, node: &str, in_clear: &'static str, encrypte
     for path in [&mut config.tls.authority, &mut config.tls.certificate, &mut config.tls.key] {
         *path = folder.join(&path);
     }
-    let keys = commit::read_keys(&folder.join(config.seed)).expect("the node's seed");
+    let keys = link::read_keys(&folder.join(config.seed)).expect("the node's seed");
     let keyring = Keyring::new(config.member, keys);
     let start = Start::After(Position::default());
     let (sender, mut events) =
-        stream::connect(config.sequencers, &config.tls, start).expect("a link");
+        link::connect(config.sequencers, &config.tls, start).expect("a link");
 
     while let Some(event) = events.recv().await {
         let Event::Batch(batch) = event else { continue };

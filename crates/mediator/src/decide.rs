@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use base::NodeError;
 use commit::{Decision, Keyring, MissingKey, Roster, Vote};
 use envelope::{Keychain, PublicKeys};
 use rayon::prelude::*;
-use shell::NodeError;
 use stream::{Batch, Delivery, MemberId, Position, Premise, Preview, Start, Submission, Timestamp};
 
 use crate::lookahead::Lookahead;

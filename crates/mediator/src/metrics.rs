@@ -47,7 +47,7 @@ impl Vitals {
         Self { due_at: Timestamp::ZERO }
     }
 
-    pub fn take_if_due(&mut self, core: &mut Mediator, link: &stream::Sender, health: &mut Health) {
+    pub fn take_if_due(&mut self, core: &mut Mediator, link: &link::Sender, health: &mut Health) {
         let offset = core.offset();
         if offset < self.due_at {
             return;

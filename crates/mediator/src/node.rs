@@ -4,11 +4,13 @@ use std::future::poll_fn;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
+use base::NodeError;
 use commit::{Lost, MissingKey};
 use envelope::PublicKeys;
+use link::{Driver, Sender};
 use serde::{Deserialize, Serialize};
-use shell::{Health, NodeError, TlsFiles};
-use stream::{Batch, Driver, Event, Sender, StreamError};
+use shell::{Health, TlsFiles};
+use stream::{Batch, Event, StreamError};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -52,7 +54,7 @@ pub async fn run(
                 health.send_modify(|health| {
                     _ = health.set_state(0, Some("the registry, as it lacks announced keys"))
                 });
-                let reading = commit::read_lost_keys(
+                let reading = link::read_lost_keys(
                     &config.sequencers,
                     &config.tls,
                     &config.seed,
@@ -88,13 +90,13 @@ struct Node<'a> {
 
 impl<'a> Node<'a> {
     fn start(config: &'a Config, lost: &[Lost]) -> Result<Self, NodeError> {
-        let keys = commit::with_stand_ins(commit::read_keys(&config.seed)?, lost);
+        let keys = commit::with_stand_ins(link::read_keys(&config.seed)?, lost);
         let core = Mediator::new(keys, config.governance);
-        let (sender, driver) = stream::open(
+        let (sender, driver) = link::open(
             config.sequencers.clone(),
             config.nearest_sequencer,
             &config.tls,
-            commit::passes_in(&config.seed),
+            link::passes_in(&config.seed),
             Mediator::START,
         )?;
         let vitals = Vitals::new();
@@ -117,7 +119,7 @@ impl<'a> Node<'a> {
     fn on_batch(&mut self, batch: &Batch, context: &mut Context) -> Result<(), NodeError> {
         self.core.on_log_time(self.sender.log_time());
         if batch.is_governed()
-            && let Some(keys) = commit::reread_keys(&self.config.seed)
+            && let Some(keys) = link::reread_keys(&self.config.seed)
         {
             self.core.on_keys(keys)?;
         }

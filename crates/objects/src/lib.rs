@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use base::NodeError;
 use bytes::Bytes;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -30,7 +31,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError, HttpRequest, HttpResponse, S3Error, S3ErrorCode};
 use serde::{Deserialize, Serialize};
 use shell::objects::{ARCHIVE, Challenge, ProofKey};
-use shell::{DataDir, Health, NodeError, ObjectStoreConfig, Reception, S3Credentials};
+use shell::{DataDir, Health, ObjectStoreConfig, Reception, S3Credentials};
 use tokio::net::TcpListener;
 use tokio::sync::{RwLock, watch};
 use tokio::task::JoinSet;

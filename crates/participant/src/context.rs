@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::version::Protocol;
 use commit::Keyring;
 use ledger::{Instrument, Leg, Obstacle, Offset, Party, Problem};
 use seal::{Directory, Registry};
-use shell::version::Protocol;
 use stream::{Abandoned, MemberId};
 
 use crate::schema::Names;

@@ -56,12 +56,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::version::Mismatch;
 use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
 use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
 use seal::Excerpt;
-use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
 use stream::{
     Abandoned, Batch, Congestion, EpochHistory, MemberId, Position, Shut, Submission, Work,

@@ -19,9 +19,9 @@ mod waitlists;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{Obstacle, Offset};
 use rand::CryptoRng;
-use shell::version::Feature;
 use store::{Read, ScanLimits, StoreError};
 use stream::{Congestion, MemberId, Shut, Submission, Work};
 

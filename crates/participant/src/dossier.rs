@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{
     Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::Contribution;
-use shell::version::Feature;
 use store::{Read, StoreError};
 use stream::MemberId;
 

@@ -2,24 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
 
 use ledger::{Contract, Leg, Offset, Party, Update};
 use store::lsm::View;
 use store::{Read, Row, StoreError};
 
-use crate::node::{STORE_DIRECTORY, store_version};
 use crate::pool;
 use crate::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
 
-/// The store as of its last sync before [`inspect`] opened it. Its node may be running.
+/// The store as of its last sync before it was opened. Its node may be running.
 pub struct Inspection(View);
 
-pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
-    store_version::open_read_only(&data_dir.join(STORE_DIRECTORY)).map(Inspection)
-}
-
 impl Inspection {
+    pub fn of(store: View) -> Self {
+        Self(store)
+    }
+
     /// How far into the log the store reaches.
     pub fn offset(&self) -> Result<Offset, StoreError> {
         let position = POSITION.get(&self.0, &())?;

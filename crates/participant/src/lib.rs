@@ -7,29 +7,29 @@
 //! | [`PendingCommand`] | takes a call that waits for the log to its answer | none but its [`Node`] |
 //! | [`Sweep`] | finds history that is past its time, for the core to remove | none but a snapshot |
 //! | [`Reconciler`] | compares the node's contracts with those of the other nodes that store them | none but a snapshot |
-//! | [`run`] | the shell: sockets, threads, tokens, waiting | all of it |
+//!
+//! The crate `participant-node` is the shell around these, and does all of the I/O.
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
-mod clock;
+pub mod clock;
 mod commands;
 mod context;
 mod core;
-mod desk;
+pub mod desk;
 mod diary;
 mod dossier;
 mod head;
 mod inspect;
-mod node;
 mod notice;
 mod overload;
 mod pool;
 mod reconcile;
-mod schema;
+pub mod schema;
 mod state;
 mod sweep;
 mod table;
-mod warm_up;
+pub mod warm_up;
 
 pub use commands::{
     Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll,
@@ -40,10 +40,7 @@ pub use desk::{
     Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
     Progress, Subscription, outline,
 };
-pub use inspect::{Inspection, inspect};
-pub use node::{
-    ApiConfig, BackupConfig, Config, VOUCHERS_FILE, api_authority, run, voucher_for_last_backup,
-};
+pub use inspect::Inspection;
 pub use notice::{CommitOffsets, Notice, SharedLegs, SurveyId, Word};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
@@ -55,4 +52,3 @@ pub use crate::core::{
     Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, TWINS_PATIENCE, Theft, Topic,
     VotesUnread,
 };
-pub use access::{REVOKED_TOKENS_FILE, TokenQuota};

@@ -11,6 +11,7 @@ mod updates;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use backup::Periods;
+use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
@@ -18,7 +19,6 @@ use ledger::{
     Party, Term, TradeKey,
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
-use shell::version::Protocol;
 use store::{Read, StoreError, Transaction};
 use stream::{EpochHistory, MemberId, OnceTag, Position};
 

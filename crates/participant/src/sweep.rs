@@ -146,7 +146,7 @@ fn consumed_keys(
 
 impl Pruning {
     /// A step that removes nothing, and records how much history the member's replicas keep.
-    pub(crate) fn of_periods(periods: Periods) -> Self {
+    pub fn of_periods(periods: Periods) -> Self {
         Self { periods: Some(periods), ..Self::default() }
     }
 

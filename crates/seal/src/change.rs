@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use base::Fingerprint;
+use base::version::Protocol;
 use commit::{Announcement, Lost, Member, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
-use shell::version::Protocol;
 use stream::{Council, GovernorKeys, MemberId, Quota, Terms, Timestamp};
 
 use crate::{Directory, Listing, Registry};

@@ -9,6 +9,7 @@
 //! Nor is a change under a key that a governor who had been removed before it can derive. The first one
 //! after a removal has a new secret, which its drafter makes, and offers to the others who must sign.
 
+use base::Fingerprint;
 use bytes::Bytes;
 use commit::Keyring;
 use commit::codec::{Malformed, decode, encode};
@@ -16,7 +17,6 @@ use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Symmetric
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
 use stream::Charter;
 
 use crate::{Directory, Nominee};

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
+use base::version::Mismatch;
 use bytes::Bytes;
 use commit::Amended;
 use commit::codec::{decode, encode};
 use envelope::SecretKeys;
 use ledger::Problem;
-use shell::version::Mismatch;
 use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, Timestamp};
 
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};

@@ -41,6 +41,6 @@ pub use view::{
 };
 
 /// The problem with something of another version that a client has handed in.
-pub fn version_problem(mismatch: shell::version::Mismatch) -> ledger::Problem {
+pub fn version_problem(mismatch: base::version::Mismatch) -> ledger::Problem {
     ledger::Problem::new(ledger::Code::VersionMismatch, mismatch.sentence())
 }

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
+use base::Fingerprint;
 use bytes::Bytes;
 use commit::codec::encode;
 use commit::{Body, Roster};
 use envelope::{Purpose, SecretKeys};
 use ledger::Problem;
-use shell::Fingerprint;
 use stream::{Amendment, Approval, Charter, Council, MemberId, Submission, Timestamp};
 
 use crate::change::{refused, seat};

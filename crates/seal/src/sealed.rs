@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use base::version::Version;
 use bytes::Bytes;
 use commit::codec::{decode, encode};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
@@ -9,7 +10,6 @@ use envelope::{Channels, Seed};
 use ledger::{Code, NameWidths, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use shell::version::Version;
 use stream::MemberId;
 use tree::Blinding;
 

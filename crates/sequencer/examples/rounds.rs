@@ -11,10 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use harbourline_sequencer::archive::Key;
 use harbourline_sequencer::{Config, Retention, found, run};
+use link::{Receiver, Sender};
 use shell::{Authority, Health, Identity, ObjectStoreConfig};
-use stream::{
-    Class, Event, MemberId, OnceTag, Position, Receiver, Sender, Start, Submission, Timestamp,
-};
+use stream::{Class, Event, MemberId, OnceTag, Position, Start, Submission, Timestamp};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 
@@ -122,7 +121,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for id in [1, 1].into_iter().chain((2..).take(members as usize)) {
         let tls = authority.issue_files(Identity::Member(id), &home.path().join("member"))?;
         let (sender, events) =
-            stream::connect(replicas.clone(), &tls, Start::After(Position::default()))?;
+            link::connect(replicas.clone(), &tls, Start::After(Position::default()))?;
         if MemberId(id) == MemberId::MEDIATOR {
             tokio::spawn(mediator(sender, events));
         } else {

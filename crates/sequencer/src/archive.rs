@@ -28,13 +28,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use base::version::Mismatch;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use shell::objects::{Content, Guard, Unreadable, WrongStore};
-use shell::version::Mismatch;
 use stream::{Batch, MemberId, StreamError, Timestamp};
 use tokio::sync::OnceCell;
 

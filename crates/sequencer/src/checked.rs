@@ -2,10 +2,10 @@
 
 use std::fmt::Display;
 
+use base::version::{self, Mismatch, Version};
 use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shell::version::{self, Mismatch, Version};
 
 pub const HEADER_BYTES: usize = 8;
 

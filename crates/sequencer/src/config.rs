@@ -1,8 +1,9 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use base::NodeError;
 use serde::{Deserialize, Serialize};
-use shell::{NodeError, ObjectStoreConfig, TlsFiles};
+use shell::{ObjectStoreConfig, TlsFiles};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -28,10 +28,11 @@ mod reserve;
 
 use std::path::Path;
 
+use base::NodeError;
 pub use disk::{Directory, Disk};
 pub use log::{Log, Recovered, Write};
 pub use quarantine::files_set_aside;
-use shell::{DataDir, NodeError};
+use shell::DataDir;
 use stream::{MemberId, Submission, Timestamp};
 
 use crate::Seat;

@@ -3,7 +3,7 @@
 //! **Invariant.** A replica neither stores nor applies an upgrade to a version that its build lacks. It
 //! stops there, so it never acknowledges or serves an entry that it might misread.
 
-use shell::version::{Mismatch, Protocol};
+use base::version::{Mismatch, Protocol};
 use stream::{Amendment, Class};
 
 use crate::entry::{Base, Entry};

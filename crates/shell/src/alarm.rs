@@ -75,7 +75,7 @@ impl Alarm {
             Self::NoMediator => "NO_MEDIATOR",
             Self::PruningHeld => "PRUNING_HELD",
             Self::QuotaLow => "QUOTA_LOW",
-            Self::VersionMismatch => "VERSION_MISMATCH",
+            Self::VersionMismatch => base::version::Mismatch::CODE,
             Self::SequencerSlow => "SEQUENCER_SLOW",
             Self::SpareFull => "SPARE_FULL",
         }

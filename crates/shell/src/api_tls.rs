@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::NodeError;
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use rustls::ServerConfig;
@@ -21,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::secret::Secret;
-use crate::{Connection, Credentials, NodeError, Reception, Validity};
+use crate::{Connection, Credentials, Reception, Validity};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About what one takes of the thread.

@@ -6,17 +6,18 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use base::{Fingerprint, NodeError};
+use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData, SignatureAlgorithm,
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PublicKeyData, SignatureAlgorithm,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
+use crate::TlsFiles;
 use crate::tls::{identity_in, pin_in};
-use crate::{Fingerprint, NodeError, TlsFiles};
 
 /// Reserved (RFC 2606), so that no real host's name can be taken for an identity.
 const DOMAIN: &str = ".harbourline.invalid";

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use crate::NodeError;
+use base::NodeError;
 
 /// A directory that no other process is using. The lock ends with this value or with the process,
 /// so a crash leaves nothing to clean up.

@@ -7,6 +7,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use base::{Fingerprint, NodeError};
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
@@ -17,8 +18,6 @@ use cryptoki::session::{Session, UserType};
 use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::{Fingerprint, NodeError};
 
 /// The token counts wrong PINs, and locks itself after a few. So nothing may try again by itself.
 pub const WRONG_PIN: &str = "WRONG_PIN";

@@ -12,15 +12,15 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use base::version::{Mismatch, Version};
+use base::{Fingerprint, NodeError};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::Fingerprint;
 use crate::secret::Secret;
-use crate::version::{self, Mismatch, Version};
-use crate::{Disk, NodeError, Reception, Usage, metrics};
+use crate::{Disk, Reception, Usage, metrics};
 
 const ANOTHER_BUILD: &str = "a build that reads its data";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -112,7 +112,7 @@ struct Source {
 impl Source {
     fn read(&self) -> Health {
         let mut health = self.health.borrow().clone();
-        if let Some(refusals) = version::alarm() {
+        if let Some(refusals) = crate::version_alarm::text() {
             health.alarms.entry(Mismatch::CODE.to_owned()).or_insert(refusals);
         }
         Health {

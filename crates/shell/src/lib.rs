@@ -1,11 +1,10 @@
 //! What every node's I/O shell shares: mutual TLS, framing, health, metrics and the data directory.
 
+mod addresses;
 mod alarm;
 mod api_tls;
 mod authority;
 mod data_dir;
-mod error;
-mod fingerprint;
 pub mod frame;
 pub mod hardware;
 pub mod health;
@@ -21,14 +20,13 @@ pub mod secret;
 pub mod tls;
 mod usage;
 mod validity;
-pub mod version;
+pub mod version_alarm;
 
+pub use addresses::Addresses;
 pub use alarm::Alarm;
 pub use api_tls::ApiTls;
 pub use authority::{Authority, Credentials, Identity, TlsKey, TlsPublicKey};
 pub use data_dir::{DataDir, sync_folders_above};
-pub use error::NodeError;
-pub use fingerprint::Fingerprint;
 pub use health::Health;
 pub use net::listen;
 pub use objects::{ObjectStoreConfig, S3Credentials};

@@ -3,10 +3,9 @@
 use std::io;
 use std::net::ToSocketAddrs;
 
+use base::NodeError;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-
-use crate::NodeError;
 
 /// Room for every member to reconnect at the same moment.
 const BACKLOG: u32 = 4096;

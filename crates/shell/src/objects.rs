@@ -27,7 +27,7 @@ use self::proof::Tenant;
 pub use self::proof::{AS_OF, Challenge, ProofKey, made_as_of};
 pub use self::read::{Content, Unreadable, read};
 use self::timeouts::IdleTimeouts;
-use crate::NodeError;
+use base::NodeError;
 
 /// The two parts of a ledger's store. Each has a [`Label`].
 pub const ARCHIVE: &str = "archive";

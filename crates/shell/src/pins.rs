@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use base::{Fingerprint, NodeError};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -17,8 +18,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::Identity;
 use crate::tls::{identity_in, pin_in, unusable};
-use crate::{Fingerprint, Identity, NodeError};
 
 const READ_EVERY: Duration = Duration::from_millis(500);
 

@@ -10,10 +10,10 @@ use std::fs;
 use std::path::Path;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use base::{Fingerprint, NodeError};
 use parking_lot::Mutex;
 
 use crate::hardware::Pkcs11Token;
-use crate::{Fingerprint, NodeError};
 
 pub const HARDWARE_FILE: &str = "hardware.toml";
 const HEADING: &str = "harbourline wrapped secret 1";

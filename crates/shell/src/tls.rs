@@ -15,6 +15,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::version_alarm::RaiseAlarm;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
@@ -27,11 +28,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 
+use crate::Identity;
 use crate::knock::Knocker;
 pub use crate::pins::Connection;
 use crate::pins::{Pins, read_authority};
-use crate::version::{Mismatch, Version};
-use crate::{Fingerprint, Identity, NodeError};
+use base::version::{Mismatch, Version};
+use base::{Fingerprint, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
 

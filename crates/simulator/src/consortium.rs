@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use base::Fingerprint;
+use base::version::Protocol;
 use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
 use seal::{Change, Directory, Listing, Nominee, Registry};
-use shell::Fingerprint;
-use shell::version::Protocol;
 use stream::{Approval, MemberId, Order, Submission, Terms, Timestamp};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};

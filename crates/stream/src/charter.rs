@@ -7,10 +7,10 @@
 
 use std::collections::BTreeMap;
 
+use base::Fingerprint;
+use base::version::{Protocol, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
-use shell::version::{Protocol, Version};
 use signing::{Signature, Verifier};
 
 use crate::{Class, MemberId, Submission, Timestamp};

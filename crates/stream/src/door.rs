@@ -155,7 +155,7 @@ impl Gate {
 }
 
 #[derive(Default)]
-pub(crate) struct Door {
+pub struct Door {
     /// As leaders have given it, on this connection or an earlier one.
     attendance: Option<Attendance>,
     /// When each member that is still silent was first found to be.

@@ -4,18 +4,16 @@
 //! Nothing here can name a party or a contract: payloads are bytes.
 //!
 //! A member keeps two connections: one to the leader, driven by an [`Outbox`], and one to any replica,
-//! driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on sockets.
+//! driven by a [`Subscription`]. Both are cores without I/O, which the crate `link` puts on sockets.
 
-mod addresses;
 mod attendance;
 mod charter;
 mod copies;
 mod credits;
 mod door;
 mod epoch_history;
-mod fail_slow;
+pub mod fail_slow;
 mod late_calls;
-mod link;
 mod log;
 mod mark;
 mod outbox;
@@ -24,17 +22,15 @@ mod pass;
 mod policy;
 mod preview;
 mod quota;
-mod route;
+pub mod route;
 mod subscription;
 pub mod wire;
 
-pub use addresses::Addresses;
 pub use attendance::Attendance;
 pub use charter::{Amendment, Approval, Charter, Council, GovernorKeys, Order};
 pub use door::{Outline, Shut, Work};
 pub use epoch_history::EpochHistory;
 pub use fail_slow::{Limp, Sample};
-pub use link::{Driver, Receiver, Sender, ask_once, connect, connect_near, open};
 pub use log::*;
 pub use mark::{LASTING_OVERLOAD, MarkedOverload, OverloadMark};
 pub use outbox::{Busy, Congestion, Outbox};

@@ -71,7 +71,7 @@ pub struct Busy {
 
 impl Busy {
     pub(crate) const OVERLOADED: Self = Self { retry_after: Duration::from_millis(100) };
-    pub(crate) const UNREACHABLE: Self = Self { retry_after: Duration::from_millis(500) };
+    pub const UNREACHABLE: Self = Self { retry_after: Duration::from_millis(500) };
 }
 
 #[derive(Clone)]
@@ -264,7 +264,7 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn is_calm(&self) -> bool {
+    pub fn is_calm(&self) -> bool {
         self.detector.is_calm()
     }
 
@@ -416,7 +416,7 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn door(&self) -> &Door {
+    pub fn door(&self) -> &Door {
         &self.door
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use base::Fingerprint;
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
 
 use crate::{Amendment, Charter, MemberId, PassHashes, Quota, Submission, Timestamp};
 

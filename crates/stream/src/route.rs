@@ -13,7 +13,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
-pub(crate) const MAX_TICK: Duration = Duration::from_millis(215);
+pub const MAX_TICK: Duration = Duration::from_millis(215);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
@@ -128,7 +128,7 @@ impl Route {
     }
 
     /// False if a tick now is sure to leave it open.
-    pub(crate) fn may_give_up(&self, now: Duration) -> bool {
+    pub fn may_give_up(&self, now: Duration) -> bool {
         self.silent_for + now.saturating_sub(self.ticked_at) >= self.patience()
     }
 

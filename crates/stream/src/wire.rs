@@ -273,7 +273,7 @@ pub enum StreamError {
     NotPinned,
 }
 
-impl From<StreamError> for shell::NodeError {
+impl From<StreamError> for base::NodeError {
     fn from(error: StreamError) -> Self {
         let text = error.to_string();
         Self::permanent(error.code(), text.split_once(": ").map_or(&*text, |(_code, rest)| rest))

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use base::version::{self, Version};
 use commit::codec::{decode, encode};
 use ledger::{Code, Offset, Problem, TradeKey};
 use prost::bytes::Bytes;
 use seal::{Authority, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shell::version::{self, Version};
 use tree::Blinding;
 
 use super::registry::{key, member_id, read_directory, write_directory};

@@ -1,7 +1,7 @@
 //! The forms of format 4. They never change.
 
+use base::version::{Frozen, Version};
 use serde::{Deserialize, Serialize};
-use shell::version::{Frozen, Version};
 use store::lsm::RunHead;
 use stream::Timestamp;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shell::version::Protocol;
+use base::version::Protocol;
 
 use super::*;
 

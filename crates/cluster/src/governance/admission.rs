@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use base::Fingerprint;
 use envelope::{PublicKeys, Seed};
 use ledger::Party;
 use seal::Change;
 use serde::{Deserialize, Serialize};
-use shell::{Fingerprint, TlsPublicKey};
+use shell::TlsPublicKey;
 use stream::{MemberId, Quota};
 
 use super::{Approve, Governance, Made, Motion, Paperwork};
@@ -377,7 +378,7 @@ fn application_in(dir: &Path, name: &str) -> PathBuf {
 /// Refuses a node's folder that has somebody else's seed, which may be the only copy.
 fn check_seed(folder: &Path, application: &Application) -> Result<(), ClusterError> {
     let file = folder.join(secrets::SEED);
-    if file.exists() && commit::read_keys(&file)?.first().public() != application.public.keys {
+    if file.exists() && link::read_keys(&file)?.first().public() != application.public.keys {
         return Err(ClusterError::config(format!(
             "{} is not the seed of this application. Move that node's folder to a safe place first.",
             file.display()

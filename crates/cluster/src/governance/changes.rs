@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use base::Fingerprint;
 use commit::codec::{decode, encode};
 use ledger::Offset;
-use shell::Fingerprint;
 use stream::{Amendment, Approval, Submission};
 
 use super::Credentials;

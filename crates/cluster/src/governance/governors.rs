@@ -12,12 +12,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use base::Fingerprint;
 use envelope::{PublicKeys, SecretKeys, Seed, Signature};
 use seal::{Change, Nominee};
 use serde::{Deserialize, Serialize};
 use shell::hardware::Pkcs11Token;
 use shell::secret::token_of;
-use shell::{Authority, Fingerprint, Identity, TlsFiles, TlsKey, TlsPublicKey};
+use shell::{Authority, Identity, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{Approval, MemberId};
 
 use super::{Governance, Motion, Paperwork};
@@ -149,7 +150,7 @@ impl Credentials {
                 folder.display()
             )));
         }
-        let keys = SecretKeys::clone(commit::read_keys(&folder.join("seed"))?.first());
+        let keys = SecretKeys::clone(link::read_keys(&folder.join("seed"))?.first());
         let tls = TlsFiles {
             authority: folder.join("authority.pem"),
             certificate: folder.join("member.pem"),

@@ -6,9 +6,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use ledger::Offset;
+use link::ask_once;
+use shell::Addresses;
 use shell::tls::Tls;
 use stream::wire::{Reply, Request, Resumption};
-use stream::{Addresses, Approval, Charter, Order, Submission, ask_once};
+use stream::{Approval, Charter, Order, Submission};
 
 use super::proposal::{not_approved, wall_clock};
 use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};

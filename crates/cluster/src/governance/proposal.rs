@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use base::Fingerprint;
 use envelope::Signature;
 use seal::{Change, Governor, Subject};
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
 use stream::{Approval, Charter, Council, Order, Timestamp};
 
 use super::{Credentials, Governance, Made, Motion, Paperwork, orders};

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use base::Fingerprint;
 use commit::Announcement;
 use envelope::{Keychain, PublicKeys, Purpose, SecretKeys, Seed, Signature};
 use seal::Change;
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
 use shell::secret::Secret;
 use stream::{MAX_PASSES, MemberId};
 
@@ -93,7 +93,7 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
         seed_files.iter().map(|(_, it)| fs::canonicalize(it).map_err(ClusterError::io("find", it)));
     let (paths, mut chains) = (paths.collect::<Result<BTreeSet<_>, _>>()?, Vec::new());
     for path in &paths {
-        chains.push(commit::read_keys(path)?);
+        chains.push(link::read_keys(path)?);
     }
     let first = chains[0].first();
     if chains.iter().any(|it| it.first().public() != first.public()) {
@@ -147,9 +147,11 @@ fn vouch_for_last_backup(node_file: &Path, seed: &Seed) -> Result<(), ClusterErr
     let RoleConfig::Participant(config) = NodeFile::load(node_file)?.role else { return Ok(()) };
     let (folder, keys) = (node_file.with_file_name(""), SecretKeys::derive(seed));
     let (data_dir, (found, finding)) = (folder.join(config.data_dir), mpsc::channel());
-    std::thread::spawn(move || found.send(participant::voucher_for_last_backup(&data_dir, &keys)));
+    std::thread::spawn(move || {
+        found.send(participant_node::voucher_for_last_backup(&data_dir, &keys))
+    });
     let Ok(Some(voucher)) = finding.recv_timeout(DISK_PATIENCE) else { return Ok(()) };
-    let path = folder.join(config.seed).with_file_name(participant::VOUCHERS_FILE);
+    let path = folder.join(config.seed).with_file_name(participant_node::VOUCHERS_FILE);
     let earlier = input::read_text(&path).unwrap_or_default();
     files::replace(&path, &format!("{earlier}{voucher}\n"), Readers::Anyone)
 }

@@ -1,7 +1,7 @@
 //! Raising the protocol version to that of this build, and naming the nodes whose builds lack it.
 
+use base::version::{Mismatch, Protocol, Version};
 use seal::Change;
-use shell::version::{Mismatch, Protocol, Version};
 
 use super::{Approve, Governance, Made, Motion};
 use crate::{ClusterError, NodeStatus, Role};

@@ -226,7 +226,7 @@ impl<'a> Provisioner<'a> {
                 let names = api::server_name::all_of(&plan.name, &plan.parties);
                 keys.public("api.pem", &self.authority.certify_for_api(host, &names, key)?)?;
             }
-            let config = participant::Config {
+            let config = participant_node::Config {
                 member: id,
                 nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
                 relay: false,
@@ -237,7 +237,7 @@ impl<'a> Provisioner<'a> {
                 data_dir: "data".into(),
                 history_seconds: self.consortium.history_seconds,
                 reconcile_interval_ms: self.consortium.reconcile_interval_ms,
-                api: participant::ApiConfig {
+                api: participant_node::ApiConfig {
                     listen: replica.api.listen.to_string(),
                     certificate: secrets::API_CERTIFICATE.into(),
                     key: secrets::API_KEY.into(),
@@ -246,7 +246,7 @@ impl<'a> Provisioner<'a> {
                     quota: Default::default(),
                     all_parties_quota: None,
                 },
-                backup: participant::BackupConfig {
+                backup: participant_node::BackupConfig {
                     replica: node.replica as u8,
                     interval_ms: self.consortium.backup_interval_ms,
                     ledger: self.cluster.id.clone(),

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use api::token::{Claims, Parties, TokenKey};
+use base::Fingerprint;
 use client::Profile;
 use envelope::{PublicKeys, SecretKeys, Seed};
 use ledger::Party;
 use seal::SealingKey;
 use serde::{Deserialize, Serialize};
-use shell::{Authority, Fingerprint, TlsKey, TlsPublicKey};
+use shell::{Authority, TlsKey, TlsPublicKey};
 
 use crate::files::{self, Readers};
 use crate::{Cluster, ClusterError, Node, ParticipantPlan, Role};

@@ -8,9 +8,9 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use base::version::Mismatch;
 use nix::sys::signal::Signal;
 use shell::health;
-use shell::version::Mismatch;
 
 use super::child::{Launcher, Lifetime, Process};
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file};

@@ -137,7 +137,7 @@ mod tests {
         let transfer = sentence("9223372036854775807 EUR from a to b").unwrap();
         let issue = Leg { kind: ledger::LegKind::Issue { contracts: 3 }, ..transfer.clone() };
         for leg in [transfer, issue] {
-            let json = String::from_utf8(gateway::to_json(&v1::Leg::from(leg.clone()))).unwrap();
+            let json = String::from_utf8(json_api::to_json(&v1::Leg::from(leg.clone()))).unwrap();
             assert_eq!(from_json(&format!("[{json}]")), Ok(vec![leg]));
         }
     }

@@ -88,7 +88,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
     let addresses =
         Vec::from_iter(cluster.nodes_with(Role::Sequencer).flat_map(|it| it.address.clone()));
     let (thief, mut loot) =
-        stream::connect(addresses.clone(), &tls, Start::Recent(Duration::ZERO)).unwrap();
+        link::connect(addresses.clone(), &tls, Start::Recent(Duration::ZERO)).unwrap();
     let note = |text: &'static str| {
         let parts = vec![(config.member, Default::default())];
         Submission {
@@ -110,7 +110,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
     let seed = cluster.node_dir("bank-a").join("keys/seed");
     let start = Start::Recent(Duration::ZERO);
     let (owner, mut own) =
-        stream::connect_near(addresses, None, &tls, commit::passes_in(&seed), start).unwrap();
+        link::connect_near(addresses, None, &tls, link::passes_in(&seed), start).unwrap();
     while !matches!(timeout(PATIENCE, own.recv()).await.unwrap(), Some(Event::Head(_))) {}
     let _ = thief.send(note("after"));
     loop {
@@ -130,7 +130,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
     }
 
     let backups = ObjectStoreConfig::Directory { path: cluster.objects_dir().join("backups") };
-    let old_keys = commit::read_keys(&stolen.join("seed")).unwrap();
+    let old_keys = link::read_keys(&stolen.join("seed")).unwrap();
     let vault = Vault::new(backups.open().unwrap(), config.member, 0, old_keys.first());
     eventually("a backup is closed to the old keys", async || {
         let mut is_closed = false;

@@ -52,12 +52,12 @@ fn with_new_encapsulations(submission: &Submission) -> Submission {
     Submission { parts: parts.collect(), ..submission.clone() }
 }
 
-pub fn link(market: &TestCluster, node: &str) -> (stream::Sender, stream::Receiver) {
+pub fn link(market: &TestCluster, node: &str) -> (link::Sender, link::Receiver) {
     let start = Start::Recent(Duration::ZERO);
-    stream::connect(sequencers(market), &credentials(market, node), start).unwrap()
+    link::connect(sequencers(market), &credentials(market, node), start).unwrap()
 }
 
-async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submission: Submission) {
+async fn flood((sender, mut events): (link::Sender, link::Receiver), submission: Submission) {
     while let Some(event) = events.recv().await {
         if let Event::Batch(batch) = event {
             // Or the sequencer would hold it to the pace of its own silence.

@@ -6,9 +6,9 @@ use cluster::{Candidate, Founders, Supervisor};
 use envelope::SecretKeys;
 use seal::{Change, Governor, Standing};
 use shell::tls::Tls;
-use shell::{Authority, Identity, TlsFiles, frame};
+use shell::{Addresses, Authority, Identity, TlsFiles, frame};
 use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request};
-use stream::{Addresses, Class, Event, MemberId, Position, StreamError, Submission};
+use stream::{Class, Event, MemberId, Position, StreamError, Submission};
 
 use crate::support::{self, eventually, scratch};
 use crate::{credentials, market, member, pay, sequencers};
@@ -42,7 +42,7 @@ async fn submit(addresses: &[String], tls: &TlsFiles, submission: &Submission) -
 }
 
 async fn read_the_log(addresses: &[String], tls: &TlsFiles, keys: &SecretKeys) -> Governor {
-    let (_link, mut events) = stream::connect(addresses.to_vec(), tls, Governor::START).unwrap();
+    let (_link, mut events) = link::connect(addresses.to_vec(), tls, Governor::START).unwrap();
     let mut governor = Governor::new(keys.clone());
     while !governor.is_caught_up() {
         match events.recv().await.unwrap() {
@@ -72,7 +72,7 @@ async fn the_leader_takes_nothing_from_one_governor_of_two() {
     };
     let keys = ["alice", "bob"].map(|name| {
         SecretKeys::clone(
-            commit::read_keys(&dir.path().join(name).join("governance/seed")).unwrap().first(),
+            link::read_keys(&dir.path().join(name).join("governance/seed")).unwrap().first(),
         )
     });
     let nodes = Supervisor::new(support::binary(), cluster);
@@ -100,7 +100,7 @@ async fn the_leader_takes_nothing_from_one_governor_of_two() {
     let padded = Submission { common, ..harmless.clone() };
     let mut change = stream::Amendment::decode(&harmless.common).unwrap();
     let junk = *change.approval.signatures.values().next().unwrap();
-    change.approval.signatures.insert(shell::Fingerprint::default(), junk);
+    change.approval.signatures.insert(base::Fingerprint::default(), junk);
     let oversigned = change.submission(harmless.parts.clone(), harmless.expires_at);
     for forgery in [alone, swapped, note, padded, oversigned] {
         assert_eq!(submit(&addresses, &tls, &forgery).await, Some(Refusal::NotGovernance));
@@ -111,7 +111,7 @@ async fn the_leader_takes_nothing_from_one_governor_of_two() {
     for submission in [&harmless, &harmless, &rival] {
         assert_eq!(submit(&addresses, &tls, submission).await, None);
     }
-    let (_link, mut events) = stream::connect(addresses.clone(), &tls, Governor::START).unwrap();
+    let (_link, mut events) = link::connect(addresses.clone(), &tls, Governor::START).unwrap();
     let (mut head, mut read, mut changes) = (ledger::Offset::MAX, ledger::Offset::ZERO, Vec::new());
     while read < head {
         match events.recv().await.unwrap() {
@@ -146,7 +146,7 @@ async fn the_authority_alone_can_become_nobody() {
         let roles = [MemberId::MEDIATOR, MemberId::GOVERNANCE, MemberId::SEQUENCER];
         for victim in roles.into_iter().chain([member(&market, "bank-a")]) {
             for request in [subscribe.clone(), open.clone()] {
-                let reply = stream::ask_once(
+                let reply = link::ask_once(
                     &addresses,
                     &forge(Identity::Member(victim.0)),
                     replica,
@@ -158,7 +158,7 @@ async fn the_authority_alone_can_become_nobody() {
         }
         let nobody = forge(Identity::Member(999));
         assert!(
-            stream::ask_once(&addresses, &nobody, replica, std::slice::from_ref(&open))
+            link::ask_once(&addresses, &nobody, replica, std::slice::from_ref(&open))
                 .await
                 .is_err()
         );

@@ -13,7 +13,7 @@ use crate::{market, member, role};
 
 async fn keyring(market: &TestCluster) -> Keyring {
     let cluster::RoleConfig::Participant(config) = role(market, "bank-c") else { panic!() };
-    let keys = commit::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
+    let keys = link::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
     let registry = market.client("bank-a").await.registry().await.unwrap();
     Keyring::new(config.member, keys).with_roster(registry.roster.clone()).unwrap()
 }

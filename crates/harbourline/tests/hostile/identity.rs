@@ -39,7 +39,7 @@ async fn first_byte(market: &TestCluster, files: &TlsFiles, bytes: &[u8]) -> Opt
 /// All of a node's stream up to `through`.
 async fn stream_of(market: &TestCluster, node: &str, through: Timestamp) -> Vec<Delivery> {
     let (tls, start) = (credentials(market, node), Start::After(Position::default()));
-    let (_sender, mut events) = stream::connect(sequencers(market), &tls, start).unwrap();
+    let (_sender, mut events) = link::connect(sequencers(market), &tls, start).unwrap();
     let mut deliveries = Vec::new();
     loop {
         if let Event::Batch(batch) = timeout(PATIENCE, events.recv()).await.unwrap().unwrap() {
@@ -75,7 +75,7 @@ async fn what_a_member_sends_arrives_as_its_own_and_each_recipient_gets_one_part
     let market = market().await;
     let (attacker, victim) = (member(&market, "bank-c"), member(&market, "bank-a"));
     let (tls, start) = (credentials(&market, "bank-c"), Start::After(Position::default()));
-    let (sender, mut events) = stream::connect(sequencers(&market), &tls, start).unwrap();
+    let (sender, mut events) = link::connect(sequencers(&market), &tls, start).unwrap();
     let send = async || sender.send(note(Class::Finishes, [attacker, victim])).ok();
     eventually("the link takes the note", send).await;
     let own = loop {

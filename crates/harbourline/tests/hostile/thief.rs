@@ -21,7 +21,7 @@ use crate::{credentials, market, market_of, pay, role, sequencers};
 
 async fn stolen_keys(market: &TestCluster) -> (Keyring, Arc<Registry>) {
     let RoleConfig::Participant(config) = role(market, "bank-c") else { panic!() };
-    let keys = commit::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
+    let keys = link::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
     let registry = connect(market.cluster(), "bank-a").await.refresh_registry().await.unwrap();
     (Keyring::new(config.member, keys).with_roster(registry.roster.clone()).unwrap(), registry)
 }
@@ -30,7 +30,7 @@ async fn stolen_keys(market: &TestCluster) -> (Keyring, Arc<Registry>) {
 async fn steal(market: &TestCluster) -> tokio::task::JoinHandle<()> {
     let (keyring, registry) = stolen_keys(market).await;
     let (tls, start) = (credentials(market, "bank-c"), Start::Recent(Duration::from_secs(60)));
-    let (link, mut events) = stream::connect(sequencers(market), &tls, start).unwrap();
+    let (link, mut events) = link::connect(sequencers(market), &tls, start).unwrap();
     tokio::spawn(async move {
         while let Some(event) = events.recv().await {
             let Event::Batch(batch) = event else { continue };
@@ -185,7 +185,7 @@ async fn commit_unseen(market: &TestCluster, trade: &Trade) -> Timestamp {
         parts,
     });
     let (link, mut events) =
-        stream::connect(sequencers(market), &tls, Start::Recent(Duration::ZERO)).unwrap();
+        link::connect(sequencers(market), &tls, Start::Recent(Duration::ZERO)).unwrap();
     let mut requested_at = None;
     let waited_from = tokio::time::Instant::now();
     loop {

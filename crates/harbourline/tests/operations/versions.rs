@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use base::version::{self, Version};
 use cluster::{NodeFile, RoleConfig};
 use shell::tls::Tls;
-use shell::version::{self, Version};
 use shell::{Identity, TlsFiles};
 use store::Store;
 

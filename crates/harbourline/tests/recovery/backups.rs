@@ -38,7 +38,7 @@ fn wordy_issue(number: usize) -> Trade {
     trade(ISSUER, &format!("wordy-{number}"), legs.collect())
 }
 
-fn configure(test: &TestCluster, node: &str, change: impl FnOnce(&mut participant::Config)) {
+fn configure(test: &TestCluster, node: &str, change: impl FnOnce(&mut participant_node::Config)) {
     let path = test.cluster().node_file(node);
     let mut file: NodeFile = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
     let RoleConfig::Participant(config) = &mut file.role else { panic!() };

@@ -126,7 +126,7 @@ async fn a_pruned_instruction_is_still_told_from_other_legs_under_its_id() {
     let disk = test.cluster().data_dir("bank-c");
     eventually("the instruction has lapsed and is gone", async || {
         let mut is_filed = false;
-        let store = participant::inspect(&disk).ok()?;
+        let store = participant_node::inspect(&disk).ok()?;
         store.for_each_row(|(key, _)| is_filed |= key[0] == b'i').ok()?;
         (!is_filed).then_some(())
     })

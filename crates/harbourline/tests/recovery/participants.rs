@@ -200,7 +200,7 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
 /// A restore fetches these last. A trade that was in flight at a sync has its memos in another table too,
 /// which is fetched early. The node must be down.
 async fn parts_with_updates(business: &Business) -> Vec<PathBuf> {
-    let keys = commit::read_keys(&business.cluster().node_dir(NODE).join("keys/seed")).unwrap();
+    let keys = link::read_keys(&business.cluster().node_dir(NODE).join("keys/seed")).unwrap();
     let store =
         shell::ObjectStoreConfig::Directory { path: business.objects_folder().join("backups") };
     let vault = backup::Vault::new(store.open().unwrap(), stream::MemberId(4), 0, keys.first());

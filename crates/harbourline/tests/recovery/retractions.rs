@@ -88,7 +88,7 @@ async fn send_straight_to_the_log(test: &TestCluster, trade: &Trade) {
         *path = test.cluster().node_dir("bank-c").join(&path);
     }
     let registry = test.client("bank-c").await.refresh_registry().await.unwrap();
-    let keyring = Keyring::new(config.member, commit::read_keys(&config.seed).unwrap());
+    let keyring = Keyring::new(config.member, link::read_keys(&config.seed).unwrap());
     let (keyring, rng) = (keyring.with_roster(registry.roster.clone()).unwrap(), &mut rand::rng());
     let draft = Draft::of_trade(trade, Offset::MAX, &registry.directory, &Seed::random(rng), rng);
     let draft = draft.unwrap();
@@ -103,7 +103,7 @@ async fn send_straight_to_the_log(test: &TestCluster, trade: &Trade) {
         parts: parts.collect(),
     };
     let (link, mut events) =
-        stream::connect(config.sequencers, &config.tls, Start::Recent(Duration::ZERO)).unwrap();
+        link::connect(config.sequencers, &config.tls, Start::Recent(Duration::ZERO)).unwrap();
     let mut unsent = Some(request.clone());
     let sending = async {
         loop {

@@ -141,7 +141,7 @@ async fn a_call_whose_send_went_out_before_the_disk_filled_is_not_told_that_it_d
         let store = test.cluster().data_dir("bank-c");
         eventually("the instruction has come back from the log", async || {
             let mut is_filed = false;
-            let store = participant::inspect(&store).ok()?;
+            let store = participant_node::inspect(&store).ok()?;
             store.for_each_row(|(key, _)| is_filed |= key[0] == b'i').ok()?;
             is_filed.then_some(())
         })

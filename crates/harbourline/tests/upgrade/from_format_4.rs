@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use base::version::Version;
 use cluster::{Cluster, Supervisor};
 use serde_json::{Value, json};
 use shell::Health;
-use shell::version::Version;
 
 use super::saved::Saved;
 use crate::postgres::Postgres;

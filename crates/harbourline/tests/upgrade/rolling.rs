@@ -4,10 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::process::Command;
 use std::time::Instant;
 
+use base::version::{NEXT_FORMAT_VARIABLE, Version};
 use cluster::{Consortium, LocalParticipant, Role, Supervisor};
 use ledger::Offset;
 use serde_json::{Value, json};
-use shell::version::{NEXT_FORMAT_VARIABLE, Version};
 use tokio::task::spawn_blocking;
 
 use crate::support::trading::{balance, commit, fund, leg, trade, trust};

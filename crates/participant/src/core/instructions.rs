@@ -13,12 +13,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base::version::Feature;
 use ledger::{
     Attempt, Code, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
     MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
-use shell::version::Feature;
 use store::StoreError;
 use stream::Delivery;
 

@@ -73,7 +73,7 @@ impl Effects {
         self.retractions.push(Retraction { at, party: party.clone(), of });
     }
 
-    pub(crate) fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
+    pub fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
         let of = Consent::Instruction(key.clone());
         self.retractions.push(Retraction { at, party: party.clone(), of });
     }

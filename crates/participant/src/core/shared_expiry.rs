@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{InstructionState, Offset, Party, TradeKey};
-use shell::version::Feature;
 use store::StoreError;
 
 use super::Step;

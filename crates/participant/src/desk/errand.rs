@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use base::version::Feature;
 use envelope::Seed;
 use ledger::{
     Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
@@ -13,7 +14,6 @@ use ledger::{
 };
 use rand::CryptoRng;
 use seal::{Authority, Draft, Opened, Sealed, TermsHash};
-use shell::version::Feature;
 use stream::{MemberId, Shut, Submission, Work};
 
 use super::request::{stale, unsound};

@@ -1,7 +1,7 @@
 //! The roster, and the protocol version that is stored beside it.
 
+use base::version::{Feature, Protocol};
 use commit::Roster;
-use shell::version::{Feature, Protocol};
 use store::{Read, StoreError, Transaction};
 
 use super::{PROTOCOL, ROSTER, VERSION};

@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
+use base::version::Protocol;
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
-use shell::version::Protocol;
+use shell::version_alarm::RaiseAlarm;
 use stream::{Batch, MemberId, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};

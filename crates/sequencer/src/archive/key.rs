@@ -9,13 +9,13 @@
 
 use std::path::Path as FilePath;
 
+use base::NodeError;
+use base::version::{self, Version};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shell::NodeError;
 use shell::secret::Secret;
-use shell::version::{self, Version};
 use stream::Position;
 
 use super::{ARCHIVE, Error};

@@ -6,11 +6,11 @@
 //! **Invariant.** Any one note can prove a loss, but only all of them together can vouch for a log, since
 //! the one that is unreadable or damaged may be the latest.
 
+use base::version::Frozen;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use shell::objects::Unreadable;
-use shell::version::Frozen;
 use stream::{EpochHistory, Position, Timestamp};
 
 use super::key::Place;

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
+use base::version::Version;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream::iter};
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use shell::objects::{self, Guard};
-use shell::version::Version;
 use stream::Timestamp;
 
 use super::ends::{ENDS, REGISTRIES};

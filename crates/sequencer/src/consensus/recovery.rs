@@ -13,10 +13,10 @@
 
 use std::time::Duration;
 
+use base::NodeError;
 use raft::INVALID_ID;
 use raft::eraftpb::MessageType::MsgRequestVote;
 use raft::eraftpb::{Message, Snapshot};
-use shell::NodeError;
 use stream::Timestamp;
 
 use super::doubt::Assurance;

@@ -13,8 +13,9 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
+use base::Fingerprint;
+use shell::Identity;
 use shell::tls::{Connection, Tls};
-use shell::{Fingerprint, Identity};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 

@@ -3,8 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+use base::Fingerprint;
+use shell::frame;
 use shell::tls::Connection;
-use shell::{Fingerprint, frame};
 use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
 use tokio::sync::{mpsc, oneshot};

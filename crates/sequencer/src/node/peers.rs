@@ -7,9 +7,8 @@
 use std::io;
 use std::time::Duration;
 
-use shell::frame;
 use shell::tls::{Connection, Tls};
-use stream::Addresses;
+use shell::{Addresses, frame};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

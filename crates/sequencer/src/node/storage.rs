@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{self as thread_queue, TryRecvError};
 use std::time::{Duration, Instant};
 
+use base::NodeError;
 use object_store::ObjectStore;
-use shell::{DataDir, NodeError, ObjectStoreConfig};
+use shell::{DataDir, ObjectStoreConfig};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use shell::NodeError;
+use base::NodeError;
 
 use super::cannot_start_thread;
 use crate::replica::LEAST_PAUSE;

@@ -21,7 +21,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shell::{Alarm, Fingerprint};
+use base::Fingerprint;
+use shell::Alarm;
 use stream::{MemberId, Policy, Position, Run, Timestamp};
 
 use super::Replica;

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shell::Fingerprint;
+use base::Fingerprint;
 use stream::{MemberId, Policy, Timestamp};
 
 /// The ledger does not mind clocks that are an hour out, and two of those may be out either way.

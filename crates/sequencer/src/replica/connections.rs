@@ -3,9 +3,9 @@
 
 use std::collections::BTreeSet;
 
+use base::Fingerprint;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shell::Fingerprint;
 use stream::wire::Reply;
 use stream::{
     Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes, Policy, Position,

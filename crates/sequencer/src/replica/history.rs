@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use shell::NodeError;
-use shell::version::Protocol;
+use base::NodeError;
+use base::version::Protocol;
 use stream::{
     Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
 };

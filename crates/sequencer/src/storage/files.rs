@@ -2,19 +2,19 @@
 
 use std::io;
 
+use base::NodeError;
+use base::version::{Frozen, Mismatch, Version};
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use shell::NodeError;
-use shell::version::{Frozen, Mismatch, Version};
 
 use super::Disk;
 use super::log::unusable;
-use crate::checked::Salt;
+use crate::Seat;
+use crate::checked::{self, Salt};
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId, LostChanges};
 use crate::legacy::v4;
 use crate::quotas::Quotas;
-use crate::{Seat, checked};
 
 pub const TERM: &str = "term";
 pub const BASE: &str = "base";

@@ -13,8 +13,8 @@
 use std::collections::VecDeque;
 use std::io;
 
-use shell::NodeError;
-use shell::version::{Protocol, Version};
+use base::NodeError;
+use base::version::{Protocol, Version};
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
@@ -25,11 +25,11 @@ use super::files::{
 use super::quarantine::{self, ASIDE, Findings, Kept};
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
-use crate::checked::Salt;
+use crate::checked::{self, Salt};
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
 use crate::spare::Excerpt;
-use crate::{Seat, checked, upgrades};
+use crate::{Seat, upgrades};
 
 /// The file of marks is begun afresh once it holds this many.
 const MAX_MARKS: usize = 1024;

@@ -160,7 +160,7 @@ fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_p
     let far = crate::entry::Draft::new(stamp, world.true_time().plus(100 * stream::ONCE_WINDOW));
     let mut note = Vec::new();
     let far = far.finish(false).0.position;
-    checked::put_value(&mut note, shell::version::Version::CURRENT, &(far, far.offset));
+    checked::put_value(&mut note, base::version::Version::CURRENT, &(far, far.offset));
     put(&world, &format!("heads/{:020}", 9).into(), note);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shell::Fingerprint;
+use base::Fingerprint;
 use stream::wire::{Request, Resumption};
 use stream::{Class, MemberId, Policy, Start, Submission, Terms, Timestamp};
 

@@ -1,6 +1,6 @@
 //! Who may retire a replica, and when the operator is told that it is done.
 
-use shell::Fingerprint;
+use base::Fingerprint;
 use signing::Signer;
 use stream::wire::{Reply, Request, Resumption};
 use stream::{Amendment, Approval, Class, Council, MemberId, Order, Submission, Timestamp};

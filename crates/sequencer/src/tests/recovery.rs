@@ -1,5 +1,6 @@
 //! The log's files under a failure at every step, and decoders under arbitrary bytes.
 
+use base::version::Version;
 use futures::executor::block_on;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
@@ -7,7 +8,6 @@ use proptest::prelude::{any, proptest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shell::objects::Label;
-use shell::version::Version;
 use stream::{Class, MemberId, Timestamp};
 
 use super::disk::FakeDisk;

@@ -6,13 +6,14 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use base::NodeError;
 use bytes::Bytes;
 use harbourline_sequencer::archive::Key;
 use harbourline_sequencer::{Config, Retention, found, run};
-use shell::{Authority, Health, Identity, NodeError, ObjectStoreConfig, TlsFiles};
+use link::{Receiver, Sender};
+use shell::{Authority, Health, Identity, ObjectStoreConfig, TlsFiles};
 use stream::{
-    Class, Delivery, Event, MemberId, Position, Receiver, Sender, Start, StreamError, Submission,
-    Timestamp,
+    Class, Delivery, Event, MemberId, Position, Start, StreamError, Submission, Timestamp,
 };
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -169,7 +170,7 @@ impl Consortium {
 
     fn join(&self, member: u16, addresses: Vec<String>, home: Option<u8>, start: Start) -> Member {
         let (sender, events) =
-            stream::connect_near(addresses, home, &self.tls(member), Vec::new, start).unwrap();
+            link::connect_near(addresses, home, &self.tls(member), Vec::new, start).unwrap();
         Member { sender, events, position: Position::default(), read: Vec::new() }
     }
 

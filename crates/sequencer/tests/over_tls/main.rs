@@ -316,7 +316,7 @@ async fn a_busy_member_does_not_hang_up_on_a_leader_whose_word_it_has_yet_to_rea
     let listener = tokio::net::TcpListener::bind(&config.listen).await.unwrap();
     let (leader, tls) = (Tls::load(&config.tls).unwrap(), consortium.tls(2));
     let (sender, mut driver) =
-        stream::open(vec![config.listen.clone()], None, &tls, Vec::new, start).unwrap();
+        link::open(vec![config.listen.clone()], None, &tls, Vec::new, start).unwrap();
     // Takes one turn, and more until the member has been told this time.
     let mut run_until = async |time| {
         let turn = |context: &mut std::task::Context| {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use base::NodeError;
 use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
 use parking_lot::Mutex;
 
 use super::S3Credentials;
 use super::listing::unblock;
-use crate::NodeError;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 

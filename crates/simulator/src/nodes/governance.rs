@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use base::version::Protocol;
 use commit::Announcement;
 use envelope::{SecretKeys, Seed};
 use seal::{Change, Governor, Standing, Subject};
-use shell::version::Protocol;
 use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::hostile::HostileNode;

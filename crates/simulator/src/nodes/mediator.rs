@@ -1,7 +1,7 @@
 //! One replica of the mediator.
 
+use base::NodeError;
 use mediator::Mediator;
-use shell::NodeError;
 use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::link::Link;

@@ -15,7 +15,7 @@ use crate::environment::{Checked, require};
 #[derive(Default)]
 pub struct Suspensions {
     /// Each by the digest of its change.
-    sent: Vec<(shell::Fingerprint, Subject, bool)>,
+    sent: Vec<(base::Fingerprint, Subject, bool)>,
     /// Commits that were shown, of which something was suspended between the request and the verdict.
     pub commits_overtaken: Cell<u64>,
 }
@@ -75,7 +75,7 @@ impl Suspensions {
     }
 }
 
-fn digest(submission: &Submission) -> Option<shell::Fingerprint> {
+fn digest(submission: &Submission) -> Option<base::Fingerprint> {
     let change =
         (submission.class == Class::Registry).then(|| Amendment::decode(&submission.common))?;
     change.map(|it| it.digest())

@@ -4,7 +4,9 @@
 use super::*;
 
 /// The others encode only text files and the API, which name their fields.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 13] = [
+    "link",
+    "participant-node",
     "backup",
     "commit",
     "envelope",

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use shell::version::Version;
+use base::version::Version;
 
 const ADVICE: &str = "\
 A stored or wire format has changed. Raise `Version::CURRENT`, unless no byte changes or no build of \

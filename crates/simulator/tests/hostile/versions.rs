@@ -1,10 +1,10 @@
 //! Only governance can tell a reader that the log has another version.
 
+use base::version::{Protocol, Version};
 use harbourline_simulator::stage::keys;
 use mediator::Mediator;
 use participant::Fault;
 use seal::{Sealed, Unreadable};
-use shell::version::{Protocol, Version};
 use stream::{Amendment, Approval, Batch, Class, MemberId, Position};
 
 use super::*;

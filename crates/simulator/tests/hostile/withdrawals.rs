@@ -175,7 +175,7 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
 /// The node of `a` has a mandate and an instruction from before a history that has been given up.
 fn after_a_loss(replicas: usize) -> (Scene, Abandoned) {
     let mut scene = Scene::where_a_trusts_mallory();
-    let pins = vec![shell::Fingerprint::default(); replicas];
+    let pins = vec![base::Fingerprint::default(); replicas];
     scene.stage.registry.roster.certificates.insert(member("a"), pins);
     scene.stage.publish_registry();
     scene.stage.instruct_within(HOUR, "a", trade("mallory/t1", "a pays mallory 10 EUR")).unwrap();

@@ -65,7 +65,7 @@ pub fn search_disks(
 
 /// Says whether the store has been pruned.
 fn search_store(search: &Search<Source>, node: &str, data_dir: &Path) -> io::Result<bool> {
-    let open = || participant::inspect(data_dir);
+    let open = || participant_node::inspect(data_dir);
     let store = (1..OPEN_ATTEMPTS).fold(open(), |store, _| store.or_else(|_| open()));
     let store = store.map_err(io::Error::other)?;
     let place = format!("{node}'s store");

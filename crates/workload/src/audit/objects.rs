@@ -51,7 +51,7 @@ impl Auditor {
             done.push(store.clone());
         }
         let Some(config) = participant else { return Ok(()) };
-        let keys = commit::read_keys(&folder.join(config.seed))?;
+        let keys = link::read_keys(&folder.join(config.seed))?;
         let vault = Vault::new(store.open()?, config.member, config.backup.replica, keys.first());
         let vault = vault.with_keys(&keys, keys.first(), 0);
         let place = || format!("{}'s backups", node.name);

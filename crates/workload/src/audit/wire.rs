@@ -5,13 +5,14 @@
 use std::io;
 use std::sync::Arc;
 
+use base::NodeError;
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
 use commit::codec::{Malformed, decode, require};
 use commit::{BlindTree, Keyring, Message, Vote};
 use envelope::PublicKeys;
 use parking_lot::RwLock;
+use shell::TlsFiles;
 use shell::tls::{Connection, Tls};
-use shell::{NodeError, TlsFiles};
 use stream::wire::Reply;
 use stream::{Amendment, Delivery, MemberId};
 use tokio::net::TcpStream;
@@ -45,7 +46,7 @@ impl Wiretap {
             RoleConfig::Participant(config) => (config.tls, None),
             RoleConfig::Objects(_) => unreachable!("{NO_OBJECT_SERVER}"),
             RoleConfig::Mediator(config) => {
-                let keys = commit::read_keys(&folder.join(config.seed)).map_err(unusable)?;
+                let keys = link::read_keys(&folder.join(config.seed)).map_err(unusable)?;
                 let keyring = RwLock::new(Keyring::new(MemberId::MEDIATOR, keys));
                 (
                     config.tls,

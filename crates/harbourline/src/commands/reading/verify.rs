@@ -69,7 +69,7 @@ fn time(offset: Offset) -> humantime::Rfc3339Timestamp {
 
 fn read_keys(file: &Path) -> Result<ConsortiumKeys, Failure> {
     let keys = parse(&read(file)?).and_then(|json| {
-        let keys = gateway::from_value::<v1::PublicKeys>(json)?;
+        let keys = json_api::from_value::<v1::PublicKeys>(json)?;
         let keys = ConsortiumKeys::try_from(keys).ok().filter(|it| !it.eras.is_empty());
         Ok(keys.ok_or("its keys are missing or damaged")?)
     });
@@ -89,7 +89,7 @@ fn read_receipt(file: &Path) -> Result<Receipt, Failure> {
             format!("Cannot read {}: {why}. {advice}", file.display()),
         )
     })?;
-    let receipt = gateway::from_value::<v1::Receipt>(json).map_err(|why| {
+    let receipt = json_api::from_value::<v1::Receipt>(json).map_err(|why| {
         Problem::new(Code::InvalidReceipt, format!("The file is not a receipt: {why}"))
     })?;
     Ok(receipt.try_into()?)

@@ -100,9 +100,12 @@ fn hosted_as_listed(file: &Path, node: &str) -> Option<Vec<String>> {
 }
 
 /// It trusts the certificate that the node's seed gives, since the usual one may be from any authority.
-async fn hosted_as_registered(file: &Path, config: &participant::Config) -> Option<Vec<String>> {
-    let keys = commit::read_keys(&file.with_file_name("").join(&config.seed)).ok()?;
-    let (server_name, authority) = participant::api_authority(keys.iter().next()?).ok()?;
+async fn hosted_as_registered(
+    file: &Path,
+    config: &participant_node::Config,
+) -> Option<Vec<String>> {
+    let keys = link::read_keys(&file.with_file_name("").join(&config.seed)).ok()?;
+    let (server_name, authority) = participant_node::api_authority(keys.iter().next()?).ok()?;
     let trusted = tempfile::NamedTempFile::new().ok()?;
     std::fs::write(&trusted, authority.certificate()).ok()?;
     let powerless = Claims::new(Parties::NONE, Parties::NONE, 2 * NODE_PATIENCE);

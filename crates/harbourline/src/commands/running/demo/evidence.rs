@@ -177,7 +177,7 @@ pub async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Resu
 }
 
 fn read_store(data_dir: &Path, key: &TradeKey) -> Result<Stored, Failure> {
-    let store = participant::inspect(data_dir).map_err(unreadable)?;
+    let store = participant_node::inspect(data_dir).map_err(unreadable)?;
     let reach = store.offset().map_err(unreadable)?;
     let mut stored = Stored { offsets: None, legs: BTreeMap::new(), reach };
     for (party, update) in store.updates().map_err(unreadable)? {
@@ -208,7 +208,7 @@ fn open_as_mediator(cluster: &Cluster, node: &Node, request: &Sequenced) -> Resu
         return Err(unreadable(format!("{} is not a mediator", node.name)));
     };
     let seed_file = cluster.node_dir(&node.name).join(config.seed);
-    let keys = commit::read_keys(&seed_file).map_err(unreadable)?;
+    let keys = link::read_keys(&seed_file).map_err(unreadable)?;
     let Sequenced { timestamp, sender, submission } = request;
     let delivery = submission.delivery_to(MemberId::MEDIATOR, *sender, *timestamp);
     let delivery = delivery.ok_or_else(|| unreadable("the mediator got no envelope"))?;
@@ -245,7 +245,8 @@ fn find_memos(
     for node in nodes {
         for_each_file(&cluster.node_dir(&node.name), &mut search).map_err(unreadable)?;
         if node.role == Role::Participant {
-            let store = participant::inspect(&cluster.data_dir(&node.name)).map_err(unreadable)?;
+            let store =
+                participant_node::inspect(&cluster.data_dir(&node.name)).map_err(unreadable)?;
             store
                 .for_each_row(|(key, value)| search(&[key, value].concat()))
                 .map_err(unreadable)?;

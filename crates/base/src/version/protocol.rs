@@ -1,0 +1,63 @@
+//! The protocol version, which governance raises at one offset of the log, and the features that it gates.
+
+use serde::{Deserialize, Serialize};
+
+use crate::version::Version;
+
+/// The format version that is in force at some offset of a ledger's log.
+///
+/// A core asks only what it [allows](Self::allows), so every build makes the same of the same log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Protocol(Version);
+
+/// A rule or a stored form that the builds of some earlier format lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// The stored changes of an instruction name the suspensions that hold it up.
+    SuspensionObstacles,
+    /// An instruction expires as soon as that of a party which it needs has.
+    SharedExpiry,
+    /// A participant closes an id through the log before it refuses a call that gave no expiry.
+    RecordedRefusals,
+    /// A participant's store has a row for the protocol version.
+    StoredProtocol,
+    /// Each upload of a backup's part has a name of its own, which the catalog records.
+    UniquePartNames,
+}
+
+impl Feature {
+    fn since(self) -> Version {
+        match self {
+            Self::UniquePartNames => Version(5),
+            Self::StoredProtocol => Version(5),
+            Self::RecordedRefusals => Version(5),
+            Self::SharedExpiry => Version(5),
+            Self::SuspensionObstacles => Version(5),
+        }
+    }
+}
+
+impl Protocol {
+    /// A node writes under this until it has read any of the log, since every build reads that.
+    pub const OLDEST: Self = Self(Version::OLDEST);
+
+    pub const fn of(version: Version) -> Self {
+        Self(version)
+    }
+
+    pub fn allows(self, feature: Feature) -> bool {
+        self.0 >= feature.since()
+    }
+
+    /// Whatever is stored or signed under this protocol is written in this version.
+    pub fn version(self) -> Version {
+        self.0
+    }
+}
+
+/// A new ledger begins with the newest protocol.
+impl Default for Protocol {
+    fn default() -> Self {
+        Self(Version::newest())
+    }
+}

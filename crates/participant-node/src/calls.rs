@@ -1,0 +1,133 @@
+//! The shell of the calls that wait for the log: it supplies the clock, the link and the waiting.
+
+use std::sync::Arc;
+
+use access::Account;
+use api::ReadAt;
+use ledger::{Code, Offset, Problem};
+use participant::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier};
+use stream::{MemberId, OnceTag, Shut, Submission, Work};
+
+use crate::metrics::count_stop;
+use crate::shared::{Shared, not_ready};
+
+/// The node as one caller's command sees it. What the command sends counts against that caller's quota.
+struct Metered<'a> {
+    shared: &'a Shared,
+    account: &'a Account,
+}
+
+impl Node for Metered<'_> {
+    fn ask<T>(
+        &mut self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        self.shared.ask(question)
+    }
+
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+        self.shared.admit(submission, work).inspect_err(count_stop)
+    }
+
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
+        self.shared.hears(members).inspect_err(count_stop)
+    }
+
+    fn is_sending(&mut self, tag: OnceTag) -> bool {
+        self.shared.is_sending(tag)
+    }
+
+    fn send(&mut self, submission: Submission) -> Result<(), Problem> {
+        let bytes = submission.quota_bytes();
+        self.shared.send(submission).inspect(|()| self.account.count_sent(bytes))
+    }
+}
+
+impl Shared {
+    pub async fn run<C: Command>(
+        &self,
+        account: &Account,
+        command: C,
+    ) -> Result<C::Answer, Problem> {
+        self.drive(account, &mut PendingCommand::new(command, self.uptime())).await
+    }
+
+    /// Polls a command until it has its answer.
+    pub async fn drive<C: Command>(
+        &self,
+        account: &Account,
+        command: &mut PendingCommand<C>,
+    ) -> Result<C::Answer, Problem> {
+        let mut node = Metered { shared: self, account };
+        let listener = self.signals.listen(vec![command.topic()]);
+        loop {
+            let now = self.uptime();
+            let patience = match command.poll(&mut node, now, &mut rand::rng())? {
+                Poll::Ready(answer) => return Ok(answer),
+                Poll::Pending(patience) => patience,
+            };
+            let _ = tokio::time::timeout(patience, listener.wait()).await;
+        }
+    }
+
+    /// Returns once the node has read all that was sequenced before this began. Callers share one
+    /// barrier at a time, which outlives them, so no number of calls can flood the log.
+    pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
+        let asked_at = self.uptime();
+        let mut last = self.last_barrier.clone().lock_owned().await;
+        if last.0 > asked_at {
+            return last.1.clone();
+        }
+        let shared = self.clone();
+        let passing = tokio::spawn(async move {
+            let began = shared.uptime();
+            // The store may be a batch ahead of the offset that the node has reported.
+            let passed = async {
+                shared.reach(shared.run(&Account::default(), ReadBarrier::default()).await?).await
+            };
+            *last = (began, passed.await);
+            last.1.clone()
+        });
+        passing.await.map_err(|_| stopping())?
+    }
+
+    /// For the problem of a call that began with a directory of this size. A replica that lags may not
+    /// have read of a name yet, so it catches up before it says that there is none.
+    pub async fn confirm(self: &Arc<Self>, problem: Problem, directory_size: usize) -> Problem {
+        if !matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument) {
+            return problem;
+        }
+        match self.catch_up().await {
+            Ok(()) if self.directory_size() == directory_size => problem,
+            Ok(()) => not_ready("a change to the registry"),
+            Err(problem) => problem,
+        }
+    }
+
+    /// Waits for the moment that a read names, and does the read where it may take its time.
+    pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        account: &Account,
+        at: ReadAt,
+        read: impl FnOnce(&Desk, Offset) -> Result<T, DeskError> + Send + 'static,
+    ) -> Result<(Offset, T), Problem> {
+        let earliest = match at {
+            ReadAt::Latest => Offset::ZERO,
+            ReadAt::AtLeast(offset) | ReadAt::Exactly(offset) => offset,
+        };
+        self.reach(earliest).await?;
+        let (shared, turn) = (self.clone(), account.turn_to_read().await);
+        let reading = tokio::task::spawn_blocking(move || {
+            let answer = shared.ask_at_length(|desk| {
+                let at = if at == ReadAt::Exactly(earliest) { earliest } else { desk.offset() };
+                Ok((at, read(desk, at)?))
+            });
+            (answer, turn)
+        });
+        reading.await.map_err(|_| stopping())?.0
+    }
+}
+
+fn stopping() -> Problem {
+    Problem::new(Code::Unavailable, "The node is stopping")
+}

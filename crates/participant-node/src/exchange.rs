@@ -1,0 +1,134 @@
+//! Many calls on one stream. Each has the checks and the place that it would have had alone.
+//!
+//! While answers cannot be sent no call is read, so a client that does not listen costs no more
+//! than the places that it holds, and its budget for unsent answers. When the stream breaks, its calls are dropped.
+
+use std::collections::HashMap;
+use std::pin::Pin;
+
+use access::Unsent;
+use api::v1::exchange_request::Call;
+use api::v1::exchange_response::Answer;
+use api::v1::{ExchangeRequest, ExchangeResponse};
+use futures::stream::{BoxStream, StreamExt, try_unfold};
+use ledger::{Code, Problem, TradeState, TradeStatus};
+use prost::Message;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Sleep, sleep};
+use tonic::{Status, Streaming};
+
+use crate::metrics::refused;
+use crate::service::{Caller, Service, admit_outcome};
+
+pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
+
+/// The answers end once no more calls can come and all have been answered.
+pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeRequest>) -> Answers {
+    let expiry = Box::pin(sleep(opener.claims.time_left()));
+    let exchange =
+        Exchange { service, opener, requests, expiry, calls: Calls::default(), end: None };
+    let answers = try_unfold(Box::new(exchange), async |mut exchange| {
+        Ok(exchange.next_answer().await?.map(|answer| (answer, exchange)))
+    });
+    answers.boxed()
+}
+
+struct Exchange {
+    service: Service,
+    opener: Caller,
+    requests: Streaming<ExchangeRequest>,
+    expiry: Pin<Box<Sleep>>,
+    calls: Calls,
+    /// Set once no more calls are read.
+    end: Option<Result<(), Status>>,
+}
+
+impl Exchange {
+    async fn next_answer(&mut self) -> Result<Option<ExchangeResponse>, Status> {
+        let Self { service, opener, requests, expiry, calls, end } = self;
+        loop {
+            if let Some(end) = end.take_if(|_| calls.tasks.is_empty()) {
+                return end.map(|()| None);
+            }
+            let answer = tokio::select! {
+                biased;
+                Some(done) = calls.tasks.join_next() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
+                    calls.unanswered.remove(&answer.number);
+                }),
+                request = requests.message(), if end.is_none() => {
+                    match request.map_err(api::explain_status)? {
+                        Some(request) => calls.start(service, opener, request)?,
+                        None => {
+                            *end = Some(Ok(()));
+                            None
+                        }
+                    }
+                }
+                () = &mut *expiry, if end.is_none() => {
+                    *end = Some(opener.claims.check_live().map_err(api::to_status));
+                    None
+                }
+            };
+            if answer.is_some() {
+                return Ok(answer);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Calls {
+    /// An answer is counted by itself until the stream takes it.
+    tasks: JoinSet<(ExchangeResponse, Unsent)>,
+    unanswered: HashMap<u64, AbortHandle>,
+}
+
+impl Calls {
+    /// Returns the answer, if there is one at once. An error ends the stream.
+    fn start(
+        &mut self,
+        service: &Service,
+        opener: &Caller,
+        request: ExchangeRequest,
+    ) -> Result<Option<ExchangeResponse>, Status> {
+        let ExchangeRequest { number, brief, .. } = request;
+        if let Some(Call::Cancel(_)) = request.call {
+            self.unanswered.remove(&number).inspect(|task| task.abort());
+            return Ok(None);
+        }
+        if self.unanswered.contains_key(&number) {
+            let what = "Two unanswered calls of an exchange have the same number";
+            return Err(api::to_status(Problem::new(Code::InvalidRequest, what)));
+        }
+        let (claims, account) = (opener.claims.clone(), opener.account.clone());
+        let unsent = Unsent::new(account.clone());
+        let caller =
+            match service.give_place(claims, account, unsent.clone(), || request.encoded_len()) {
+                Ok(caller) => caller,
+                Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
+            };
+        let service = service.clone();
+        let task = async move {
+            let whole = answer(number, service.take(caller, request.call).await, brief);
+            match admit_outcome(&unsent, &whole) {
+                Ok(()) => (whole, unsent),
+                Err(problem) => (answer(number, Err(problem), brief), unsent),
+            }
+        };
+        self.unanswered.insert(number, self.tasks.spawn(task));
+        Ok(None)
+    }
+}
+
+fn answer(number: u64, result: Result<TradeStatus, Problem>, brief: bool) -> ExchangeResponse {
+    let answer = match result {
+        Ok(mut status) => {
+            if brief && let TradeState::Decided(update) = &mut status.state {
+                (update.legs, update.consumed, update.created) = Default::default();
+            }
+            Answer::Status(status.into())
+        }
+        Err(problem) => Answer::Problem(refused(problem).into()),
+    };
+    ExchangeResponse { number, answer: Some(answer) }
+}

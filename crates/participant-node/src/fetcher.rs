@@ -1,0 +1,104 @@
+//! Demand paging: reads blocks from the backup, for a store that does not have its table yet.
+//!
+//! A read of the store cannot wait asynchronously, so the requests run on a thread of their own.
+
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use envelope::Keychain;
+use parking_lot::Mutex;
+use store::StoreError;
+use store::lsm::{Remote, TableRange};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_util::sync::CancellationToken;
+
+use crate::Config;
+use crate::backups::open_vault;
+use crate::threads::named;
+
+/// A client's read holds up other clients, so it gives up after this. The core waits on.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// After a client's read has given up, others do so at once for this long.
+const REST: Duration = Duration::from_secs(2);
+
+type Request = (Vec<u8>, Vec<TableRange>, SyncSender<Result<Vec<Vec<u8>>, StoreError>>);
+
+pub struct Fetcher {
+    config: Config,
+    keys: Keychain,
+    core: ThreadId,
+    stop: CancellationToken,
+    /// To the thread, once there is one. Each sender waits for its answer, which bounds the queue.
+    requests: Mutex<Option<UnboundedSender<Request>>>,
+    gave_up_at: Mutex<Option<Instant>>,
+}
+
+impl Fetcher {
+    /// For the core's thread to call.
+    pub fn new(config: &Config, keys: &Keychain, stop: &CancellationToken) -> Self {
+        Self {
+            config: config.clone(),
+            keys: keys.clone(),
+            core: thread::current().id(),
+            stop: stop.clone(),
+            requests: Mutex::default(),
+            gave_up_at: Mutex::default(),
+        }
+    }
+
+    fn send(&self, request: Request) -> Result<(), String> {
+        let mut requests = self.requests.lock();
+        let sender = match &mut *requests {
+            Some(sender) => sender,
+            None => {
+                let sender = start(self.config.clone(), self.keys.clone());
+                requests.insert(sender.map_err(|error| error.to_string())?)
+            }
+        };
+        sender.send(request).map_err(|error| error.to_string())
+    }
+}
+
+impl Remote for Fetcher {
+    fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {
+        let silent = || StoreError::NotRestored("the object store does not answer".to_owned());
+        let is_core = thread::current().id() == self.core;
+        if !is_core && self.gave_up_at.lock().is_some_and(|at| at.elapsed() < REST) {
+            return Err(silent());
+        }
+        let (reply, answer) = sync_channel(1);
+        self.send((origin.into(), ranges.into(), reply)).map_err(StoreError::NotRestored)?;
+        loop {
+            match answer.recv_timeout(PATIENCE) {
+                Ok(fetched) => return fetched,
+                Err(RecvTimeoutError::Timeout) if is_core && !self.stop.is_cancelled() => {}
+                Err(_) => {
+                    *self.gave_up_at.lock() = Some(Instant::now());
+                    return Err(silent());
+                }
+            }
+        }
+    }
+}
+
+/// The thread ends when the sender is dropped.
+fn start(config: Config, keys: Keychain) -> std::io::Result<UnboundedSender<Request>> {
+    let (sender, mut requests) = unbounded_channel::<Request>();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    named("fetcher").spawn(move || {
+        runtime.block_on(async {
+            let mut vault = Err(String::new());
+            while let Some((origin, ranges, reply)) = requests.recv().await {
+                if vault.is_err() {
+                    let opened = open_vault(&config, &keys).await;
+                    vault = opened.map(|vault| vault.with_keys(&keys, keys.first(), 0));
+                }
+                let vault = vault.clone().map_err(StoreError::NotRestored);
+                let fetched = async move { vault?.fetch(&origin, &ranges).await };
+                tokio::spawn(async move { reply.send(fetched.await) });
+            }
+        });
+    })?;
+    Ok(sender)
+}

@@ -1,0 +1,91 @@
+//! Decides when staged changes go to the store, and takes them there on a thread of its own.
+//!
+//! Neither that thread nor the merger's has a timer. The core's loop is awake anyway, and wakes the
+//! flusher only when there is something to do. The flusher then wakes the merger.
+
+use std::time::{Duration, Instant};
+
+use ledger::Offset;
+use parking_lot::Mutex;
+use participant::State;
+use store::StoreError;
+use tokio::sync::Notify;
+
+use crate::shared::Shared;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// While the disk has every change. The position still moves, and the merger may have files to remove.
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A busy node flushes sooner, so that what it has staged stays within a processor's cache.
+const DUE_BYTES: usize = 1 << 20;
+/// Beyond this the core does the flushing itself, and so goes no faster than its disk.
+const MAX_BYTES: usize = 8 << 20;
+
+pub struct Flusher {
+    due: Notify,
+    pub has_flushed: Notify,
+    /// When the last flush by the clock was asked for, and whether it has yet to begin.
+    asked: Mutex<(Instant, bool)>,
+    /// The disk has every change up to here. `None` until the merger has looked at a whole store.
+    stored_through: Mutex<Option<Offset>>,
+}
+
+impl Flusher {
+    pub fn new() -> Self {
+        let (due, has_flushed, stored_through) = Default::default();
+        Self { due, has_flushed, asked: (Instant::now(), false).into(), stored_through }
+    }
+
+    /// Ends only with a failure of the store.
+    pub async fn keep_flushing(&self, state: &State) -> StoreError {
+        loop {
+            self.due.notified().await;
+            let is_asked = std::mem::take(&mut self.asked.lock().1);
+            if (is_asked || state.unflushed_bytes() >= DUE_BYTES)
+                && let Err(error) = state.flush()
+            {
+                return error;
+            }
+            self.has_flushed.notify_one();
+        }
+    }
+
+    /// For the core's loop, a few times a second, when the core has read as far as `position`.
+    pub fn tick(&self, now: Instant, position: Offset, state: &State, shared: &Shared) {
+        let is_idle = *self.stored_through.lock() >= Some(state.changed_at());
+        if is_idle {
+            self.note_stored(position, shared);
+        }
+        let mut asked = self.asked.lock();
+        if now >= asked.0 + if is_idle { IDLE_INTERVAL } else { INTERVAL } {
+            *asked = (now, true);
+            self.due.notify_one();
+        }
+    }
+
+    pub fn note_stored(&self, through: Offset, shared: &Shared) {
+        let mut stored_through = self.stored_through.lock();
+        let through = stored_through.map_or(through, |known| known.max(through));
+        *stored_through = Some(through);
+        shared.note(|health| health.flushed = through.0);
+    }
+
+    /// Whether the core is far from having to do the flushing itself.
+    pub fn is_keeping_up(&self, state: &State) -> bool {
+        state.unflushed_bytes() < MAX_BYTES / 2
+    }
+
+    /// For the core's thread, after each batch.
+    pub fn keep_up(&self, state: &State, link: &link::Sender) -> Result<(), StoreError> {
+        match state.unflushed_bytes() {
+            ..DUE_BYTES => {}
+            DUE_BYTES..MAX_BYTES => self.due.notify_one(),
+            MAX_BYTES.. => {
+                let began = Instant::now();
+                state.flush()?;
+                link.waited_for_disk(began.elapsed());
+            }
+        }
+        Ok(())
+    }
+}

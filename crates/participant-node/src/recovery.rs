@@ -1,0 +1,342 @@
+//! Gives the reader a store to start from, whatever has happened to the disk.
+//!
+//! **Invariant:** the folder `store` holds the state at some position of the log, or is not there.
+//! It holds because a backup is restored in another folder, and takes that name only when it is synced.
+//! It may then still lack tables, which it reads from the backup until it has fetched them. Which position does not matter: the reader catches up before it votes or answers, and
+//! the sequencer says so if the log no longer goes back that far.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
+use commit::{Keyring, Roster};
+use envelope::Keychain;
+use ledger::Offset;
+use participant::schema::POSITION;
+use shell::Alarm;
+use store::{Folder, LsmStore, StoreError, lsm};
+use stream::{Abandoned, EpochHistory, Event, Position, Start, StreamError};
+use tokio_util::sync::CancellationToken;
+
+use crate::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_vault, with_keys};
+use crate::fetcher::Fetcher;
+use crate::reader::Stop;
+use crate::shared::Shared;
+use crate::threads::block_until;
+use crate::{Config, STORE_DIRECTORY, reserve, store_version};
+
+const RESTORING_DIRECTORY: &str = "restoring";
+const OUTDATED_DIRECTORY: &str = "outdated";
+/// The last store that was found damaged, for whoever wants to know why.
+const DAMAGED_DIRECTORY: &str = "damaged";
+/// Holds each store of an abandoned history, as evidence, until an operator removes it.
+const ABANDONED_DIRECTORY: &str = "abandoned";
+const HEAD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What one run of the node has learned about its store and its backups.
+#[derive(Default)]
+pub struct Findings {
+    pub store: Finding,
+    pub abandoned: AbandonedHistories,
+    /// The store may still lack tables, so damage to it may be damage to its backup.
+    pub is_partial: bool,
+    /// Until a restore meets no damage, each checks every byte of a backup before it uses any.
+    pub distrusts_backups: bool,
+    /// The last reader could not use the disk, which may be full.
+    pub lacks_room: bool,
+}
+
+/// What the last reader learned about the store.
+#[derive(Clone, Copy, Default)]
+pub enum Finding {
+    #[default]
+    Nothing,
+    Damaged,
+    /// The log no longer has this node's envelopes up to here.
+    OlderThan(Offset),
+    /// It has read beyond here, in a history that has been given up.
+    Abandoned(Offset),
+}
+
+/// Acts on the finding, and clears it once that is done. `None` if it was told to stop. No backup of
+/// an abandoned history is restored.
+pub fn open_store(
+    config: &Config,
+    keys: &Keychain,
+    findings: &mut Findings,
+    shared: &Shared,
+    stop: &CancellationToken,
+) -> Result<Option<LsmStore>, Stop> {
+    let directory = config.data_dir.join(STORE_DIRECTORY);
+    let aside = match findings.store {
+        Finding::Damaged => Some(config.data_dir.join(DAMAGED_DIRECTORY)),
+        Finding::Abandoned(lost_after) => Some(place_for_evidence(&config.data_dir, lost_after)?),
+        _ => None,
+    };
+    if let Some(aside) = aside {
+        replace(&aside, &directory)?;
+        findings.store = Finding::Nothing;
+    }
+    let needed = match findings.store {
+        Finding::OlderThan(through) => Some(through),
+        _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
+    };
+    if let Some(at_least) = needed {
+        let Some(restored) =
+            block_until(stop, restore(config, keys, at_least, findings, shared, stop))
+        else {
+            return Ok(None);
+        };
+        restored?;
+        findings.store = Finding::Nothing;
+    }
+    for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
+        remove(&config.data_dir.join(leftover))?;
+    }
+    let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
+    let mut store = open()?;
+    let periods = shared.periods.borrow().clone();
+    if std::mem::take(&mut findings.lacks_room)
+        && let Some(periods) = periods.filter(|_| store.is_whole())
+    {
+        let head = block_until(stop, head_of_the_log(config)).flatten().unwrap_or_default();
+        if let Err(error) = reserve::make_room(&config.data_dir, store, &periods, head) {
+            tracing::debug!(%error, "cannot remove old history");
+        }
+        // This also removes what a failed attempt has left over.
+        store = open()?;
+    }
+    if let Err(error) = reserve::set_aside(&config.data_dir, &store) {
+        tracing::debug!(%error, "cannot set the whole reserve aside");
+    }
+    Ok(Some(store))
+}
+
+/// `None` unless a sequencer answers soon.
+async fn head_of_the_log(config: &Config) -> Option<Offset> {
+    let (passes, start) = (link::passes_in(&config.seed), Start::Recent(Duration::ZERO));
+    let (_link, mut events) =
+        link::connect_near(config.sequencers.clone(), None, &config.tls, passes, start).ok()?;
+    let head = async {
+        loop {
+            if let Event::Head(head) = events.recv().await? {
+                return Some(head);
+            }
+        }
+    };
+    tokio::time::timeout(HEAD_PATIENCE, head).await.ok()?
+}
+
+/// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
+async fn restore(
+    config: &Config,
+    keys: &Keychain,
+    at_least: Offset,
+    findings: &mut Findings,
+    shared: &Shared,
+    stop: &CancellationToken,
+) -> Result<(), Stop> {
+    let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
+    let failed = |error| match error {
+        BackupError::Objects(error) => away(error.to_string()),
+        BackupError::Unreadable(error) => away(error.to_string()),
+        BackupError::Version(mismatch) => mismatch.into(),
+        BackupError::Store(error) => bad_disk(error),
+    };
+    let vault = open_vault(config, keys).await.map_err(away)?.without(findings.abandoned.ranges());
+    let restoring = config.data_dir.join(RESTORING_DIRECTORY);
+    let empty_disk = || {
+        shared.report(Offset::ZERO, Some("its backup to be restored"));
+        remove(&restoring)?;
+        Folder::create(&restoring).map_err(unavailable)
+    };
+    // The hold comes before the choice of a backup, so that no twin can overtake that choice.
+    shared.set_need(Need::Backups);
+    let limits = if findings.distrusts_backups { limits().thorough() } else { limits() };
+    vault.check_version().await.map_err(failed)?;
+    shared.renew_hold(&vault).await.map_err(failed)?;
+    // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
+    let has_last_resort = at_least > Offset::ZERO && !findings.abandoned.ranges().is_empty();
+    let Restored { backup, damage } =
+        if vault.has_backups().await.map_err(failed)? || has_last_resort {
+            let (keyring, listed) = announced_keys(config, keys, shared).await?;
+            let vault = with_keys(vault, &keyring);
+            let kept = |name| match fs::read(config.seed.with_file_name(name)) {
+                Ok(bytes) => Ok(input::decode_lossy(&bytes).into_owned()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+                Err(error) => Err(Stop::Wait(format!("its file {name} to be readable ({error})"))),
+            };
+            let vault =
+                vault.with_vouchers(&kept(VOUCHERS_FILE)?).having_made(&kept(LAST_BACKUP_FILE)?);
+            let mut found =
+                backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?;
+            // As a last resort, it asks the log about the backups that it has passed over.
+            let abandoned = &mut findings.abandoned;
+            while found.backup.is_none() && has_last_resort {
+                let vault = vault.clone().without(&[abandoned.certain(), &listed].concat());
+                let doubted = backup::restore_earliest(&vault, at_least, limits, empty_disk).await;
+                let Restored { backup, damage } = doubted.map_err(failed)?;
+                found.damage.extend(damage);
+                let Some((disk, offset)) = backup else { break };
+                let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
+                match is_on_the_log(config, position.map_err(bad_disk)?).await? {
+                    true => found.backup = Some((disk, offset)),
+                    false => abandoned.rule_out(Abandoned::between(
+                        Offset(offset.0 - 1),
+                        Offset(offset.0.saturating_add(1)),
+                    )),
+                }
+            }
+            found
+        } else {
+            Restored { backup: None, damage: Vec::new() }
+        };
+    for damage in &damage {
+        tracing::error!(%damage, "passing over a backup");
+    }
+    match backup {
+        Some((_, offset)) => {
+            // The old store leaves in one step, as half of one could pass for a store.
+            let directory = config.data_dir.join(STORE_DIRECTORY);
+            replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
+            replace(&directory, &restoring)?;
+            findings.is_partial = true;
+            // If this backup proves older than the log, the next restore meets the damaged one again.
+            // That may be a last resort, which this restore has not looked at.
+            findings.distrusts_backups &=
+                !damage.is_empty() || !findings.abandoned.ranges().is_empty();
+            tracing::info!(%offset, "restored a backup");
+            Ok(())
+        }
+        None if at_least == Offset::ZERO => {
+            tracing::info!("there is no backup to restore, so the whole log will be read");
+            Ok(())
+        }
+        None => {
+            let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
+            let what = format!("neither the log nor a backup has its envelopes up to {at_least}");
+            shared.set_alarm(Alarm::ArchiveGap, Some(what));
+            Err(Stop::Stranded(format!(
+                "a backup that reaches {at_least}, where the log now begins ({why})"
+            )))
+        }
+    }
+}
+
+fn position_on(
+    disk: Arc<Folder>,
+    fetcher: Fetcher,
+) -> Result<(Position, EpochHistory), StoreError> {
+    let store = LsmStore::open(disk, lsm::Limits::default(), Some(Arc::new(fetcher)))?;
+    let row = POSITION.get(&store.synced(), &())?;
+    let (_, position) =
+        row.ok_or_else(|| StoreError::Damaged("a backup has no position".into()))?;
+    Ok((position, participant::schema::read_epochs(&store.synced())?))
+}
+
+/// A sequencer names its head only to a reader whose position the log has.
+async fn is_on_the_log(
+    config: &Config,
+    (position, epochs): (Position, EpochHistory),
+) -> Result<bool, Stop> {
+    let (passes, start) = (link::passes_in(&config.seed), Start::After(position));
+    let (_link, mut driver) =
+        link::open(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    driver.set_epochs(&epochs);
+    loop {
+        let event = std::future::poll_fn(|context| {
+            let event = driver.poll_event(context);
+            driver.flush(context);
+            event
+        });
+        match event.await {
+            Event::Head(_) => return Ok(true),
+            Event::Broken(StreamError::Abandoned(_) | StreamError::Fork { .. }) => {
+                return Ok(false);
+            }
+            Event::Abandoned(_) | Event::Disconnected => {}
+            _ => return Err(Stop::Wait("a sequencer".to_owned())),
+        }
+    }
+}
+
+/// Asks the log which of the node's keys count now. No backup can say, since it may be a forgery from
+/// a thief with the old ones. Nor can a seed file of one line, which may be a copy from before a rotation.
+/// The answer comes with the offsets that only abandoned histories have used.
+async fn announced_keys(
+    config: &Config,
+    keys: &Keychain,
+    shared: &Shared,
+) -> Result<(Keyring, Vec<Abandoned>), Stop> {
+    let keyring = Keyring::new(config.member, keys.clone());
+    shared.report(Offset::ZERO, Some("a sequencer"));
+    let (passes, start) = (link::passes_in(&config.seed), Start::Recent(Duration::ZERO));
+    let (_link, mut events) =
+        link::connect_near(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    let (mut roster, mut head, mut offset) = (Roster::default(), Offset::MAX, Offset::ZERO);
+    let mut listed = Vec::new();
+    while offset < head {
+        match events.recv().await {
+            Some(Event::Head(confirmed)) => head = confirmed,
+            Some(Event::Batch(batch)) => {
+                for delivery in &batch.deliveries {
+                    if let Some(amended) = roster.amended(delivery, &config.governance)? {
+                        roster = amended.roster;
+                    }
+                }
+                offset = batch.through.offset;
+            }
+            Some(Event::Broken(error @ StreamError::KeysRetired)) => {
+                return Err(Stop::Node(error.into()));
+            }
+            Some(Event::Abandoned(ranges)) => listed = ranges,
+            Some(Event::Epochs(_) | Event::Disconnected) => {}
+            Some(Event::Broken(_)) | None => return Err(Stop::Wait("a sequencer".to_owned())),
+        }
+    }
+    if !roster.members.contains_key(&config.member) {
+        return Ok((keyring, listed));
+    }
+    // The keys may have been rotated while it waited for the log.
+    if link::read_keys(&config.seed)?.iter().len() != keys.iter().len() {
+        return Err(Stop::Wait("its seed file to be read again".to_owned()));
+    }
+    Ok((keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))?, listed))
+}
+
+/// A name that no earlier store has taken.
+fn place_for_evidence(data_dir: &Path, lost_after: Offset) -> Result<PathBuf, StoreError> {
+    let folder = data_dir.join(ABANDONED_DIRECTORY);
+    fs::create_dir_all(&folder).map_err(unavailable)?;
+    let mut names = (1..).map(|number| folder.join(format!("after-{lost_after}-{number}")));
+    Ok(names.find(|name| !name.exists()).expect("there is no end of numbers"))
+}
+
+/// Durably gives `source` the name `target`, unless there is no `source`.
+fn replace(target: &Path, source: &Path) -> Result<(), StoreError> {
+    if !source.try_exists().map_err(unavailable)? {
+        return Ok(());
+    }
+    remove(target)?;
+    fs::rename(source, target).map_err(unavailable)?;
+    File::open(target.join("..")).and_then(|parent| parent.sync_all()).map_err(unavailable)
+}
+
+fn remove(directory: &Path) -> Result<(), StoreError> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(unavailable(error)),
+        _ => Ok(()),
+    }
+}
+
+fn unavailable(error: io::Error) -> StoreError {
+    StoreError::Unavailable(error.to_string())
+}
+
+/// What goes wrong in a store that is being restored says nothing about the one in use.
+fn bad_disk(error: StoreError) -> Stop {
+    Stop::Wait(format!("its disk ({error})"))
+}

@@ -1,0 +1,370 @@
+//! The gRPC methods.
+//!
+//! Each is answered by the function of the same name in one of the modules here, which checks what
+//! the token allows, parses the request, and takes it to the desk.
+
+mod consortium;
+mod hand_in;
+mod history;
+mod holdings;
+mod instructions;
+mod mandates;
+mod paging;
+mod updates;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use access::{Account, Unsent};
+use api::token::Claims;
+use api::v1::exchange_request::Call;
+use api::v1::ledger_server::Ledger;
+use api::{to_status, v1};
+use ledger::{Code, Offset, Party, Problem, TradeStatus};
+use prost::Message;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::exchange;
+use crate::metrics::refused;
+use crate::places::Places;
+use crate::shared::Shared;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+type Taken = Result<TradeStatus, Problem>;
+
+#[derive(Clone)]
+pub struct Service {
+    shared: Arc<Shared>,
+    places: Arc<Places>,
+}
+
+#[derive(Clone)]
+pub struct Caller {
+    pub claims: Arc<Claims>,
+    pub account: Account,
+    pub unsent: Unsent,
+    /// Whatever outlives the call keeps the caller, and with it the call's place.
+    _place: Arc<OwnedSemaphorePermit>,
+}
+
+impl Caller {
+    fn reading(&self, name: &str) -> Result<Party, Problem> {
+        let party = name.parse()?;
+        self.claims.may_read(&party).map(|()| party)
+    }
+
+    fn acting_for(&self, name: &str) -> Result<Party, Problem> {
+        let party = name.parse()?;
+        self.claims.may_act(&party).map(|()| party)
+    }
+
+    /// Holds a read back while the caller is beyond its `read_bytes_per_s`.
+    async fn pace(&self) -> Result<(), Problem> {
+        self.wait(self.account.wait_to_read()).await
+    }
+
+    /// Counts the answer to a read, and holds it back until those before it are within `read_bytes_per_s`.
+    async fn admit_read(&self, bytes: usize) -> Result<(), Problem> {
+        let wait = self.account.count_read(bytes);
+        self.unsent.admit(bytes)?;
+        self.wait(wait).await
+    }
+
+    async fn wait(&self, wait: Option<Duration>) -> Result<(), Problem> {
+        let Some(wait) = wait else { return Ok(()) };
+        Box::pin(self.while_live(async {
+            tokio::time::sleep(wait).await;
+            Ok(())
+        }))
+        .await
+    }
+
+    /// For whatever waits for an offset that the caller has named. A token must not reach a moment
+    /// that comes after its expiry.
+    async fn while_live<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let mut work = pin!(work);
+        loop {
+            let done = timeout(self.claims.time_left(), &mut work).await;
+            self.claims.check_live()?;
+            if let Ok(result) = done {
+                return result;
+            }
+        }
+    }
+}
+
+/// Waits until the node has read as far as a call's `min_offset`.
+async fn reach(shared: &Shared, caller: &Caller, min_offset: u64) -> Result<(), Problem> {
+    let min_offset = shared.timeline()?.lower_bound("`min_offset`", Offset(min_offset))?;
+    caller.while_live(shared.reach_minimum(min_offset)).await
+}
+
+/// Counts the answer of a call that has taken effect. A refusal must not say that it has not.
+pub fn admit_outcome(unsent: &Unsent, answer: &impl Message) -> Result<(), Problem> {
+    unsent.admit(answer.encoded_len()).map_err(|Problem { retry_after, .. }| {
+        let what = "The answer was dropped, as this token's unread answers fill its `unsent_bytes`";
+        Problem { retry_after, ..Problem::new(Code::Unavailable, what) }
+    })
+}
+
+impl Service {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, places: Arc::new(Places::new()) }
+    }
+
+    /// Gives a call one of the node's places, if its token's quota allows it and a place is free.
+    pub fn give_place(
+        &self,
+        claims: Arc<Claims>,
+        account: Account,
+        unsent: Unsent,
+        request_bytes: impl FnOnce() -> usize,
+    ) -> Result<Caller, Problem> {
+        account.admit_call(request_bytes)?;
+        let place = self.places.take(&claims).ok_or_else(|| {
+            let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
+            busy.retry_after(Duration::from_millis(100))
+        })?;
+        Ok(Caller { claims, account, unsent, _place: Arc::new(place) })
+    }
+
+    fn admit<T>(&self, request: &mut Request<T>, bytes: fn(&T) -> usize) -> Result<Caller, Status> {
+        let extensions = request.extensions_mut();
+        let identified = extensions.remove().zip(extensions.remove()).zip(extensions.remove());
+        let ((claims, account), unsent) = identified.expect("the server has verified the token");
+        let caller = self.give_place(claims, account, unsent, || bytes(request.get_ref()));
+        caller.map_err(|problem| to_status(refused(problem)))
+    }
+
+    /// For a call that changes nothing.
+    async fn answer<
+        'a,
+        T: Message,
+        R: Into<M>,
+        M: Message,
+        F: Future<Output = Result<R, Problem>>,
+    >(
+        &'a self,
+        request: Request<T>,
+        handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+    ) -> Reply<M> {
+        let paced = |shared, caller: Caller, body| async move {
+            caller.pace().await?;
+            let answer: M = handle(shared, caller.clone(), body).await?.into();
+            caller.admit_read(answer.encoded_len()).await.map(|()| answer)
+        };
+        self.serve(request, paced, |_, _: &M| Ok(())).await
+    }
+
+    async fn change<
+        'a,
+        T: Message,
+        R: Into<M>,
+        M: Message,
+        F: Future<Output = Result<R, Problem>>,
+    >(
+        &'a self,
+        request: Request<T>,
+        handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+    ) -> Reply<M> {
+        self.serve(request, handle, |caller, answer| admit_outcome(&caller.unsent, answer)).await
+    }
+
+    async fn serve<'a, T: Message, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
+        &'a self,
+        mut request: Request<T>,
+        handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+        admit_answer: impl FnOnce(&Caller, &M) -> Result<(), Problem>,
+    ) -> Reply<M> {
+        let caller = self.admit(&mut request, T::encoded_len)?;
+        let directory_size = self.shared.directory_size();
+        let answer = handle(&self.shared, caller.clone(), request.into_inner()).await.map(R::into);
+        let problem = match answer.and_then(|it| admit_answer(&caller, &it).map(|()| it)) {
+            Ok(answer) => return Ok(Response::new(answer)),
+            Err(problem) => problem,
+        };
+        Err(to_status(refused(self.shared.confirm(problem, directory_size).await)))
+    }
+
+    /// One call of an exchange, which is treated just as if it had come alone.
+    pub async fn take(&self, caller: Caller, call: Option<Call>) -> Taken {
+        let _keeps_its_place = caller.clone();
+        let directory_size = self.shared.directory_size();
+        let taken = match call {
+            Some(Call::Submit(body)) => hand_in::submit(&self.shared, caller, body).await,
+            Some(Call::SubmitSealed(body)) => {
+                hand_in::submit_sealed(&self.shared, caller, body).await
+            }
+            Some(Call::Instruct(body)) => hand_in::instruct(&self.shared, caller, body).await,
+            Some(Call::Coordinate(body)) => hand_in::coordinate(&self.shared, caller, body).await,
+            Some(Call::Cancel(_)) | None => {
+                Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
+            }
+        };
+        match taken {
+            Err(problem) => Err(self.shared.confirm(problem, directory_size).await),
+            taken => taken,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Ledger for Service {
+    async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::TradeStatus> {
+        self.change(request, hand_in::submit).await
+    }
+
+    async fn submit_sealed(
+        &self,
+        request: Request<v1::SubmitSealedRequest>,
+    ) -> Reply<v1::TradeStatus> {
+        self.change(request, hand_in::submit_sealed).await
+    }
+
+    async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
+        self.change(request, hand_in::instruct).await
+    }
+
+    async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
+        self.change(request, hand_in::coordinate).await
+    }
+
+    type ExchangeStream = exchange::Answers;
+
+    async fn exchange(
+        &self,
+        mut request: Request<Streaming<v1::ExchangeRequest>>,
+    ) -> Reply<Self::ExchangeStream> {
+        let (caller, calls) = (self.admit(&mut request, |_| 0)?, request.into_inner());
+        Ok(Response::new(exchange::serve(self.clone(), caller, calls)))
+    }
+
+    async fn get_trade(&self, request: Request<v1::GetTradeRequest>) -> Reply<v1::TradeStatus> {
+        self.answer(request, history::get_trade).await
+    }
+
+    async fn get_receipt(&self, request: Request<v1::GetReceiptRequest>) -> Reply<v1::Receipt> {
+        self.answer(request, history::get_receipt).await
+    }
+
+    async fn list_trades_by_id(
+        &self,
+        request: Request<v1::ListTradesByIdRequest>,
+    ) -> Reply<v1::ListTradesByIdResponse> {
+        self.answer(request, history::list_trades_by_id).await
+    }
+
+    async fn list_trades_in_flight(
+        &self,
+        request: Request<v1::ListTradesInFlightRequest>,
+    ) -> Reply<v1::ListTradesInFlightResponse> {
+        self.answer(request, history::list_trades_in_flight).await
+    }
+
+    async fn list_updates(
+        &self,
+        request: Request<v1::ListUpdatesRequest>,
+    ) -> Reply<v1::ListUpdatesResponse> {
+        self.answer(request, history::list_updates).await
+    }
+
+    type FollowUpdatesStream = updates::UpdateStream;
+
+    async fn follow_updates(
+        &self,
+        request: Request<v1::FollowUpdatesRequest>,
+    ) -> Reply<Self::FollowUpdatesStream> {
+        self.serve(request, updates::follow_updates, |_, _| Ok(())).await
+    }
+
+    async fn list_instructions(
+        &self,
+        request: Request<v1::ListInstructionsRequest>,
+    ) -> Reply<v1::ListInstructionsResponse> {
+        self.answer(request, instructions::list_instructions).await
+    }
+
+    async fn get_instruction(
+        &self,
+        request: Request<v1::GetInstructionRequest>,
+    ) -> Reply<v1::InstructionStatus> {
+        self.answer(request, instructions::get_instruction).await
+    }
+
+    async fn cancel_instruction(
+        &self,
+        request: Request<v1::CancelInstructionRequest>,
+    ) -> Reply<v1::InstructionStatus> {
+        self.change(request, instructions::cancel_instruction).await
+    }
+
+    async fn set_mandates(
+        &self,
+        request: Request<v1::SetMandatesRequest>,
+    ) -> Reply<v1::SetMandatesResponse> {
+        self.change(request, mandates::set_mandates).await
+    }
+
+    async fn list_mandates(
+        &self,
+        request: Request<v1::ListMandatesRequest>,
+    ) -> Reply<v1::ListMandatesResponse> {
+        self.answer(request, mandates::list_mandates).await
+    }
+
+    async fn get_balances(
+        &self,
+        request: Request<v1::GetBalancesRequest>,
+    ) -> Reply<v1::GetBalancesResponse> {
+        self.answer(request, holdings::get_balances).await
+    }
+
+    async fn list_contracts(
+        &self,
+        request: Request<v1::ListContractsRequest>,
+    ) -> Reply<v1::ListContractsResponse> {
+        self.answer(request, holdings::list_contracts).await
+    }
+
+    async fn get_reconciliation(
+        &self,
+        request: Request<v1::GetReconciliationRequest>,
+    ) -> Reply<v1::GetReconciliationResponse> {
+        self.answer(request, holdings::get_reconciliation).await
+    }
+
+    async fn get_registry(
+        &self,
+        request: Request<v1::GetRegistryRequest>,
+    ) -> Reply<v1::GetRegistryResponse> {
+        self.answer(request, consortium::get_registry).await
+    }
+
+    async fn get_public_keys(
+        &self,
+        request: Request<v1::GetPublicKeysRequest>,
+    ) -> Reply<v1::PublicKeys> {
+        self.answer(request, consortium::get_public_keys).await
+    }
+
+    async fn get_access(
+        &self,
+        request: Request<v1::GetAccessRequest>,
+    ) -> Reply<v1::GetAccessResponse> {
+        self.answer(request, consortium::get_access).await
+    }
+
+    async fn get_offset(
+        &self,
+        request: Request<v1::GetOffsetRequest>,
+    ) -> Reply<v1::GetOffsetResponse> {
+        self.answer(request, consortium::get_offset).await
+    }
+}

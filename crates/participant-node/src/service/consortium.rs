@@ -1,0 +1,61 @@
+//! The calls that name no party, and that any good token may make.
+
+use std::sync::Arc;
+
+use api::token::Parties;
+use api::{ReadAt, v1};
+use ledger::{Party, Problem};
+use seal::ConsortiumKeys;
+
+use crate::service::Caller;
+use crate::shared::Shared;
+
+pub async fn get_registry(
+    shared: &Arc<Shared>,
+    _: Caller,
+    body: v1::GetRegistryRequest,
+) -> Result<v1::GetRegistryResponse, Problem> {
+    if body.catch_up {
+        shared.catch_up().await?;
+    }
+    shared.ask(|desk| {
+        Ok(v1::GetRegistryResponse::new(&desk.registry()?, desk.offset(), desk.context().me()))
+    })
+}
+
+pub async fn get_public_keys(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    _: v1::GetPublicKeysRequest,
+) -> Result<ConsortiumKeys, Problem> {
+    Ok(shared.read(&caller.account, ReadAt::Latest, |desk, _| desk.public_keys()).await?.1)
+}
+
+pub async fn get_access(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    _: v1::GetAccessRequest,
+) -> Result<v1::GetAccessResponse, Problem> {
+    shared.ask(|desk| {
+        let context = desk.context();
+        let among = |allowed: &Parties| {
+            let parties = context.directory.parties.keys();
+            let parties = parties.filter(|it| context.hosts(it) && allowed.contains(it));
+            parties.map(Party::to_string).collect()
+        };
+        Ok(v1::GetAccessResponse {
+            read: among(&caller.claims.read),
+            act: among(&caller.claims.act),
+        })
+    })
+}
+
+pub async fn get_offset(
+    shared: &Arc<Shared>,
+    _: Caller,
+    _: v1::GetOffsetRequest,
+) -> Result<v1::GetOffsetResponse, Problem> {
+    let offset = shared.ask(|desk| Ok(desk.offset()))?;
+    let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
+    Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms, now: shared.now().max(offset).0 })
+}

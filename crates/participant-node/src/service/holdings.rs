@@ -1,0 +1,66 @@
+//! The calls that read what a party holds or has issued.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, optional, v1};
+use ledger::Problem;
+use participant::{Cursor, Desk, Holdings};
+
+use crate::service::Caller;
+use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::shared::Shared;
+
+const PAGE_SIZES: PageSizes = PageSizes { default: 1000, most: 10_000 };
+
+pub async fn get_balances(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetBalancesRequest,
+) -> Result<v1::GetBalancesResponse, Problem> {
+    let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let read = move |desk: &Desk, at| desk.balances(&holdings, at);
+    let at = checked(shared, body.at.into())?;
+    let (offset, balances) = caller.while_live(shared.read(&caller.account, at, read)).await?;
+    Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
+}
+
+pub async fn list_contracts(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListContractsRequest,
+) -> Result<v1::ListContractsResponse, Problem> {
+    let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let page_size = PAGE_SIZES.choose(body.page_size);
+    let cursor = page_start::<Cursor>(&body.page_token)?;
+    let at =
+        checked(shared, cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset)))?;
+    let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
+    let (offset, page) = caller.while_live(shared.read(&caller.account, at, read)).await?;
+    Ok(v1::ListContractsResponse {
+        offset: offset.0,
+        contracts: convert_all(page.contracts),
+        next_page_token: page_token(page.next).into(),
+    })
+}
+
+pub async fn get_reconciliation(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetReconciliationRequest,
+) -> Result<v1::GetReconciliationResponse, Problem> {
+    let (party, node) = (caller.reading(&body.party)?, shared.clone());
+    let read = move |desk: &Desk, _| desk.reconciliation_report(&party, node.comparisons(&party)?);
+    let (_, report) = caller.while_live(shared.read(&caller.account, ReadAt::Latest, read)).await?;
+    Ok(report.into())
+}
+
+fn checked(shared: &Shared, at: ReadAt) -> Result<ReadAt, Problem> {
+    let timeline = shared.timeline()?;
+    match at {
+        ReadAt::Latest => Ok(at),
+        ReadAt::AtLeast(offset) => timeline.lower_bound("`at_least`", offset).map(ReadAt::AtLeast),
+        ReadAt::Exactly(offset) => timeline.moment("`exactly`", offset).map(ReadAt::Exactly),
+    }
+}

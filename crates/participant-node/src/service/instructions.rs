@@ -1,0 +1,64 @@
+//! The calls that list and cancel instructions.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, v1};
+use ledger::{InstructionState, InstructionStatus, Problem, TradeKey};
+use participant::{Cancellation, Desk, InstructionQuery};
+
+use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::{Caller, reach};
+use crate::shared::Shared;
+
+const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
+
+pub async fn list_instructions(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListInstructionsRequest,
+) -> Result<v1::ListInstructionsResponse, Problem> {
+    let query = InstructionQuery {
+        party: caller.reading(&body.party)?,
+        include_finished: body.include_finished,
+        first: page_start(&body.page_token)?,
+        page_size: PAGE_SIZES.choose(body.page_size),
+    };
+    let node = shared.clone();
+    let list = move |desk: &Desk, _| desk.instructions(&query, &|it| node.is_silent(it));
+    reach(shared, &caller, body.min_offset).await?;
+    let (offset, (page, next)) =
+        caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
+    shared.keep_retractions().await?;
+    Ok(v1::ListInstructionsResponse {
+        offset: offset.0,
+        instructions: convert_all(page),
+        next_page_token: page_token(next).into(),
+    })
+}
+
+pub async fn get_instruction(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetInstructionRequest,
+) -> Result<InstructionStatus, Problem> {
+    let party = caller.reading(&body.party)?;
+    let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+    reach(shared, &caller, body.min_offset).await?;
+    let status = shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))?;
+    if status.state == InstructionState::Cancelled {
+        shared.keep_retractions().await?;
+    }
+    Ok(status)
+}
+
+pub async fn cancel_instruction(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::CancelInstructionRequest,
+) -> Result<InstructionStatus, Problem> {
+    let party = caller.acting_for(&body.party)?;
+    let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+    reach(shared, &caller, body.min_offset).await?;
+    let status = shared.run(&caller.account, Cancellation::new(party, key)).await?;
+    shared.keep_retractions().await.map(|()| status)
+}

@@ -1,0 +1,43 @@
+//! The calls that change and list mandates.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, optional, try_convert_all, v1};
+use ledger::{Mandate, Offset, Problem};
+use participant::{ChangeMandates, Desk, MandateChange};
+
+use crate::service::{Caller, reach};
+use crate::shared::Shared;
+
+pub async fn set_mandates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::SetMandatesRequest,
+) -> Result<v1::SetMandatesResponse, Problem> {
+    let grantor = caller.acting_for(&body.grantor)?;
+    let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+    let timeline = shared.timeline()?;
+    let expires_at = timeline.deadline("`expires_at`", Offset(body.expires_at))?;
+    for Mandate { terms, .. } in &grant {
+        timeline.deadline("A mandate's `expires_at`", terms.expires_at)?;
+    }
+    let id = Some(body.change_id).filter(|id| !id.is_empty());
+    let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
+    let change = MandateChange { grantor, revoke, grant, id, expires_at };
+    let offset = shared.run(&caller.account, ChangeMandates::new(change)).await?;
+    shared.keep_retractions().await?;
+    Ok(v1::SetMandatesResponse { offset: offset.0 })
+}
+
+pub async fn list_mandates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListMandatesRequest,
+) -> Result<v1::ListMandatesResponse, Problem> {
+    let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
+    reach(shared, &caller, body.min_offset).await?;
+    let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
+    let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
+    shared.keep_retractions().await?;
+    Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
+}

@@ -1,0 +1,328 @@
+//! Where the reader's thread and the API's tasks meet.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use backup::{BackupError, Holder, Need, Periods, Vault};
+use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
+use parking_lot::{Mutex, RwLock};
+use participant::clock::LedgerClock;
+use participant::desk::outline;
+use participant::{Context, Desk, DeskError, HandIn, State};
+use shell::{Alarm, Health};
+use store::{LsmStore, StoreError};
+use stream::Submission;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::coordinations::OpenCoordinations;
+use crate::cursors::Cursors;
+use crate::flusher::Flusher;
+use crate::metrics::{METRICS, count_stop};
+use crate::mirror::Mirror;
+use crate::reconciliation::Reconciliation;
+use crate::signals::Signals;
+use crate::sweeper::Sweeper;
+use crate::threads::block_until;
+
+const NOT_READY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Shared {
+    /// `None` unless the node has caught up and its store is sound.
+    serving: RwLock<Option<Arc<Serving>>>,
+    health: watch::Sender<Health>,
+    offset: watch::Sender<Offset>,
+    /// What the replica's twins must leave in place for it.
+    need: Mutex<Need>,
+    holder: tokio::sync::Mutex<Holder>,
+    /// It has begun or ceased to need a hold.
+    pub need_has_changed: Notify,
+    /// What the object store has told this run of the replicas' `history_seconds`, once it has.
+    pub periods: watch::Sender<Option<Periods>>,
+    pub signals: Arc<Signals>,
+    pub cursors: Cursors,
+    pub coordinations: OpenCoordinations,
+    /// When the last read barrier that calls share was begun, and how it ended.
+    pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
+    started: Instant,
+    clock: Mutex<LedgerClock>,
+}
+
+/// One opening of the store, with its link to the sequencer.
+pub struct Serving {
+    pub state: Arc<State>,
+    pub store: Arc<LsmStore>,
+    pub flusher: Flusher,
+    pub sweeper: Sweeper,
+    pub reconciliation: Reconciliation,
+    pub mirror: Mirror,
+    pub link: link::Sender,
+    /// The context has new keys for this member.
+    pub has_rotated: Notify,
+    /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
+    pub failure: OnceLock<StoreError>,
+    pub stop: CancellationToken,
+}
+
+impl Serving {
+    /// Spends this thread on work that ends only if the store fails, until it is time to stop.
+    pub fn rely_on(&self, runtime: &Handle, work: impl Future<Output = StoreError>) {
+        let _runtime = runtime.enter();
+        if let Some(error) = block_until(&self.stop, work) {
+            self.fail(error);
+        }
+    }
+
+    /// For all but votes, which the member's quota does not count.
+    pub fn send(&self, submission: Submission) -> Result<(), stream::Busy> {
+        let bytes = submission.quota_bytes();
+        self.link.send(submission).inspect(|()| _ = METRICS.quota_bytes.inc_by(bytes))
+    }
+
+    /// For work that would otherwise fetch the whole of a backup block by block.
+    pub async fn until_whole(&self) {
+        while !self.store.is_whole() {
+            tokio::time::sleep(NOT_READY_DELAY).await;
+        }
+    }
+
+    pub fn fail(&self, error: StoreError) {
+        self.failure.get_or_init(|| error);
+        self.stop.cancel();
+    }
+}
+
+impl Shared {
+    pub fn new(health: watch::Sender<Health>) -> Self {
+        let (offset, signals) = (watch::Sender::default(), Arc::default());
+        Self {
+            serving: RwLock::default(),
+            health,
+            offset,
+            signals,
+            cursors: Cursors::default(),
+            coordinations: OpenCoordinations::default(),
+            last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
+            started: Instant::now(),
+            clock: Mutex::default(),
+            periods: watch::Sender::default(),
+            need: Mutex::default(),
+            holder: Default::default(),
+            need_has_changed: Notify::new(),
+        }
+    }
+
+    /// Call it before a client is told of a revocation or a cancellation that the store has.
+    pub async fn keep_retractions(&self) -> Result<(), Problem> {
+        let unavailable = || Problem::new(Code::Unavailable, "The node is opening its store again");
+        let offset = self.ask(|desk| Ok(desk.offset())).map_err(|_| unavailable())?;
+        let serving = self.serving.read().clone().ok_or_else(unavailable)?;
+        let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
+        kept.await.ok_or_else(unavailable)
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn set_clock(&self, position: Offset, log_time: Offset) {
+        self.clock.lock().observe(position, log_time, self.uptime());
+    }
+
+    /// About what time it is at the sequencer, even if the node has just been paused or is cut off.
+    pub fn now(&self) -> Offset {
+        self.clock.lock().now(self.uptime())
+    }
+
+    /// For a call that gives none.
+    pub fn default_expiry(&self) -> Result<Offset, Problem> {
+        let (serving, now) = (self.serving()?, self.now());
+        let read = self.ask(|desk| Ok(desk.offset()))?;
+        HandIn::default_expiry(read.max(serving.link.log_time()), now)
+    }
+
+    pub fn health(&self) -> watch::Receiver<Health> {
+        self.health.subscribe()
+    }
+
+    pub fn report(&self, offset: Offset, waiting_for: Option<&str>) {
+        self.offset.send_if_modified(|reached| {
+            *reached = offset;
+            self.offset.receiver_count() > 0
+        });
+        self.health.send_if_modified(|health| health.set_state(offset.0, waiting_for));
+    }
+
+    /// For all of its health but its readiness, which is the only thing that anybody waits on.
+    pub fn note(&self, change: impl FnOnce(&mut Health)) {
+        self.health.send_if_modified(|health| {
+            change(health);
+            false
+        });
+    }
+
+    pub fn set_alarm(&self, alarm: Alarm, what: Option<String>) {
+        self.note(|health| health.set_alarm(alarm, what));
+    }
+
+    /// Returns the need that the hold now reflects.
+    pub async fn renew_hold(&self, vault: &Vault) -> Result<Need, BackupError> {
+        let mut holder = self.holder.lock().await;
+        let need = *self.need.lock();
+        holder.renew(vault, need).await.map(|()| need)
+    }
+
+    pub fn set_need(&self, need: Need) {
+        let before = std::mem::replace(&mut *self.need.lock(), need);
+        if (before == Need::Nothing) != (need == Need::Nothing) {
+            self.need_has_changed.notify_one();
+        }
+    }
+
+    pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
+        if std::mem::replace(&mut *self.serving.write(), serving).is_some() {
+            // So that the streams end at once.
+            self.signals.beat();
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.read().is_some()
+    }
+
+    /// Asks a desk that reflects everything the node has read so far.
+    pub fn ask<T>(
+        &self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        let serving = self.serving()?;
+        let (snapshot, context) = serving.state.view();
+        let desk = Desk::new(&*snapshot, &context);
+        match desk.and_then(|desk| question(&desk.with_horizon(serving.sweeper.own_horizon()))) {
+            Ok(answer) => Ok(answer),
+            Err(DeskError::Problem(problem)) => Err(problem),
+            Err(DeskError::Store(StoreError::NotRestored(why))) => {
+                Err(not_ready(&format!("the part of its backup that this call needs ({why})")))
+            }
+            Err(DeskError::Store(error)) => {
+                serving.fail(error);
+                Err(not_ready("its store"))
+            }
+        }
+    }
+
+    /// As [`Self::ask`], for a question that scans. It may wait for the disk.
+    pub fn ask_at_length<T>(
+        &self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        let serving = self.serving()?;
+        if let Err(error) = serving.state.flush() {
+            serving.fail(error);
+        }
+        self.ask(question)
+    }
+
+    pub fn comparisons(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
+        let serving = self.serving()?;
+        self.ask(|desk| {
+            desk.check_hosts(party)?;
+            Ok(serving.reconciliation.comparisons(party, desk.context()))
+        })
+    }
+
+    pub fn send(&self, submission: Submission) -> Result<(), Problem> {
+        let serving = self.serving()?;
+        serving.send(submission).map_err(|busy| {
+            // Unlike an overload, this is worth taking to the node's other replica.
+            if !serving.link.reaches_leader() {
+                return not_ready("the sequencer's leader").retry_after(busy.retry_after);
+            }
+            let what = "The sequencer cannot take more now, so this send did not go out";
+            Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
+        })
+    }
+
+    /// A node that is not serving says so when it is asked to [send](Self::send).
+    pub fn admit(&self, submission: &Submission, work: stream::Work) -> Result<(), stream::Shut> {
+        self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
+    }
+
+    /// Turns a call away before any work is done on it, if the door would do so afterwards.
+    pub fn glance(
+        &self,
+        outline: impl FnOnce(&Context) -> Option<stream::Outline>,
+    ) -> Result<(), Problem> {
+        let serving = self.serving()?;
+        let context = serving.state.context();
+        match serving.link.glance(|| outline(&context)).inspect_err(count_stop) {
+            Err(shut) if !shut.is_brief() => Err(outline::refusal(shut, &mut rand::rng())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::Shut> {
+        self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
+    }
+
+    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+        self.serving.read().as_ref().is_some_and(|serving| serving.link.is_sending(tag))
+    }
+
+    pub fn is_silent(&self, member: stream::MemberId) -> bool {
+        self.hears(&[member]).is_err()
+    }
+
+    /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
+    pub fn directory_size(&self) -> usize {
+        self.serving.read().as_ref().map_or(0, |serving| serving.state.context().directory.size())
+    }
+
+    /// For the times that a client gives.
+    pub fn timeline(&self) -> Result<Timeline, Problem> {
+        let founded_at = self.serving()?.state.context().keyring.roster().founded_at;
+        Ok(Timeline { founded_at, now: *self.offset.borrow() })
+    }
+
+    /// How far behind the log the node is, when it is at `offset`.
+    pub fn lag(&self, offset: Offset) -> Result<Duration, Problem> {
+        Ok(self.serving()?.link.lag(offset))
+    }
+
+    /// Whether some call waits for the node to [reach](Self::reach) an offset.
+    pub fn is_awaited(&self) -> bool {
+        self.offset.receiver_count() > 0
+    }
+
+    /// Returns once the node has read this far, however long that takes, unless the offset turns out
+    /// to have been abandoned.
+    pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
+        self.reach_minimum(offset).await?;
+        self.serving()?.state.context().check_not_abandoned(offset)
+    }
+
+    /// The same for a call's [`min_offset`](participant::Context::check_minimum).
+    pub async fn reach_minimum(&self, offset: Offset) -> Result<(), Problem> {
+        let mut offsets = self.offset.subscribe();
+        self.serving().map(|serving| {
+            if *offsets.borrow() < offset {
+                serving.link.wake();
+            }
+        })?;
+        offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
+        self.serving()?.state.context().check_minimum(offset)
+    }
+
+    fn serving(&self) -> Result<Arc<Serving>, Problem> {
+        let serving = self.serving.read().clone();
+        serving.ok_or_else(|| {
+            not_ready(self.health.borrow().waiting_for.as_deref().unwrap_or("the head of the log"))
+        })
+    }
+}
+
+pub fn not_ready(waiting_for: &str) -> Problem {
+    let what = format!("The node is waiting for {waiting_for}");
+    Problem::new(Code::NotReady, what).retry_after(NOT_READY_DELAY)
+}
