@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream::iter};
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use shell::objects::Unreadable;
 use shell::version_alarm::RaiseAlarm;
 use store::{LsmStore, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 
 use crate::anchor::{Anchors, Backup, Inherited};
-use crate::hold::Twins;
 use crate::names::{Listing, Name};
+use crate::retention_pin::Twins;
 use crate::{Advanced, BackupError, Damage, Limits, Vault, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.

@@ -32,8 +32,8 @@
 
 mod abandoned;
 mod anchor;
+mod backup_store;
 mod catalog;
-mod hold;
 mod keeper;
 mod legacy;
 mod names;
@@ -42,20 +42,20 @@ mod periods;
 mod progress;
 mod restore;
 mod retention;
+mod retention_pin;
 mod retractions;
 mod uploads;
-mod vault;
 mod writer;
 
 pub use abandoned::AbandonedHistories;
-pub use hold::{Holder, Need, RENEW_EVERY};
+pub use backup_store::{Damage, Vault, record_of_last_backup, voucher_for_last_backup};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use parts::Inline;
 pub use periods::Periods;
 pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
 pub use restore::{Restored, restore, restore_earliest};
+pub use retention_pin::{Holder, Need, RENEW_EVERY};
 pub use retractions::RetractionCopies;
-pub use vault::{Damage, Vault, record_of_last_backup, voucher_for_last_backup};
 pub use writer::{Advanced, Limits, Writer};
 
 /// Nothing is lost, and the same call can be made again.

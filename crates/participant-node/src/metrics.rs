@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Outcome, Problem};
 use participant::Participant;
-use participant::desk::outline::code_of;
+use participant::snapshot::submissions::admission::code_of;
 use shell::Alarm;
 use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;

@@ -15,7 +15,7 @@ use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
 use commit::{Keyring, Roster};
 use envelope::Keychain;
 use ledger::Offset;
-use participant::schema::POSITION;
+use participant::state::schema::POSITION;
 use shell::Alarm;
 use store::{Folder, LsmStore, StoreError, lsm};
 use stream::{Abandoned, EpochHistory, Event, Position, Start, StreamError};
@@ -234,7 +234,7 @@ fn position_on(
     let row = POSITION.get(&store.synced(), &())?;
     let (_, position) =
         row.ok_or_else(|| StoreError::Damaged("a backup has no position".into()))?;
-    Ok((position, participant::schema::read_epochs(&store.synced())?))
+    Ok((position, participant::state::schema::read_epochs(&store.synced())?))
 }
 
 /// A sequencer names its head only to a reader whose position the log has.

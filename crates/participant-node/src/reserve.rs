@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use backup::Periods;
 use ledger::Offset;
-use participant::schema::{PERIODS, POSITION};
+use participant::state::schema::{PERIODS, POSITION};
 use participant::{Sweep, pruned_keys};
 use store::{LsmStore, StagedStore, Store, StoreError, Transaction};
 

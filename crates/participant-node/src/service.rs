@@ -4,12 +4,12 @@
 //! the token allows, parses the request, and takes it to the desk.
 
 mod consortium;
-mod hand_in;
 mod history;
 mod holdings;
 mod instructions;
 mod mandates;
 mod paging;
+mod submit;
 mod updates;
 
 use std::pin::pin;
@@ -198,12 +198,12 @@ impl Service {
         let _keeps_its_place = caller.clone();
         let directory_size = self.shared.directory_size();
         let taken = match call {
-            Some(Call::Submit(body)) => hand_in::submit(&self.shared, caller, body).await,
+            Some(Call::Submit(body)) => submit::submit(&self.shared, caller, body).await,
             Some(Call::SubmitSealed(body)) => {
-                hand_in::submit_sealed(&self.shared, caller, body).await
+                submit::submit_sealed(&self.shared, caller, body).await
             }
-            Some(Call::Instruct(body)) => hand_in::instruct(&self.shared, caller, body).await,
-            Some(Call::Coordinate(body)) => hand_in::coordinate(&self.shared, caller, body).await,
+            Some(Call::Instruct(body)) => submit::instruct(&self.shared, caller, body).await,
+            Some(Call::Coordinate(body)) => submit::coordinate(&self.shared, caller, body).await,
             Some(Call::Cancel(_)) | None => {
                 Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
             }
@@ -218,22 +218,22 @@ impl Service {
 #[tonic::async_trait]
 impl Ledger for Service {
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, hand_in::submit).await
+        self.change(request, submit::submit).await
     }
 
     async fn submit_sealed(
         &self,
         request: Request<v1::SubmitSealedRequest>,
     ) -> Reply<v1::TradeStatus> {
-        self.change(request, hand_in::submit_sealed).await
+        self.change(request, submit::submit_sealed).await
     }
 
     async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, hand_in::instruct).await
+        self.change(request, submit::instruct).await
     }
 
     async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, hand_in::coordinate).await
+        self.change(request, submit::coordinate).await
     }
 
     type ExchangeStream = exchange::Answers;

@@ -7,7 +7,7 @@ use backup::{BackupError, Holder, Need, Periods, Vault};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::desk::outline;
+use participant::snapshot::submissions::admission;
 use participant::{Context, Desk, DeskError, HandIn, State};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
@@ -257,7 +257,7 @@ impl Shared {
         let serving = self.serving()?;
         let context = serving.state.context();
         match serving.link.glance(|| outline(&context)).inspect_err(count_stop) {
-            Err(shut) if !shut.is_brief() => Err(outline::refusal(shut, &mut rand::rng())),
+            Err(shut) if !shut.is_brief() => Err(admission::refusal(shut, &mut rand::rng())),
             _ => Ok(()),
         }
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use base::version::{self, Mismatch, Version};
-use participant::schema::VERSION;
+use participant::state::schema::VERSION;
 use store::lsm::{Limits, Remote, View};
 use store::{Folder, LsmStore, Read, Store, StoreError};
 

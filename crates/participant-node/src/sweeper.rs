@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use backup::Periods;
 use ledger::Offset;
 use parking_lot::Mutex;
-use participant::schema::{PERIODS, POSITION};
+use participant::state::schema::{PERIODS, POSITION};
 use participant::{Pruning, State, Sweep, pruned_keys};
 use store::{LsmStore, Store, StoreError};
 use tokio::sync::Notify;

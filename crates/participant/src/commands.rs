@@ -11,8 +11,8 @@
 
 mod barrier;
 mod cancellation;
-mod hand_in;
 mod mandates;
+mod submit;
 
 use std::time::Duration;
 
@@ -22,8 +22,8 @@ use stream::{MemberId, OnceTag, Shut, Submission, Work};
 
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
-pub use self::hand_in::{HandIn, HandedIn};
 pub use self::mandates::ChangeMandates;
+pub use self::submit::{HandIn, HandedIn};
 use crate::{Desk, DeskError, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.

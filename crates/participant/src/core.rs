@@ -19,38 +19,12 @@
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
 
-mod allegements;
-mod apply;
-mod authority;
-mod cache;
-mod confirm;
-mod contributions;
-mod expiries;
-mod flights;
-mod fronts;
-mod instructions;
-mod invariants;
-mod key_claims;
-mod look_ahead;
-mod lost_history;
-mod lost_keys;
-mod mandates;
-mod missing_legs;
-mod needs;
+pub(crate) mod instruction;
 mod notices;
-mod queues;
+pub(crate) mod recovery;
 mod registry;
-mod reminders;
-mod reserve;
-mod retractions;
-mod retransmit;
-mod shared_expiry;
-mod small_map;
 mod step;
-mod theft;
-mod unsolicited;
-mod waivers;
-mod whereabouts;
+pub(crate) mod trade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -67,28 +41,28 @@ use stream::{
     Abandoned, Batch, Congestion, EpochHistory, MemberId, Position, Shut, Submission, Work,
 };
 
-pub(crate) use self::cache::Cache;
-use self::expiries::Expiries;
-use self::flights::Flights;
-pub use self::flights::{Flight, LocalTrade};
-use self::key_claims::FateSearch;
-pub(crate) use self::key_claims::KeyFate;
-pub use self::look_ahead::LookAhead;
-use self::look_ahead::Results;
-pub(crate) use self::lost_history::Accounts;
-pub use self::lost_history::TWINS_PATIENCE;
-use self::missing_legs::Hold;
-pub(crate) use self::needs::Resource;
-use self::queues::Queues;
-use self::reminders::Reminders;
-pub use self::retractions::Retraction;
-use self::retractions::{Repetitions, WriteAhead};
-use self::retransmit::{Question, Retransmitter};
+use self::instruction::expiries::Expiries;
+use self::instruction::reminders::Reminders;
+use self::recovery::key_claims::FateSearch;
+pub(crate) use self::recovery::key_claims::KeyFate;
+pub(crate) use self::recovery::lost_history::Accounts;
+pub use self::recovery::lost_history::TWINS_PATIENCE;
+use self::recovery::missing_legs::Hold;
+pub use self::recovery::retractions::Retraction;
+use self::recovery::retractions::{Repetitions, WriteAhead};
+use self::recovery::retransmit::{Question, Retransmitter};
+pub use self::recovery::theft::{OwnVotes, Theft, VotesUnread};
+use self::recovery::waivers::GivenUp;
 use self::step::Step;
-pub use self::theft::{OwnVotes, Theft, VotesUnread};
-use self::waivers::GivenUp;
-use crate::diary::Diary;
-use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, read_roster};
+pub use self::trade::look_ahead::LookAhead;
+use self::trade::look_ahead::Results;
+pub(crate) use self::trade::needs::Resource;
+use self::trade::pending_requests::Flights;
+pub use self::trade::pending_requests::{Flight, LocalTrade};
+use self::trade::queues::Queues;
+use crate::scheduler::Diary;
+pub(crate) use crate::state::cache::Cache;
+use crate::state::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, read_roster};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
 /// Longer than between the empty batches that a quiet member gets.
@@ -214,21 +188,23 @@ impl Participant {
         if owner != me {
             return Err(Fault::AnotherMembersStore(owner));
         }
-        let mut keyring = Keyring::new(me, keys).ignoring(&key_claims::void_keys(&*db)?)?;
+        let mut keyring =
+            Keyring::new(me, keys).ignoring(&recovery::key_claims::void_keys(&*db)?)?;
         if let Some(roster) = read_roster(&*db)?.filter(|it| it.members.contains_key(&me)) {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
         let names = Names::read(&*db)?;
         let (mut flights, mut cache) = (Flights::default(), Cache::default());
-        let oldest = flights::oldest_possible(&*db, position.offset)?;
+        let oldest = trade::pending_requests::oldest_possible(&*db, position.offset)?;
         for row in FLIGHTS.resume(&*db, &(), Some(&oldest)) {
             flights.insert(row?.1.into());
         }
-        let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
+        let queues = trade::reserve::queue_up(&flights, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
-        let (expiries, diary) = (expiries::load(&*db, position.offset)?, Diary::load(&*db)?);
-        let mut key_fates = key_claims::filed_fates(&*db)?;
+        let (expiries, diary) =
+            (instruction::expiries::load(&*db, position.offset)?, Diary::load(&*db)?);
+        let mut key_fates = recovery::key_claims::filed_fates(&*db)?;
         key_fates.retain(|it| position.offset < it.decided_at);
         drop(db);
         Ok(Self {
@@ -272,7 +248,7 @@ impl Participant {
 
     /// What the link must show with that position.
     pub fn epochs(&self) -> Result<EpochHistory, Fault> {
-        Ok(crate::schema::read_epochs(&*self.state.snapshot())?)
+        Ok(crate::state::schema::read_epochs(&*self.state.snapshot())?)
     }
 
     /// Nothing reaches the disk until the caller flushes it.
@@ -386,7 +362,7 @@ impl Participant {
         let held = self.missing_legs().map(|it| it.requested_at);
         let Some(requested_at) = self.last_theft.max(held) else { return Ok(None) };
         let db = self.state.snapshot();
-        let is_over = theft::has_rotated_since(&*db, self.context.me(), requested_at)?;
+        let is_over = recovery::theft::has_rotated_since(&*db, self.context.me(), requested_at)?;
         Ok((!is_over).then_some(requested_at))
     }
 
@@ -480,7 +456,7 @@ impl Participant {
         journal: WriteAhead,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
-        let own_votes = &theft::reading_ahead(own_votes, batch.through.offset);
+        let own_votes = &recovery::theft::reading_ahead(own_votes, batch.through.offset);
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
             flushed: self.state.flushed(),
@@ -513,7 +489,7 @@ impl Participant {
             pruning.carry_out(&mut step.db)?;
         }
         if let Some(epochs) = self.new_epochs.take() {
-            crate::schema::write_epochs(&mut step.db, &epochs);
+            crate::state::schema::write_epochs(&mut step.db, &epochs);
         }
         let (changes, mut effects) = step.finish(batch);
         journal(&effects.retractions)?;

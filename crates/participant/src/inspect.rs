@@ -7,8 +7,8 @@ use ledger::{Contract, Leg, Offset, Party, Update};
 use store::lsm::View;
 use store::{Read, Row, StoreError};
 
-use crate::pool;
-use crate::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
+use crate::state::pool;
+use crate::state::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
 
 /// The store as of its last sync before it was opened. Its node may be running.
 pub struct Inspection(View);

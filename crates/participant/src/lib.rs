@@ -14,37 +14,33 @@
 
 pub mod clock;
 mod commands;
-mod context;
 mod core;
-pub mod desk;
-mod diary;
-mod dossier;
-mod head;
 mod inspect;
+mod matching;
 mod notice;
 mod overload;
-mod pool;
 mod reconcile;
-pub mod schema;
-mod state;
+mod scheduler;
+pub mod snapshot;
+pub mod state;
 mod sweep;
-mod table;
 pub mod warm_up;
 
 pub use commands::{
     Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll,
     ReadBarrier, Step,
 };
-pub use context::Context;
-pub use desk::{
-    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
-    Progress, Subscription, outline,
-};
 pub use inspect::Inspection;
 pub use notice::{CommitOffsets, Notice, SharedLegs, SurveyId, Word};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
+pub use snapshot::submissions::admission;
+pub use snapshot::{
+    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
+    Progress, Subscription,
+};
+pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 

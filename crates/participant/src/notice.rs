@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
 
 use crate::Statement;
-use crate::schema::Role;
+use crate::state::schema::Role;
 
 const PURPOSE: Purpose = "harbourline notice";
 

@@ -22,7 +22,7 @@ use store::{Read, StoreError, Transaction};
 use stream::{Congestion, LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark};
 
 use crate::Context;
-use crate::schema::{Life, OVERLOADS, PAST_OVERLOADS};
+use crate::state::schema::{Life, OVERLOADS, PAST_OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.

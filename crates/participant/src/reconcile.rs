@@ -33,7 +33,7 @@ use stream::{MemberId, ONCE_WINDOW, OnceTag, Submission};
 pub use self::digest::{Digest, ROUNDS_PER_SCRUB};
 use self::digest::{Digests, Reading};
 use crate::Notice;
-use crate::schema::{Account, DIRECTORY, HOLDINGS, HORIZON, POSITION};
+use crate::state::schema::{Account, DIRECTORY, HOLDINGS, HORIZON, POSITION};
 
 /// A participant has one or two. Each has a disk of its own, and so speaks for itself.
 const REPLICAS: u8 = 2;

@@ -6,6 +6,15 @@
 //! **Invariant:** the rows and the registry that [`State::view`] gives are of the same batch. It holds
 //! because a batch changes both under one lock.
 
+pub(crate) mod cache;
+pub(crate) mod context;
+pub(crate) mod contract_prefetch;
+pub(crate) mod head;
+pub(crate) mod pool;
+pub mod schema;
+pub(crate) mod small_map;
+pub(crate) mod table;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,7 +23,7 @@ use parking_lot::RwLock;
 use store::{Overlay, Read, StagedStore, Store, StoreError};
 
 use crate::Context;
-use crate::schema::{CHANGES, CONTRACTS, LIVES, POSITION, TRADES, UNDO, UPDATES};
+use crate::state::schema::{CHANGES, CONTRACTS, LIVES, POSITION, TRADES, UNDO, UPDATES};
 
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
 /// last. A restore fetches the small tables before them, since every vote reads those.

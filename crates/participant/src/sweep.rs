@@ -22,8 +22,8 @@ use backup::Periods;
 use ledger::{InstructionChange, InstructionState, Offset, Party};
 use store::{Read, StoreError, Transaction};
 
-use crate::pool;
-use crate::schema::{
+use crate::state::pool;
+use crate::state::schema::{
     Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, Holding,
     INSTRUCTIONS, LATEST_UPDATES, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
@@ -232,7 +232,7 @@ mod tests {
     use stream::{MemberId, Position};
 
     use super::*;
-    use crate::schema::{TRADES, TradeRecord};
+    use crate::state::schema::{TRADES, TradeRecord};
 
     /// All the steps of a sweep to that horizon, none of which has been carried out.
     fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {

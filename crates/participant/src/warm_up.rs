@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use store::{LsmStore, StoreError};
 
-use crate::pool;
-use crate::schema::{CONTRACTS, HOLDINGS, TRADES};
+use crate::state::pool;
+use crate::state::schema::{CONTRACTS, HOLDINGS, TRADES};
 
 /// How many of the latest rows of a table are looked at.
 const MAX_ROWS: usize = 500_000;

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Position, Run, Submission, Timestamp};
 
+use crate::hinted_handoff::Excerpt;
 use crate::lineage::{self, Epoch};
 use crate::quotas::Quotas;
-use crate::spare::Excerpt;
 
 /// What an entry costs to keep even when it is empty.
 pub const ENTRY_WEIGHT: usize = 192;

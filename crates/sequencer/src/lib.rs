@@ -12,13 +12,13 @@ mod checked;
 mod config;
 mod consensus;
 mod entry;
+mod hinted_handoff;
 mod legacy;
 mod lineage;
 mod node;
 mod quotas;
 mod replica;
 mod segment;
-mod spare;
 mod storage;
 #[cfg(test)]
 mod tests;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
 
 use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, LastEnvelopes, Record};
-use crate::spare::{Contents, Envelopes, Excerpt};
+use crate::hinted_handoff::{Contents, Envelopes, Excerpt};
 
 /// A batch ends at the first end of an entry after it has reached this.
 const BATCH_WEIGHT: usize = 512 << 10;

@@ -7,16 +7,16 @@
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 //!
 //! A submission gets its number when it is first written. It gives that up only if the one leader that
-//! has ever been sent it says that it has forgotten it, so new work can [change its order](crate::credits).
+//! has ever been sent it says that it has forgotten it, so new work can [change its order](crate::admission::credits).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::credits::Credits;
-use crate::door::Door;
+use crate::admission::Door;
+use crate::admission::credits::Credits;
+use crate::admission::late_calls::LateCalls;
+use crate::admission::own_rate_limit::OwnPace;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
-use crate::late_calls::LateCalls;
-use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
     Attendance, Batch, Class, Delivery, EpochHistory, MemberId, OnceTag, Outline, OverloadMark,

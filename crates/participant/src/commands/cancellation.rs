@@ -10,7 +10,7 @@ use ledger::{Code, InstructionStatus, Offset, Party, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, ReadBarrier, Step};
-use crate::desk::{Cancelling, Withdrawal};
+use crate::snapshot::{Cancelling, Withdrawal};
 use crate::{DeskError, Topic};
 
 pub struct Cancellation {

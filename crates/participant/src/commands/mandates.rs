@@ -6,7 +6,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
-use crate::desk::Withdrawal;
+use crate::snapshot::Withdrawal;
 use crate::{MandateChange, Topic};
 
 pub struct ChangeMandates {

@@ -4,10 +4,10 @@
 use store::StoreError;
 use stream::Delivery;
 
-use super::look_ahead::Opened;
-use super::retransmit::Question;
 use super::{Step, Topic};
-use crate::schema::BARRIERS;
+use crate::core::recovery::retransmit::Question;
+use crate::core::trade::look_ahead::Opened;
+use crate::state::schema::BARRIERS;
 use crate::{Notice, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.

@@ -12,7 +12,7 @@ use seal::{Directory, DirectoryKey, Era};
 use stream::Delivery;
 
 use super::{Fault, Step};
-use crate::schema::{
+use crate::state::schema::{
     DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, SEALED_DIRECTORY, read_roster, write_roster,
 };
 

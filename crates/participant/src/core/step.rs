@@ -20,20 +20,20 @@ use seal::Excerpt;
 use store::{Overlay, Read, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OverloadMark};
 
-use super::cache::Cache;
-use super::expiries::Expiries;
-use super::flights::{Flights, Stance};
-use super::key_claims::KeyFate;
-use super::look_ahead::{Opened, Results};
-use super::missing_legs::Gap;
-use super::needs::Resource;
-use super::queues::Queues;
-use super::reminders::Reminders;
-use super::retransmit::Question;
-use super::waivers::GivenUp;
 use super::{Effects, Fault, OwnVotes};
-use crate::diary::Diary;
-use crate::schema::{LAST_DELIVERY, POSITION};
+use crate::core::instruction::expiries::Expiries;
+use crate::core::instruction::reminders::Reminders;
+use crate::core::recovery::key_claims::KeyFate;
+use crate::core::recovery::missing_legs::Gap;
+use crate::core::recovery::retransmit::Question;
+use crate::core::recovery::waivers::GivenUp;
+use crate::core::trade::look_ahead::{Opened, Results};
+use crate::core::trade::needs::Resource;
+use crate::core::trade::pending_requests::{Flights, Stance};
+use crate::core::trade::queues::Queues;
+use crate::scheduler::Diary;
+use crate::state::cache::Cache;
+use crate::state::schema::{LAST_DELIVERY, POSITION};
 use crate::{Context, overload};
 
 pub struct Step<'a> {
@@ -49,7 +49,7 @@ pub struct Step<'a> {
     pub reminders: &'a mut Reminders,
     pub ahead: Option<&'a Results>,
     pub own_votes: OwnVotes<'a>,
-    /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
+    /// As [`LAST_THEFT`](crate::state::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
     pub recovered: &'a BTreeMap<Offset, Option<Excerpt>>,
     pub given_up: &'a [GivenUp],

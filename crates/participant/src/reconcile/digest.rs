@@ -14,8 +14,8 @@ use ledger::Offset;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
-use crate::pool;
-use crate::schema::{Account, HOLDINGS, Holding, LOTS};
+use crate::state::pool;
+use crate::state::schema::{Account, HOLDINGS, Holding, LOTS};
 
 pub const ROUNDS_PER_SCRUB: u8 = 8;
 /// Ranges begin at multiples of this, so that a payment changes only the first and the last.

@@ -47,7 +47,7 @@ pub enum Task {
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// The same for the mediator, though it may hold only what `member` has sent to it.
     ReadSent { connection: ConnectionId, member: MemberId, from: Timestamp },
-    /// As `Read`, for the replica's own [spare envelopes](crate::spare).
+    /// As `Read`, for the replica's own [spare envelopes](crate::hinted_handoff).
     Refill { member: MemberId, from: Timestamp },
     /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
     Review { serial: Option<u64>, pruning: Option<Pruning> },

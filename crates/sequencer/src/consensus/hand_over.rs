@@ -8,7 +8,7 @@ use std::time::Duration;
 /// Long enough to drain what is in flight over a slow link. The log stands still meanwhile.
 const PATIENCE: Duration = Duration::from_millis(800);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
-/// Voters that have been [out of touch](super::contact) refuse a successor until they have had heartbeats.
+/// Voters that have been [out of touch](crate::consensus::rollback::contact) refuse a successor until they have had heartbeats.
 const LEADS_AT_LEAST: Duration = Duration::from_millis(200);
 const INVITE_EVERY: Duration = Duration::from_millis(20);
 

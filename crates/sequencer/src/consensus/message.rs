@@ -7,17 +7,17 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
-use super::contact::{Digest, Stretch};
-use super::doubt::Assurance;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
 use super::lease::{Grant, LeaseRequest};
-use super::marks::Marks;
-use super::restart::Claim;
-use super::retirement::{Consultation, Retirement};
-use super::survey::{Loss, Report};
+use crate::consensus::rollback::contact::{Digest, Stretch};
+use crate::consensus::rollback::doubt::Assurance;
+use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::restart::Claim;
+use crate::consensus::rollback::retirement::{Consultation, Retirement};
+use crate::consensus::rollback::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
-use crate::spare::Synced;
+use crate::hinted_handoff::Synced;
 
 /// It may be lost, delayed, repeated or overtaken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct PeerMessage {
     pub(super) issued: u64,
     pub(super) retirement: Retirement,
     pub(super) assurance: Assurance,
-    /// See [`super::contact`].
+    /// See [`crate::consensus::rollback::contact`].
     pub(super) lapse: Option<u64>,
     pub(super) stretch: Stretch,
     /// Where the sender's log ends, in the messages that come before an election. A replica that has lost
@@ -164,7 +164,7 @@ pub(super) enum Body {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Call {
+pub(crate) enum Call {
     Append {
         after: LogId,
         /// Of the log up to there.

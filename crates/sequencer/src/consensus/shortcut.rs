@@ -5,7 +5,7 @@
 //! of the present term that both have synced. Two things follow from its knowing first.
 //!
 //! - The leader's word is void once the leader draws a line, just as a follower's is
-//!   ([`super::restart`]). Its disk may have lost the entry, and its floor would not cover it.
+//!   ([`crate::consensus::rollback::restart`]). Its disk may have lost the entry, and its floor would not cover it.
 //! - A head must cover all that the leader has synced, and not only what it knows to be committed.
 //!   So a head is no proof of a commit, and Raft is never shown one.
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use stream::Timestamp;
 
-use super::survey::Report;
 use super::*;
+use crate::consensus::rollback::survey::Report;
 use crate::entry::{Draft, Stamp};
 
 const NOW: Now = Now { monotonic: Duration::ZERO, wall: Timestamp::ZERO };
@@ -15,7 +15,7 @@ const LAST: LogId = LogId { term: 1, index: 1 };
 fn question(nonce: u64) -> Body {
     Body::Question {
         nonce,
-        claim: super::restart::Claim::Never,
+        claim: crate::consensus::rollback::restart::Claim::Never,
         is_halted: false,
         is_halt_confirmed: false,
         loss: None,
@@ -34,7 +34,7 @@ struct Subject {
     /// While this is set, messages arrive within one turn.
     is_busy: bool,
     /// Where its peers say that their logs end.
-    peers_end: Option<(LogId, contact::Digest)>,
+    peers_end: Option<(LogId, rollback::contact::Digest)>,
 }
 
 impl Subject {
@@ -86,7 +86,7 @@ impl Subject {
     fn is_sent_part(&mut self, term: u64, branch: &[Entry], part: Range<usize>, commit: u64) {
         let before = branch[..part.start].last();
         let after = before.map_or(LAST, |entry| entry.id);
-        let digest = before.and_then(Entry::stamp).map(contact::Digest::of);
+        let digest = before.and_then(Entry::stamp).map(rollback::contact::Digest::of);
         let call = Call::Append { after, digest, commit, entries: branch[part].to_vec() };
         self.hear(1, self.passes[1], Body::Raft { term, call });
     }
@@ -372,7 +372,8 @@ fn a_replica_that_the_prefix_rule_would_not_elect_begins_no_new_term() {
     subject.is_sent_part(2, &branch(10), 0..2, LAST.index);
     subject.consensus.node.campaign().unwrap();
     for (voter, at, term) in [(1, 20, 2), (2, 20, 2), (3, 10, 3)] {
-        subject.peers_end = branch(at)[0].stamp().map(|it| (NEXT, contact::Digest::of(it)));
+        subject.peers_end =
+            branch(at)[0].stamp().map(|it| (NEXT, rollback::contact::Digest::of(it)));
         let call = Call::Vote { pre_vote: true, granted: true, lease: Default::default() };
         subject.hear(voter, subject.passes[usize::from(voter)], Body::Raft { term: 3, call });
         assert_eq!(subject.consensus.term(), term);

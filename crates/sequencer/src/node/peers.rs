@@ -183,7 +183,7 @@ mod tests {
 
     use super::*;
     use crate::entry::{Base, RegistryChange};
-    use crate::spare::Excerpt;
+    use crate::hinted_handoff::Excerpt;
 
     /// Bug 723. The peer reads nothing, which holds the sender up as the loss of all large packets does.
     #[cfg(target_os = "linux")]

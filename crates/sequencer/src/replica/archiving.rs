@@ -6,7 +6,7 @@
 //!
 //! Within [`Retention::spare_bytes`] it also keeps the segments that some member's backup does not
 //! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
-//! Beyond that it keeps only the envelopes that are still needed: see [`crate::spare`].
+//! Beyond that it keeps only the envelopes that are still needed: see [`crate::hinted_handoff`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,10 +18,10 @@ use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 use super::history::History;
 use super::list;
 use super::refill::Refill;
-use super::shares::Shares;
 use crate::archive::{Backups, Findings, PrunedThrough, Pruning, Review, Stored, Task, is_covered};
 use crate::consensus::StoreAccess;
 use crate::entry::{Boundary, Checkpoint};
+use crate::replica::flow_control::shares::Shares;
 use crate::{Output, Retention, Write};
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -66,7 +66,7 @@ pub struct Duties {
     pub may_archive: bool,
     /// The leader prunes, and looks for each segment as soon as it is closed.
     pub is_leader: bool,
-    /// See [`super::delegation`].
+    /// See [`crate::replica::delivery::delegation`].
     pub is_uploader: bool,
     /// Its writes fail. If most disks are full, the log's time stands still and no backup is heard of,
     /// so it waits for neither.

@@ -10,16 +10,16 @@ use stream::{
     Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
 };
 
-use super::once::OnceTags;
-use super::overloads::INHERITED_FOR;
-use super::resends::Resends;
-use super::shares::Written;
 use crate::archive::{Job, Local, Task};
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
+use crate::hinted_handoff::Spare;
 use crate::lineage::{self, Epoch, Lineage, Placement};
 use crate::quotas::{Charge, Quotas};
+use crate::replica::flow_control::overloads::INHERITED_FOR;
+use crate::replica::flow_control::shares::Written;
+use crate::replica::ordering::dedup::OnceTags;
+use crate::replica::ordering::resends::Resends;
 use crate::segment::Segment;
-use crate::spare::Spare;
 use crate::upgrades;
 
 pub struct History {

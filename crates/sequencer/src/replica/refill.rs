@@ -1,4 +1,4 @@
-//! Anti-entropy for the [spare envelopes](crate::spare): those that a replica has lost, as to a damaged
+//! Anti-entropy for the [spare envelopes](crate::hinted_handoff): those that a replica has lost, as to a damaged
 //! file, are read back from the archive.
 //!
 //! Each excerpt says which envelope came before it, so a hole shows whatever caused it. A replica looks

@@ -28,7 +28,7 @@ use super::reserve::{Reserve, is_for_want_of_room};
 use crate::checked::{self, Salt};
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
-use crate::spare::Excerpt;
+use crate::hinted_handoff::Excerpt;
 use crate::{Seat, upgrades};
 
 /// The file of marks is begun afresh once it holds this many.

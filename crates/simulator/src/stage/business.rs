@@ -11,7 +11,7 @@ use ledger::{
 };
 use participant::{
     Cancellation, ChangeMandates, Context, Desk, DeskError, Errand, HandIn, Holdings,
-    MandateChange, PendingCommand, Poll, Subscription, outline,
+    MandateChange, PendingCommand, Poll, Subscription, admission,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -111,7 +111,7 @@ impl Stage {
     }
 
     pub fn instruct_until(&mut self, side: Instruction, term: Term) -> Result<TradeState, Problem> {
-        self.glance(&side.party, |context| outline::of_instruction(&side, term, context))?;
+        self.glance(&side.party, |context| admission::of_instruction(&side, term, context))?;
         self.call(&side.party.clone(), |desk, _| desk.instruct(side, term))
     }
 
@@ -125,7 +125,7 @@ impl Stage {
         let coordination = Coordination { key: key(name), sides };
         let coordinator = &key(name).submitter;
         let term = self.ask(coordinator, |desk| Ok(term(span, desk)))?;
-        self.glance(coordinator, |it| outline::of_coordination(&coordination, term, it))?;
+        self.glance(coordinator, |it| admission::of_coordination(&coordination, term, it))?;
         self.call(coordinator, |desk, _| desk.coordinate(coordination, term))
     }
 
@@ -136,7 +136,7 @@ impl Stage {
     ) -> Result<(), Problem> {
         let outline = self.ask(party, |desk| Ok(outline(desk.context())))?;
         let passed = self.doors.of(self.host(party), self.now).glance(outline);
-        passed.map_err(|shut| outline::refusal(shut, &mut self.rng))
+        passed.map_err(|shut| admission::refusal(shut, &mut self.rng))
     }
 
     /// Whether it is done, rather than on its way or waiting for an outcome.

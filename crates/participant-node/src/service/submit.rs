@@ -1,0 +1,115 @@
+//! The calls that hand in a trade, or a side of one. Each makes an [`Errand`], and runs it for as
+//! long as its caller wants to wait.
+
+use std::sync::Arc;
+
+use api::v1;
+use ledger::{Code, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
+use participant::snapshot::submissions::admission;
+use participant::{Errand, HandIn, PendingCommand};
+use seal::Sealed;
+
+use crate::coordinations::OpenCoordination;
+use crate::service::{Caller, Taken};
+use crate::shared::Shared;
+
+pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitRequest) -> Taken {
+    caller.acting_for(&body.submitter)?;
+    let (waits, given) = (body.wait, body.expires_at);
+    let trade = Trade::try_from(body)?;
+    let expires_at = expiry(given, shared)?;
+    let errand = shared.ask(|desk| desk.submit(&trade, expires_at, &mut rand::rng()))?;
+    run(shared, caller, errand, waits, given == 0, None).await
+}
+
+pub async fn submit_sealed(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::SubmitSealedRequest,
+) -> Taken {
+    let submitter = caller.acting_for(&body.submitter)?;
+    let sealed = Sealed::decode(&body.sealed)?;
+    shared.glance(|_| admission::of_sealed(&sealed))?;
+    let errand = shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
+    run(shared, caller, errand, body.wait, false, None).await
+}
+
+pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
+    caller.acting_for(&body.party)?;
+    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
+    let instruction = Instruction::try_from(body)?;
+    let term = term(given)?;
+    shared.glance(|context| admission::of_instruction(&instruction, term, context))?;
+    let term = or_default(term, shared)?;
+    let errand = shared.ask(|desk| desk.instruct(instruction, term))?;
+    run(shared, caller, errand, waits, given == (0, 0), None).await
+}
+
+pub async fn coordinate(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::CoordinateRequest,
+) -> Taken {
+    caller.acting_for(&body.coordinator)?;
+    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
+    let coordination = Coordination::try_from(body)?;
+    let term = term(given)?;
+    shared.glance(|context| admission::of_coordination(&coordination, term, context))?;
+    let term = or_default(term, shared)?;
+    let mut entry = None;
+    if let Term::Once(at) = term {
+        let deadline = Deadline { at, given_at: shared.now() };
+        let (own, latest) = shared.coordinations.enter(&coordination, deadline);
+        if at < latest.at && given != (0, 0) {
+            return Err(Problem::other_deadline(&coordination.key, latest));
+        }
+        entry = Some(own);
+    }
+    let errand = shared.ask(|desk| desk.coordinate(coordination, term))?;
+    run(shared, caller, errand, waits, given == (0, 0), entry).await
+}
+
+async fn run(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    errand: Errand,
+    waits: bool,
+    has_default_expiry: bool,
+    entry: Option<OpenCoordination>,
+) -> Taken {
+    // A sealed trade has its expiry inside, so this is the first place that all four calls share.
+    shared.timeline()?.deadline("The expiry or settle-by time", errand.expires_at())?;
+    let command = HandIn::new(errand, waits);
+    let command = if has_default_expiry { command.with_default_expiry() } else { command };
+    let mut command = PendingCommand::new(command, shared.uptime());
+    let answer = shared.drive(&caller.account, &mut command).await;
+    if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {
+        Box::pin(shared.keep_retractions()).await?;
+    }
+    let answer = answer?;
+    if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
+        let shared = shared.clone();
+        // The call keeps its permit until the node has done with it.
+        tokio::spawn(async move {
+            let _ = shared.drive(&caller.account, &mut remainder).await;
+            drop((caller, entry));
+        });
+    }
+    Ok(answer.status)
+}
+
+fn expiry(given: u64, shared: &Shared) -> Result<Offset, Problem> {
+    if given == 0 { shared.default_expiry() } else { Ok(Offset(given)) }
+}
+
+fn or_default(term: Term, shared: &Shared) -> Result<Term, Problem> {
+    if let Term::Once(given) = term { expiry(given.0, shared).map(Term::Once) } else { Ok(term) }
+}
+
+fn term(expiry_and_settle_by: (u64, u64)) -> Result<Term, Problem> {
+    match expiry_and_settle_by {
+        (expires_at, 0) => Ok(Term::Once(Offset(expires_at))),
+        (0, settle_by) => Ok(Term::SettleBy(Offset(settle_by))),
+        _ => Err(Problem::new(Code::InvalidRequest, "Give `expires_at` or `settle_by`, not both")),
+    }
+}

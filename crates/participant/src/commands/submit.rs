@@ -1,0 +1,153 @@
+//! Handing in a trade, a side of one, or a coordination.
+//!
+//! `REFUSED` is final only if no send of the id had a later expiry. A client that gives the expiry sees
+//! to that itself. One that gives none cannot, since an earlier call may reach either replica at any time,
+//! and get its expiry only then. Such a call is therefore refused only once the log has a notice of the
+//! refusal, after which no replica sends anything for it.
+
+use std::time::Duration;
+
+use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
+use rand::CryptoRng;
+
+use crate::commands::barrier::SEND_AGAIN_AFTER;
+use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
+use crate::snapshot::DEFAULT_EXPIRY;
+use crate::snapshot::submissions::admission::refusal;
+use crate::{Errand, Topic};
+
+/// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
+/// told to try again.
+const MAX_LAG: Duration = Duration::from_secs(3);
+
+pub struct HandIn {
+    errand: Errand,
+    until: Until,
+    /// How far the node had read when it last sent the notice of a refusal.
+    refusal_sent_at: Option<Offset>,
+}
+
+/// How far the call goes before it answers, unless the outcome is final sooner.
+#[derive(Clone, Copy)]
+enum Until {
+    /// The node has done what it can for now.
+    Taken,
+    Sequenced,
+    Final,
+}
+
+pub struct HandedIn {
+    pub status: TradeStatus,
+    /// Whether it is in the log or has ended, so that handing it in again could add nothing.
+    pub is_complete: bool,
+}
+
+impl HandIn {
+    /// A client that `waits` is answered with the outcome. Any other is answered once its request has
+    /// been taken, or its notice is in the log.
+    pub fn new(errand: Errand, waits: bool) -> Self {
+        let until = match waits {
+            true => Until::Final,
+            false if errand.sends_notice() => Until::Sequenced,
+            false => Until::Taken,
+        };
+        Self { errand, until, refusal_sent_at: None }
+    }
+
+    /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
+    /// reckoned to be at `now`. The expiry counts from the first, so that it is never later than a
+    /// twin allows for. It must not be short either, as an instruction's is recorded, and closes its id.
+    pub fn default_expiry(reached: Offset, now: Offset) -> Result<Offset, Problem> {
+        if now.since(reached) > MAX_LAG {
+            let what = "The node lags too far to choose an expiry";
+            return Err(Problem::new(Code::Unavailable, what).retry_after(LOOK_AGAIN));
+        }
+        Ok(reached.plus(DEFAULT_EXPIRY))
+    }
+
+    /// For an errand whose expiry is [the node's default](Self::default_expiry).
+    pub fn with_default_expiry(mut self) -> Self {
+        self.errand.has_default_expiry = true;
+        self
+    }
+}
+
+impl Command for HandIn {
+    type Answer = HandedIn;
+
+    fn topic(&self) -> Topic {
+        Topic::Trade(self.errand.key().clone())
+    }
+
+    fn was_sent(&self) -> bool {
+        self.errand.was_sent() || self.refusal_sent_at.is_some()
+    }
+
+    fn step(
+        &mut self,
+        node: &mut impl Node,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<HandedIn>, Problem> {
+        let errand = &mut self.errand;
+        let (progress, closing) = node.ask(|desk| {
+            let progress = desk.advance(errand, rng)?;
+            let state = &progress.status.state;
+            let must_close =
+                errand.has_default_expiry && state.is_final() && !progress.is_sequenced;
+            let closing =
+                must_close.then(|| desk.refusal(errand, *state == TradeState::Overloaded));
+            Ok((progress, closing.transpose()?))
+        })?;
+        if let Some(closing) = closing {
+            let offset = progress.status.offset;
+            if age + MAX_LAG < DEFAULT_EXPIRY {
+                let what = "The node lagged, so the expiry that it chose has passed already";
+                return Err(Problem::new(Code::Unavailable, what));
+            } else if age >= DEFAULT_EXPIRY
+                && self.refusal_sent_at.is_none_or(|it| it.plus(SEND_AGAIN_AFTER) <= offset)
+            {
+                node.send(closing)?;
+                self.refusal_sent_at = Some(offset);
+            }
+            return Ok(Step::WaitingAt(offset));
+        }
+        let admitted = match &progress.send {
+            Some(submission) => node.admit(submission, errand.work()),
+            None if progress.awaited.is_empty() => Ok(()),
+            None => node.hears(&progress.awaited),
+        };
+        if let Err(shut) = admitted {
+            errand.was_not_sent();
+            return shut.hold_for(age, rng).map(Step::Held).ok_or_else(|| refusal(shut, rng));
+        }
+        if let Some(submission) = progress.send {
+            node.send(submission).inspect_err(|_| errand.was_not_sent())?;
+        }
+        let is_final = progress.status.state.is_final();
+        let is_complete = is_final || progress.is_sequenced;
+        let is_far_enough = match self.until {
+            Until::Taken => true,
+            Until::Sequenced => is_complete,
+            Until::Final => is_final,
+        };
+        Ok(match is_far_enough {
+            true => Step::Done(HandedIn { status: progress.status, is_complete }),
+            false => Step::WaitingAt(progress.status.offset),
+        })
+    }
+}
+
+impl PendingCommand<HandIn> {
+    /// What the node must still do after this answer. A call that does not wait is answered before its
+    /// request is in the log, and a coordination even before its sides have instructed. A send lapses
+    /// after ten seconds of the log, counted from how far the node had read. So the node sees the request
+    /// into the log, and sends it again in its client's place.
+    pub fn remainder(self, answer: &HandedIn, now: Duration) -> Option<Self> {
+        let errand = self.command.errand;
+        (!answer.is_complete).then(|| Self {
+            retry_at: Some(now),
+            ..Self::new(HandIn { errand, until: Until::Sequenced, refusal_sent_at: None }, now)
+        })
+    }
+}

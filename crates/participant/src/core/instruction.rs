@@ -1,0 +1,8 @@
+//! The life of an instruction, from its filing until it settles, fails, expires or is cancelled.
+
+pub(crate) mod allegements;
+pub(crate) mod contributions;
+pub(crate) mod expiries;
+pub(crate) mod life_cycle;
+pub(crate) mod reminders;
+pub(crate) mod shared_expiry;

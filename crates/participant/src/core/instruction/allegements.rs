@@ -1,0 +1,219 @@
+//! What this node's parties have heard of others' instructions.
+//!
+//! **Invariant:** what one member has stored here unasked is at most twice [`ALLOWANCE_BYTES`]. Each
+//! row is charged to its sender until it goes. It goes when its instruction is over or expires, by
+//! the log's time and never by a sweep, so that every replica has room for the same ones.
+
+use ledger::{Leg, MAX_LEGS, Offset, Party, Term};
+use store::StoreError;
+use stream::{Delivery, MemberId};
+
+use crate::core::{Step, Topic};
+use crate::matching::Dossier;
+use crate::notice::SharedLegs;
+use crate::state::schema::{
+    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, Case, LAST_ALLEGED_AT, TRADES, Timer,
+    WITHDRAWALS,
+};
+use crate::state::table::{self, Table};
+
+/// For some 4,000 allegements that no party here has answered. Withdrawals may take as much again.
+const ALLOWANCE_BYTES: u64 = 4 << 20;
+/// What a row and a leg count for, memos aside: more than either takes, on disk or in memory.
+const ROW_BYTES: u32 = 512;
+const LEG_BYTES: u32 = 256;
+
+/// To whom, about what, and from whom.
+type Key = (Case, Party);
+
+impl Step<'_> {
+    /// The first stands. One that finds no room is sent again if its party here instructs, and asks.
+    pub(crate) fn file_allegement(
+        &mut self,
+        case @ (to, key): &Case,
+        from: &Party,
+        term: Term,
+        SharedLegs { legs, names_sides, asks }: &SharedLegs,
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
+        let is_between = |leg: &Leg| {
+            leg.has_side(from) && leg.has_side(to) && self.context.directory.confirmers(leg).is_ok()
+        };
+        if !self.is_addressed_here(case, term, delivery)
+            || from == to
+            || ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from))
+            || legs.len() > MAX_LEGS
+            || !legs.iter().all(is_between)
+            || (legs.is_empty() && *to != key.submitter)
+        {
+            return Ok(());
+        }
+        let bytes = legs.iter().map(|leg| LEG_BYTES + leg.memo.as_str().len() as u32).sum::<u32>();
+        let charge = self.charge(case, from, ROW_BYTES + bytes, delivery)?;
+        let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
+        if is_over || !self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
+            return Ok(());
+        }
+        let (at, mut legs) = (delivery.timestamp, legs.clone());
+        legs.sort();
+        let (names_sides, asks, is_withdrawn, is_shown) = (*names_sides, *asks, false, true);
+        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
+        self.keep(&(case.clone(), from.clone()), &alleged)
+    }
+
+    /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.
+    pub(crate) fn file_withdrawal(
+        &mut self,
+        case: &Case,
+        from: &Party,
+        term: Term,
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
+        if !self.is_addressed_here(case, term, delivery) || *from == case.0 {
+            return Ok(());
+        }
+        let key = (case.clone(), from.clone());
+        let charge = self.charge(case, from, ROW_BYTES, delivery)?;
+        if !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)? {
+            return Ok(());
+        }
+        // An allegement may be large, so it is read only when it is sure to be replaced.
+        let earlier = ALLEGEMENTS.get(&self.db, &key)?;
+        if earlier.as_ref().is_some_and(|it| it.is_withdrawn) {
+            return Ok(());
+        }
+        earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
+        let (at, legs, is_shown) = (delivery.timestamp, Vec::new(), earlier.is_some());
+        let (names_sides, asks, is_withdrawn) = (false, false, true);
+        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
+        self.keep(&key, &alleged)
+    }
+
+    /// The id has its outcome.
+    pub(crate) fn forget_allegements(&mut self, case: &Case) -> Result<(), StoreError> {
+        for from in ALLEGERS.get(&self.db, case)?.unwrap_or_default() {
+            self.forget_allegement(&(case.clone(), from))?;
+        }
+        Ok(())
+    }
+
+    /// A withdrawal stays.
+    pub(crate) fn forget_allegement(&mut self, key: &Key) -> Result<(), StoreError> {
+        let alleged = ALLEGEMENTS.get(&self.db, key)?.filter(|it| !it.is_withdrawn);
+        alleged.map_or(Ok(()), |alleged| self.discard(key, &alleged))
+    }
+
+    pub(crate) fn expire_allegement(&mut self, key: &Key, now: Offset) -> Result<(), StoreError> {
+        let alleged = self.indexed(key)?;
+        self.discard(key, &alleged)?;
+        self.note_expiry_of(&key.1, &key.0, now)?;
+        let (_, bytes) = alleged.charge;
+        let asked_for = (bytes == 0).then(|| key.1.clone());
+        self.amend(&key.0, now, |life| life.lapsed.extend(asked_for))
+    }
+
+    fn is_addressed_here(&self, (to, key): &Case, term: Term, delivery: &Delivery) -> bool {
+        self.context.hosts(to)
+            && self.context.directory.host(&key.submitter).is_ok()
+            && delivery.timestamp <= term.end()
+    }
+
+    /// Nothing for what a party here has asked for, by naming the sender in an instruction of its own.
+    fn charge(
+        &self,
+        case: &Case,
+        from: &Party,
+        bytes: u32,
+        delivery: &Delivery,
+    ) -> Result<(MemberId, u32), StoreError> {
+        let (sender, now) = (delivery.sender, delivery.timestamp);
+        let is_asked_for =
+            sender == self.context.me() || Dossier::awaits(&self.db, case, from, now)?;
+        Ok((sender, if is_asked_for { 0 } else { bytes }))
+    }
+
+    pub(crate) fn has_room(
+        &self,
+        charges: &Table<MemberId, u64>,
+        (member, bytes): (MemberId, u32),
+        allowance_bytes: u64,
+    ) -> Result<bool, StoreError> {
+        let charged = || Ok::<_, StoreError>(charges.get(&self.db, &member)?.unwrap_or_default());
+        Ok(bytes == 0 || charged()? + u64::from(bytes) <= allowance_bytes)
+    }
+
+    fn indexed(&self, key: &Key) -> Result<Alleged, StoreError> {
+        let lost = || StoreError::Damaged("an allegement is gone".into());
+        ALLEGEMENTS.get(&self.db, key)?.ok_or_else(lost)
+    }
+
+    fn keep(
+        &mut self,
+        key @ (case @ (to, trade), from): &Key,
+        alleged: &Alleged,
+    ) -> Result<(), StoreError> {
+        ALLEGEMENTS.insert(&mut self.db, key, alleged);
+        let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
+        allegers.insert(from.clone());
+        ALLEGERS.put(&mut self.db, case, &allegers);
+        self.set_expiry((alleged.term.end(), case.clone(), Timer::AllegementFrom(from.clone())));
+        self.count(key, alleged, 1)?;
+        if alleged.is_shown {
+            let dated = ((to.clone(), alleged.at), trade.clone(), from.clone());
+            ALLEGED_AT.insert(&mut self.db, &dated, &());
+            LAST_ALLEGED_AT.put(&mut self.db, to, &alleged.at);
+            self.effects.touched.push(Topic::Updates(to.clone()));
+        }
+        self.reconsider(case, alleged.at)
+    }
+
+    fn discard(
+        &mut self,
+        key @ (case @ (to, trade), from): &Key,
+        alleged: &Alleged,
+    ) -> Result<(), StoreError> {
+        ALLEGEMENTS.delete(&mut self.db, key);
+        ALLEGED_AT.delete(&mut self.db, &((to.clone(), alleged.at), trade.clone(), from.clone()));
+        let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
+        allegers.remove(from);
+        match allegers.is_empty() {
+            true => ALLEGERS.delete(&mut self.db, case),
+            false => ALLEGERS.put(&mut self.db, case, &allegers),
+        }
+        self.clear_expiry(&(alleged.term.end(), case.clone(), Timer::AllegementFrom(from.clone())));
+        self.count(key, alleged, -1)
+    }
+
+    /// Adds the row to its sender's charge and to the count of withdrawals, or takes it from them.
+    fn count(
+        &mut self,
+        ((_, trade), from): &Key,
+        alleged: &Alleged,
+        sign: i64,
+    ) -> Result<(), StoreError> {
+        let (member, bytes) = alleged.charge;
+        self.add(&CHARGES, &member, sign * i64::from(bytes))?;
+        self.add(
+            &WITHDRAWALS,
+            &(from.clone(), trade.clone()),
+            sign * i64::from(alleged.is_withdrawn),
+        )
+    }
+
+    /// A sum of zero has no row.
+    pub(crate) fn add<K: table::Key>(
+        &mut self,
+        sums: &Table<K, u64>,
+        key: &K,
+        term: i64,
+    ) -> Result<(), StoreError> {
+        if term != 0 {
+            match sums.get(&self.db, key)?.unwrap_or_default().checked_add_signed(term) {
+                None => return Err(StoreError::Damaged("a row was never counted".into())),
+                Some(0) => sums.delete(&mut self.db, key),
+                Some(sum) => sums.put(&mut self.db, key, &sum),
+            }
+        }
+        Ok(())
+    }
+}

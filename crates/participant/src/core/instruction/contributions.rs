@@ -1,0 +1,162 @@
+//! What the sides of a trade have given its coordinator's node, kept within an allowance for each member.
+//!
+//! **Invariant:** of one member's contributions that no coordination here has asked for, the node keeps
+//! those that lapse within [`BRIEF`], and [`ALLOWANCE_BYTES`] of the rest. They go by the log's time and
+//! never by a sweep, so every replica has room for the same ones. One that finds no room is not lost
+//! for good: a coordination that lacks it recalls it from its side.
+//!
+//! **Invariant:** none is kept that has not passed [`Contribution::check`], and filing one reads no parcel
+//! but those that came with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commit::codec::encode;
+use ledger::{Offset, Party, TradeKey};
+use seal::Contribution;
+use store::StoreError;
+use stream::MemberId;
+
+use crate::core::{Step, Topic};
+use crate::state::schema::{
+    ALLEGERS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, Kept, LIVES,
+    Life, PARCELS, TRADES, Timer, TradeRecord,
+};
+
+/// For some 15,000 contributions of one leg.
+const ALLOWANCE_BYTES: u64 = 16 << 20;
+/// What a contribution's keys, its timer and its index count for.
+const ROW_BYTES: u32 = 512;
+/// Twice the default expiry, so that a trade which is to fail at once costs no bookkeeping.
+const BRIEF: Duration = Duration::from_secs(60);
+
+type Contributors = BTreeMap<Party, Kept>;
+
+impl Step<'_> {
+    /// The first stands, unless it has lapsed or the side has made a later release.
+    pub(crate) fn file_contribution(
+        &mut self,
+        side: &Contribution,
+        sender: MemberId,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
+        let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
+        if side.expires_at < now
+            || TRADES.get(&self.db, &side.key)?.is_some_and(is_late)
+            || side.check(&self.context.keyring, &self.context.directory).is_err()
+        {
+            return Ok(());
+        }
+        let (case, row) =
+            ((side.party.clone(), side.key.clone()), (side.key.clone(), side.party.clone()));
+        if let Some(earlier) = self.contributors(&side.key)?.get(&side.party) {
+            let is_older = |it: Contribution| as_of(&it) < as_of(side);
+            if now <= earlier.until && !CONTRIBUTIONS.get(&self.db, &row)?.is_some_and(is_older) {
+                return Ok(());
+            }
+            self.forget_contribution(&case)?;
+        }
+        let coordinator = (side.key.submitter.clone(), side.key.clone());
+        let life = side.release.map(|_| LIVES.get(&self.db, &coordinator)).transpose()?.flatten();
+        let life = life.filter(|it| it.is_waiting(now) && it.coordinates.is_some());
+        let mut kept = Kept { until: side.expires_at, charge: 0 };
+        match life.as_ref().filter(|it| it.coordinates.iter().flatten().any(|it| *it == case.0)) {
+            Some(life) => kept.until = kept.until.min(life.term.end()),
+            None if sender == self.context.me() || kept.until <= now.plus(BRIEF) => {}
+            None => kept.charge = ROW_BYTES + encode(side).len() as u32,
+        }
+        if !self.has_room(&CONTRIBUTION_CHARGES, (sender, kept.charge), ALLOWANCE_BYTES)? {
+            let until = DROPPED_UNTIL.get(&self.db, &sender)?.unwrap_or_default();
+            DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
+            return Ok(());
+        }
+        let parcels = side.parcels.keys().map(|member| (*member, Bytes::new())).collect();
+        CONTRIBUTIONS.insert(&mut self.db, &row, &Contribution { parcels, ..side.clone() });
+        PARCELS.insert(&mut self.db, &row, &side.parcels);
+        self.set_terms(&case, Some(kept))?;
+        // Only the call of a coordination that is to fail at once is waiting for it.
+        self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
+        life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    /// A coordination has asked for these, so they use no allowance, and last no longer than it does.
+    pub(crate) fn adopt_contributions(
+        &mut self,
+        trade: &TradeKey,
+        life: &Life,
+    ) -> Result<(), StoreError> {
+        for (side, kept) in self.contributors(trade)? {
+            if kept.charge > 0 && life.coordinates.iter().any(|sides| sides.contains(&side)) {
+                let kept = Kept { until: kept.until.min(life.term.end()), charge: 0 };
+                self.set_terms(&(side, trade.clone()), Some(kept))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
+        let mut sides = self.contributors(trade)?.into_keys();
+        sides.try_for_each(|side| self.forget_contribution(&(side, trade.clone())))
+    }
+
+    /// A coordination that outlasts it no longer has that side.
+    pub(crate) fn expire_contribution(
+        &mut self,
+        case: &Case,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
+        self.forget_contribution(case)?;
+        let coordinator = (case.1.submitter.clone(), case.1.clone());
+        // One that was recalled may end before its instruction does, whose allegement then still stands.
+        let is_alleged =
+            ALLEGERS.get(&self.db, &coordinator)?.is_some_and(|it| it.contains(&case.0));
+        let is_over =
+            |it: Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
+        // The coordinator's own may be left from an instruction that its coordination overtook.
+        if *case != coordinator && given.is_some_and(is_over) {
+            self.note_expiry_of(&case.0, &coordinator, now)?;
+        }
+        let life = LIVES.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
+        life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    fn forget_contribution(&mut self, case: &Case) -> Result<(), StoreError> {
+        let row = (case.1.clone(), case.0.clone());
+        CONTRIBUTIONS.delete(&mut self.db, &row);
+        PARCELS.delete(&mut self.db, &row);
+        self.set_terms(case, None)
+    }
+
+    fn contributors(&self, trade: &TradeKey) -> Result<Contributors, StoreError> {
+        Ok(CONTRIBUTORS.get(&self.db, trade)?.unwrap_or_default())
+    }
+
+    /// Keeps the index, the timer and the charge of a contribution in step.
+    fn set_terms(
+        &mut self,
+        case @ (side, trade): &Case,
+        terms: Option<Kept>,
+    ) -> Result<(), StoreError> {
+        let mut all = self.contributors(trade)?;
+        let (is_first, mut change) = (all.is_empty(), 0);
+        if let Some(earlier) = all.remove(side) {
+            self.clear_expiry(&(earlier.until, case.clone(), Timer::Contribution));
+            change -= i64::from(earlier.charge);
+        }
+        if let Some(kept) = terms {
+            self.set_expiry((kept.until, case.clone(), Timer::Contribution));
+            change += i64::from(kept.charge);
+            all.insert(side.clone(), kept);
+        }
+        match (is_first, all.is_empty()) {
+            (_, true) => CONTRIBUTORS.delete(&mut self.db, trade),
+            (true, _) => CONTRIBUTORS.insert(&mut self.db, trade, &all),
+            _ => CONTRIBUTORS.put(&mut self.db, trade, &all),
+        }
+        let host = self.context.directory.host(side);
+        host.map_or(Ok(()), |host| self.add(&CONTRIBUTION_CHARGES, &host, change))
+    }
+}

@@ -1,0 +1,481 @@
+//! The state machine of an instruction: each of its party's notices, attempts and timers is one step.
+//!
+//! **Invariant: it settles at most once, and a final state stays.** A node approves a request that has
+//! one of its parties as a side or as the submitter only if it is an attempt at that party's instruction,
+//! or the party has none under the id. An attempt begins only while no other is in flight and the
+//! instruction is open. That holds for ever and on every replica, since a [`Life`] is written as the log
+//! is read and is never pruned. None of it trusts the coordinator.
+//!
+//! A cancellation stops every request that is sequenced after it, and none that came before.
+//!
+//! Stolen keys can commit an instruction's legs under its id whatever the node has voted. The instruction
+//! has then settled, even if it had ended otherwise, just as the id shows its first commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use base::version::Feature;
+use ledger::{
+    Attempt, Code, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
+    MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
+};
+use seal::{Authority, Release, SidesDigest};
+use store::StoreError;
+use stream::Delivery;
+
+use crate::core::trade::pending_requests::LocalTrade;
+use crate::core::{Step, Topic};
+use crate::matching::{Assessment, Dossier, lacks, may_be_dropped};
+use crate::notice::{SharedLegs, Word};
+use crate::overload;
+use crate::state::schema::{
+    CHANGES, Case, DEADLINES, INSTRUCTIONS, LIVES, Life, REFUSALS, Role, Side, TRADES, Timer,
+    WAITLISTS,
+};
+
+const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
+
+/// What the instructions of this node's parties say to a request.
+#[derive(Default)]
+pub struct Claims {
+    /// The sides whose legs in it are exactly those that they instructed.
+    pub agreed: BTreeSet<Party>,
+    /// A side or the submitter has claimed the id for something else, or for what is over.
+    pub is_barred: bool,
+    /// One of them was open.
+    pub is_open: bool,
+}
+
+impl Step<'_> {
+    pub(crate) fn file_instruction(
+        &mut self,
+        instruction: &Instruction,
+        term: Term,
+        release: Option<Release>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let case = (instruction.party.clone(), instruction.key.clone());
+        let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
+            return Ok(());
+        };
+        life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
+        life.filed_at = now;
+        note_release(&mut life, release);
+        let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
+        match is_first {
+            true => INSTRUCTIONS.insert(&mut self.db, &case, &side),
+            false => INSTRUCTIONS.put(&mut self.db, &case, &side),
+        }
+        self.effects.touched.push(Topic::Trade(case.1.clone()));
+        self.assess(Dossier::of(&self.db, case, life, side)?, false, now)
+    }
+
+    pub(crate) fn file_coordination(
+        &mut self,
+        Coordination { key, sides }: &Coordination,
+        settle_by: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let (case, term) = ((key.submitter.clone(), key.clone()), Term::SettleBy(settle_by));
+        if REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))?.is_some() {
+            return Ok(());
+        }
+        let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
+            return Ok(());
+        };
+        life.coordinates = Some(sides.clone());
+        life.must_recall = self.shares_expiry()
+            || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
+        self.adopt_contributions(key, &life)?;
+        if life.side.is_none() {
+            life.filed_at = now;
+            INSTRUCTIONS.insert(&mut self.db, &case, &None);
+        }
+        self.effects.touched.push(Topic::Trade(key.clone()));
+        self.carry_on(&case, life, now)
+    }
+
+    /// The first stands. A coordination that waits has another tag, so the log's order decides between the two.
+    pub(crate) fn file_refusal(
+        &mut self,
+        row: (Case, Role),
+        is_overloaded: bool,
+        named: &BTreeSet<Party>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let (case, role) = &row;
+        let coordinates = LIVES.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_some());
+        if self.context.protocol().allows(Feature::RecordedRefusals)
+            && !(coordinates && *role == Role::Submitter)
+            && REFUSALS.get(&self.db, &row)?.is_none()
+        {
+            REFUSALS.insert(&mut self.db, &row, &is_overloaded);
+            self.announce_refusal(case, named, now)?;
+            self.effects.touched.push(Topic::Trade(case.1.clone()));
+        }
+        Ok(())
+    }
+
+    /// Returns the life to which the party may add a role, with its timer set. The first filing in
+    /// each role stands.
+    fn claim(
+        &mut self,
+        case @ (party, key): &Case,
+        term: Term,
+        now: Offset,
+        has_role: impl Fn(&Life) -> bool,
+    ) -> Result<Option<Life>, StoreError> {
+        let life = match LIVES.get(&self.db, case)? {
+            _ if term.end() < now => return Ok(None),
+            Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
+            Some(life) if life.term.retries() != term.retries() => return Ok(None),
+            Some(life) => {
+                self.keep_deadlines(case, &life, Deadline { at: term.end(), given_at: now });
+                if life.term.end() <= term.end() {
+                    return Ok(Some(life));
+                }
+                self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+                Life { term, ..life }
+            }
+            None => match TRADES.get(&self.db, key)? {
+                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
+                    return Ok(None);
+                }
+                _ => Life::new(term),
+            },
+        };
+        self.set_expiry((term.end(), case.clone(), Timer::Life));
+        Ok(Some(life))
+    }
+
+    /// The party adds its second role to `life`, with the time `added`.
+    fn keep_deadlines(&mut self, case: &Case, life: &Life, added: Deadline) {
+        let first = Deadline { at: life.term.end(), given_at: life.filed_at };
+        let (side, submitter) = if life.side.is_some() { (first, added) } else { (added, first) };
+        DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
+        DEADLINES.insert(&mut self.db, &(case.clone(), Role::Submitter), &submitter);
+    }
+
+    pub(crate) fn on_turn(
+        &mut self,
+        case: &Case,
+        release: Option<Release>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(mut dossier) = Dossier::read(&self.db, case)?.filter(|it| it.life.is_waiting(now))
+        else {
+            return self.amend(case, now, |life| note_release(life, release));
+        };
+        note_release(&mut dossier.life, release);
+        self.assess(dossier, true, now)
+    }
+
+    /// A side answers only so many recalls, or a hostile coordinator could use up its node's quota.
+    pub(crate) fn on_word(
+        &mut self,
+        key: &TradeKey,
+        to: &BTreeSet<Party>,
+        word: Word,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for party in to.iter().take(ledger::MAX_SIDES + 1) {
+            let case = (party.clone(), key.clone());
+            if let Word::Recall = word {
+                self.answer_latecomer(&case, &key.submitter, Offset::MAX, now)?;
+            }
+            self.amend(&case, now, |life| match word {
+                Word::HeldBack => life.is_held_back = true,
+                Word::Recall if *party == key.submitter => life.must_recall = false,
+                Word::Recall if life.recalls < MAX_ATTEMPTS => {
+                    life.recalls += u8::from(life.released.take().is_some());
+                }
+                Word::Recall => {}
+            })?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_allegement(
+        &mut self,
+        from: &Party,
+        key: &TradeKey,
+        term: Term,
+        to: &BTreeMap<Party, SharedLegs>,
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
+        let now = delivery.timestamp;
+        let sender = (from.clone(), key.clone());
+        self.amend(&sender, now, |life| life.alleged_at = Some(now))?;
+        self.correct_allegement(&sender, term.end(), now)?;
+        for (party, shared) in to {
+            let case = (party.clone(), key.clone());
+            self.file_allegement(&case, from, term, shared, delivery)?;
+            self.answer_latecomer(&case, from, term.end(), now)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_cancellation(
+        &mut self,
+        from: &Party,
+        key: &TradeKey,
+        term: Term,
+        to: &BTreeSet<Party>,
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
+        let now = delivery.timestamp;
+        if self.context.hosts(from) {
+            self.effects.note_cancellation(from, key, now);
+        }
+        self.amend(&(from.clone(), key.clone()), now, |life| {
+            life.is_cancelling |= now <= life.term.end()
+        })?;
+        for party in to {
+            self.file_withdrawal(&(party.clone(), key.clone()), from, term, delivery)?;
+        }
+        Ok(())
+    }
+
+    /// One that is in flight goes on, and ends with its attempt.
+    pub(crate) fn on_time_up(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+        let life = LIVES.get(&self.db, case)?;
+        let life = life.ok_or_else(|| StoreError::Damaged("an instruction is gone".into()))?;
+        if life.state == InstructionState::InFlight {
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+            return Ok(());
+        }
+        self.run_out(case, life, now)
+    }
+
+    /// The party's own time is over, or that of a party which it needs.
+    fn run_out(&mut self, case: &Case, life: Life, now: Offset) -> Result<(), StoreError> {
+        let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
+        let is_funded = |side| lacks(&self.db, side).map(|it| it.is_empty());
+        let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
+            && side.as_ref().map_or(Ok(true), is_funded)?;
+        let state =
+            if is_overloaded { InstructionState::OVERLOADED } else { InstructionState::Expired };
+        let dossier = Dossier::of(&self.db, case.clone(), life, side)?;
+        self.announce_expiry(&dossier, now)?;
+        self.enter(case, dossier.life, state, now)
+    }
+
+    /// A request has taken the id, and these are its parties here. If it is no attempt, the instructions
+    /// fail only with its outcome, since the view may prove to be a decoy.
+    pub(crate) fn begin_attempt(
+        &mut self,
+        trade: &LocalTrade,
+        parties: BTreeSet<Party>,
+        now: Offset,
+    ) -> Result<Claims, StoreError> {
+        let mut claims = Claims::default();
+        for party in parties {
+            let case = (party, trade.key.clone());
+            let Some(mut life) = LIVES.get(&self.db, &case)? else { continue };
+            let side = side_in(trade, &case.0);
+            // The claim of a party that is only an issuer stops nothing.
+            let has_a_say = side.is_some() || case.0 == trade.key.submitter;
+            claims.is_open |= life.is_waiting(now);
+            if life.is_waiting(now)
+                && has_a_say
+                && trade.authority == Authority::Instructions
+                && trade.waits() == life.term.retries()
+            {
+                claims.is_barred |= side != life.side;
+                claims.agreed.insert(case.0.clone());
+                life.attempts.push(Attempt { requested_at: now, outcome: None });
+                life.released = None;
+                self.enter(&case, life, InstructionState::InFlight, now)?;
+            } else {
+                claims.is_barred |= has_a_say;
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Unless the outcome `is_final`, the id is free for another attempt.
+    pub(crate) fn end_attempt(
+        &mut self,
+        trade: &LocalTrade,
+        parties: &BTreeSet<Party>,
+        outcome: Outcome,
+        is_final: bool,
+        requested_at: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for party in parties {
+            let case = (party.clone(), trade.key.clone());
+            if is_final {
+                self.forget_allegements(&case)?;
+            }
+            let life =
+                LIVES.get(&self.db, &case)?.filter(|it| it.state != InstructionState::Settled);
+            let Some(mut life) = life else { continue };
+            // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
+            let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
+            let is_met = may_be_stolen && is_met_by(&life, party, trade);
+            if is_met && life.state != InstructionState::InFlight {
+                life.attempts.push(Attempt { requested_at, outcome: None });
+            }
+            let is_decided = |it: &&mut Attempt| {
+                it.outcome.is_none() && (is_met || it.requested_at == requested_at)
+            };
+            let Some(attempt) = life.attempts.last_mut().filter(is_decided) else {
+                if is_final && life.is_waiting(now) {
+                    self.enter(&case, life, USURPED, now)?;
+                }
+                continue;
+            };
+            *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
+            life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
+            self.diary.waitlists.on_outcome(&case, now);
+            let state = match outcome {
+                Outcome::Committed if may_be_stolen && !is_met => USURPED,
+                Outcome::Committed => InstructionState::Settled,
+                Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
+                Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
+                Outcome::Aborted(_) if life.term.end() < now => {
+                    self.run_out(&case, life, now)?;
+                    continue;
+                }
+                Outcome::Aborted(_) => {
+                    self.carry_on(&case, life, now)?;
+                    continue;
+                }
+            };
+            self.enter(&case, life, state, now)?;
+        }
+        Ok(())
+    }
+
+    /// Something has happened that may change what an instruction is waiting for.
+    pub(crate) fn reconsider(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+        self.amend(case, now, |_| {})
+    }
+
+    /// Does nothing to one that is over.
+    pub(crate) fn amend(
+        &mut self,
+        case: &Case,
+        now: Offset,
+        change: impl FnOnce(&mut Life),
+    ) -> Result<(), StoreError> {
+        let Some(mut life) = LIVES.get(&self.db, case)? else { return Ok(()) };
+        change(&mut life);
+        match life.is_waiting(now) {
+            true if life.is_cancelling => self.enter(case, life, InstructionState::Cancelled, now),
+            true => self.carry_on(case, life, now),
+            false if life.state == InstructionState::InFlight => {
+                self.enter(case, life, InstructionState::InFlight, now)
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// For one that is open and has no attempt in flight.
+    pub(crate) fn carry_on(
+        &mut self,
+        case: &Case,
+        life: Life,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
+        self.assess(Dossier::of(&self.db, case.clone(), life, side)?, false, now)
+    }
+
+    fn assess(&mut self, dossier: Dossier, has_turn: bool, now: Offset) -> Result<(), StoreError> {
+        if dossier.needs_expired_party(self.context) {
+            return self.run_out(&dossier.case, dossier.life, now);
+        }
+        let mut found = dossier.assess(&self.db, self.context, has_turn, now)?;
+        if self.context.protocol().allows(Feature::SuspensionObstacles) {
+            found.name_suspensions();
+        }
+        self.save(&dossier.case, dossier.life, found, now)
+    }
+
+    /// For a state in which it waits for nothing.
+    fn enter(
+        &mut self,
+        case: &Case,
+        mut life: Life,
+        state: InstructionState,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if state.is_final() {
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+            self.effects.touched.push(Topic::Trade(case.1.clone()));
+            if life.has_both_roles() {
+                for role in Role::ALL {
+                    DEADLINES.delete(&mut self.db, &(case.clone(), role));
+                }
+            }
+        }
+        match state {
+            InstructionState::Settled => INSTRUCTIONS.delete(&mut self.db, case),
+            InstructionState::Expired
+            | InstructionState::OVERLOADED
+            | InstructionState::Cancelled
+            | USURPED => life = self.expect_latecomers(case, life)?,
+            _ => {}
+        }
+        self.save(case, life, Assessment::of(state), now)
+    }
+
+    /// Every write of a life is made here, so that no change of state can go untold.
+    fn save(
+        &mut self,
+        case @ (party, key): &Case,
+        mut life: Life,
+        Assessment { state, waiting_for, lack, next, needed_members, .. }: Assessment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if (state, &waiting_for) != (life.state, &life.waiting_for) {
+            let number = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+            self.cache.change_counts.set(&mut self.db, party, Some(number + 1));
+            let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
+            CHANGES.put(&mut self.db, &(party.clone(), number), &change);
+            self.effects.touched.push(Topic::Instructions(party.clone()));
+            (life.state, life.waiting_for) = (state, change.waiting_for);
+        }
+        life.needed_members.extend(needed_members);
+        if state.is_final() {
+            life.needed_members.clear();
+        }
+        self.diary.set(case, next.map(|(due, _)| due.max(now)));
+        if let Some((resource, need)) = life.lack.take() {
+            let row = (resource, (need, key.clone()));
+            WAITLISTS.delete(&mut self.db, &row);
+            self.diary.waitlists.leave(&row.0, &row.1);
+        }
+        if let Some((resource, need)) = lack.clone() {
+            let row = (resource, (need, key.clone()));
+            WAITLISTS.insert(&mut self.db, &row, &());
+            self.diary.waitlists.join(row.0, row.1);
+        }
+        LIVES.put(&mut self.db, case, &Life { lack, ..life });
+        Ok(())
+    }
+}
+
+/// A release counts only if it was made after the last attempt, here as at every confirmer.
+fn note_release(life: &mut Life, release: Option<Release>) {
+    let last = life.attempts.last().map(|it| it.requested_at);
+    if let Some(release) = release.filter(|it| last <= Some(it.as_of)) {
+        life.released = Some(release.edition);
+    }
+}
+
+/// Whether the trade has exactly the party's instructed legs, or is instructed and the party only coordinates.
+fn is_met_by(life: &Life, party: &Party, trade: &LocalTrade) -> bool {
+    match (&life.side, side_in(trade, party)) {
+        (Some(instructed), Some(traded)) => instructed.legs == traded.legs,
+        (None, None) => *party == trade.key.submitter && trade.authority == Authority::Instructions,
+        _ => false,
+    }
+}
+
+/// `None` if the party neither sends nor receives in the trade.
+fn side_in(trade: &LocalTrade, party: &Party) -> Option<Side> {
+    let legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(party)));
+    (!legs.is_empty()).then(|| Side::of(legs, trade.sides))
+}

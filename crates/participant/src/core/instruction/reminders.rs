@@ -1,0 +1,86 @@
+//! A transactional outbox for cancellations and revocations that have taken effect at this node alone.
+//!
+//! Either goes out as two urgent submissions under one tag: one for all the nodes concerned, and then one
+//! for this node alone. The sequencer takes the first if every recipient has room, and else the second.
+//! That is enough to stop a trade, since none commits without this node's approval.
+//!
+//! **Invariant:** every other node that the first would have reached has a row here, until the log shows
+//! that it has been told. Each is told by itself, so one that has no room keeps nothing from the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledger::{Offset, Party, Term};
+use store::{Read, StoreError};
+use stream::{MemberId, Submission};
+
+use crate::core::Step;
+use crate::state::schema::{Case, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
+use crate::{Context, Desk, DeskError};
+
+/// Between two rounds: the first if the rows have changed since the last one, and else the second.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+
+/// When the node next tells the others. It is not stored, as a round too many is harmless.
+#[derive(Default)]
+pub struct Reminders {
+    sent_at: Offset,
+    /// The last round found no rows.
+    is_idle: bool,
+    has_news: bool,
+}
+
+impl Reminders {
+    pub fn wake(&mut self) {
+        (self.is_idle, self.has_news) = (false, true);
+    }
+
+    pub fn is_due(&self, now: Offset) -> bool {
+        !self.is_idle && self.sent_at.plus(if self.has_news { PAUSE.0 } else { PAUSE.1 }) <= now
+    }
+
+    pub fn take(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+    ) -> Result<Vec<Submission>, StoreError> {
+        match Desk::new(db, context).and_then(|desk| Ok((desk.offset(), desk.reminders()?))) {
+            Ok((sent_at, reminders)) => {
+                *self = Self { sent_at, is_idle: reminders.is_empty(), has_news: false };
+                Ok(reminders)
+            }
+            Err(DeskError::Problem(_)) => Ok(Vec::new()),
+            Err(DeskError::Store(error)) => Err(error),
+        }
+    }
+}
+
+impl Step<'_> {
+    pub(crate) fn owe_cancellation(&mut self, case: &Case, term: Term, to: &BTreeSet<Party>) {
+        let mut by_host = BTreeMap::<MemberId, BTreeSet<Party>>::new();
+        for party in to.iter().filter(|party| !self.context.hosts(party)) {
+            if let Ok(host) = self.context.directory.host(party) {
+                by_host.entry(host).or_default().insert(party.clone());
+            }
+        }
+        for (host, parties) in by_host {
+            UNTOLD_CANCELLATIONS.put(&mut self.db, &(host, case.clone()), &(term, parties));
+            self.reminders.wake();
+        }
+    }
+
+    pub(crate) fn on_told(&mut self, member: MemberId, case: Case) {
+        UNTOLD_CANCELLATIONS.delete(&mut self.db, &(member, case));
+        self.reminders.wake();
+    }
+
+    /// The row goes with the next change to that mandate which reaches the issuer's node.
+    pub(crate) fn owe_revocation(&mut self, key: MandateKey) {
+        let directory = &self.context.directory;
+        let host = directory.issuer(&key.2).and_then(|issuer| directory.host(issuer));
+        if let Some(host) = host.ok().filter(|host| *host != self.context.me()) {
+            UNTOLD_REVOCATIONS.put(&mut self.db, &(host, key), &());
+            self.reminders.wake();
+        }
+    }
+}

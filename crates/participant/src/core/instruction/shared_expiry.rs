@@ -1,0 +1,181 @@
+//! How the expiry of one party's instruction ends those that need it.
+//!
+//! An id that has expired stays closed, so no trade with that party can settle under it. Most nodes see that
+//! without a message, when the party's allegement or contribution runs out. The rest are told, through the
+//! outbox of `reminders.rs`: those that never had its true time, and those that come after it.
+//!
+//! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
+//! have withheld its consent. Only such parties are told, and each is answered once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base::version::Feature;
+use ledger::{InstructionState, Offset, Party, TradeKey};
+use store::StoreError;
+
+use crate::core::Step;
+use crate::matching::Dossier;
+use crate::state::schema::{
+    ALLEGEMENTS, Case, DEADLINES, LIVES, Life, Role, UNANSWERED, UNTOLD_EXPIRIES,
+};
+
+/// A party that will see the end within this long anyway is not told.
+const SOON: Duration = Duration::from_secs(1);
+
+impl Step<'_> {
+    pub(crate) fn shares_expiry(&self) -> bool {
+        self.context.protocol().allows(Feature::SharedExpiry)
+    }
+
+    /// The time of `other` is over. The case ends if it needs that party, or does so after its attempt in flight.
+    pub(crate) fn note_expiry_of(
+        &mut self,
+        other: &Party,
+        case: &Case,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.shares_expiry() && Dossier::awaits(&self.db, case, other, now)? {
+            self.amend(case, now, |life| _ = life.lapsed.insert(other.clone()))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_expiry_notice(
+        &mut self,
+        from: &Party,
+        key: &TradeKey,
+        to: &Party,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.context.hosts(from)
+            && let Ok(host) = self.context.directory.host(to)
+        {
+            UNTOLD_EXPIRIES
+                .delete(&mut self.db, &(host, ((from.clone(), key.clone()), to.clone())));
+        }
+        let case = (to.clone(), key.clone());
+        self.forget_allegement(&(case.clone(), from.clone()))?;
+        self.note_expiry_of(from, &case, now)
+    }
+
+    /// The case is expiring. This tells the parties that would otherwise go on waiting for it.
+    pub(crate) fn announce_expiry(
+        &mut self,
+        dossier: &Dossier,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Dossier { case, life, heard, .. } = dossier;
+        let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
+        let alleged_to = life.alleged_at.map(|_| dossier.addressees()).unwrap_or_default();
+        let has_sent_nothing = life.lack.is_some() && life.released.is_none();
+        for other in dossier.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
+            let waits_until = match alleged_to.contains(other) {
+                true => given.map_or(life.term.end(), |it| it.at),
+                // The coordinator may have asked before the party instructed, and asks only once.
+                false if has_sent_nothing && *other == case.1.submitter => Offset::MAX,
+                false => heard.get(other).map_or(now, |it| it.term.end()),
+            };
+            self.owe_expiry(case, other, waits_until, now);
+        }
+        Ok(())
+    }
+
+    /// A refusal has closed the id of a party that has no instruction under it. Each of the `named` parties
+    /// is told once it has alleged its own.
+    pub(crate) fn announce_refusal(
+        &mut self,
+        case: &Case,
+        named: &BTreeSet<Party>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if named.is_empty() || LIVES.get(&self.db, case)?.is_some() {
+            return Ok(());
+        }
+        let mut unanswered = UNANSWERED.get(&self.db, case)?.unwrap_or_default();
+        unanswered.extend(named.iter().cloned());
+        UNANSWERED.put(&mut self.db, case, &unanswered);
+        for other in named {
+            if let Some(alleged) = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))? {
+                self.answer_latecomer(case, other, alleged.term.end(), now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The case's allegement, which says that it stands `until` then, may have crossed its expiry.
+    pub(crate) fn correct_allegement(
+        &mut self,
+        case: &Case,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for other in self.owed_an_answer(case, now)? {
+            self.owe_expiry(case, &other, until, now);
+        }
+        Ok(())
+    }
+
+    /// `other` has said that it waits for the case `until` then, and is told if that is in vain.
+    pub(crate) fn answer_latecomer(
+        &mut self,
+        case: &Case,
+        other: &Party,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let mut unanswered = self.owed_an_answer(case, now)?;
+        if unanswered.remove(other) {
+            UNANSWERED.put(&mut self.db, case, &unanswered);
+            self.owe_expiry(case, other, until, now);
+        }
+        Ok(())
+    }
+
+    /// The case is ending without a trade of its own. This keeps whom it names, since its legs will be
+    /// pruned, and each replica does that in its own time.
+    pub(crate) fn expect_latecomers(
+        &mut self,
+        case: &Case,
+        life: Life,
+    ) -> Result<Life, StoreError> {
+        if !self.shares_expiry() || UNANSWERED.get(&self.db, case)?.is_some() {
+            return Ok(life);
+        }
+        let dossier = Dossier::own_part(&self.db, case, life)?;
+        let may_come = |it: &&Party| **it != case.0 && !dossier.life.lapsed.contains(it);
+        let named = dossier.named().into_iter().filter(may_come).cloned().collect();
+        UNANSWERED.insert(&mut self.db, case, &named);
+        Ok(dossier.life)
+    }
+
+    /// It is empty unless the case is refused or out of time. The others keep a cancellation only until its time, so
+    /// from then on that counts as an expiry.
+    fn owed_an_answer(&mut self, case: &Case, now: Offset) -> Result<BTreeSet<Party>, StoreError> {
+        let Some(life) = LIVES.get(&self.db, case)? else {
+            return Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default());
+        };
+        match life.fate(now) {
+            // Its timer is behind many others.
+            Some(InstructionState::Expired) if !life.state.is_final() => {
+                _ = self.expect_latecomers(case, life)?
+            }
+            Some(InstructionState::Expired | InstructionState::OVERLOADED) => {}
+            Some(InstructionState::Cancelled | InstructionState::Failed(_))
+                if life.term.end() <= now => {}
+            _ => return Ok(BTreeSet::new()),
+        }
+        Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default())
+    }
+
+    fn owe_expiry(&mut self, case: &Case, to: &Party, until: Offset, now: Offset) {
+        if self.shares_expiry()
+            && *to != case.0
+            && now.plus(SOON) < until
+            && let Ok(host) = self.context.directory.host(to)
+        {
+            UNTOLD_EXPIRIES.put(&mut self.db, &(host, (case.clone(), to.clone())), &(now, until));
+            self.reminders.wake();
+        }
+    }
+}

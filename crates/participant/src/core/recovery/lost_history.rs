@@ -1,0 +1,142 @@
+//! Accounting for an abandoned history: a member makes sure that nothing which it took back there counts again.
+//!
+//! Each replica keeps every retraction that it has reported to a client, on its disk and in the object store.
+//! It repeats those (`retractions.rs`), and then gives its *account* in the log.
+//! One that has lost both records, or that waits in vain for a twin's account, revokes every mandate
+//! of its parties and cancels every open instruction, since any of them may have been taken back.
+//!
+//! **Invariant:** no replica votes until the history is *closed*, which is once the log has the accounts of all
+//! the replicas, or word that everything has been withdrawn. If anything has been, none approves an earlier request.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledger::Offset;
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
+use stream::{Abandoned, Submission};
+
+use crate::core::Step;
+use crate::state::schema::LOST_HISTORIES;
+use crate::{Context, Desk, DeskError};
+
+/// How long a replica that has read to the head waits for its twins' accounts.
+pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const MAX_HISTORIES_AT_ONCE: usize = 64;
+
+/// What the log has about one abandoned history.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Accounts {
+    replicas: BTreeSet<u8>,
+    is_closed: bool,
+    /// Requests up to here may have been judged by consent that has been taken back.
+    fence: Offset,
+}
+
+impl Step<'_> {
+    /// Without a `replica`, everything has been withdrawn.
+    pub(crate) fn on_account(
+        &mut self,
+        ends: &[Offset],
+        replica: Option<u8>,
+        has_withdrawn: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let certificates = &self.context.keyring.roster().certificates;
+        let replica_count = certificates.get(&self.context.me()).map_or(1, Vec::len);
+        for end in ends.iter().take(MAX_HISTORIES_AT_ONCE).filter(|end| **end < now) {
+            let mut accounts = LOST_HISTORIES.get(&self.db, end)?.unwrap_or_default();
+            if accounts.is_closed {
+                continue;
+            }
+            accounts.replicas.extend(replica);
+            accounts.is_closed = replica.is_none() || accounts.replicas.len() >= replica_count;
+            if has_withdrawn {
+                accounts.fence = now;
+            }
+            LOST_HISTORIES.put(&mut self.db, end, &accounts);
+        }
+        Ok(())
+    }
+}
+
+/// One replica's part in closing the histories that the sequencer has listed.
+pub struct Accounting {
+    replica: u8,
+    open: Vec<Abandoned>,
+    /// Those of them for which the log lacks this replica's account.
+    owed: Vec<Abandoned>,
+    patience_ends_at: Option<Offset>,
+    is_withdrawing_all: bool,
+    send_at: Offset,
+}
+
+impl Accounting {
+    pub fn new(replica: u8, open: Vec<Abandoned>) -> Self {
+        let (owed, patience_ends_at, send_at) = Default::default();
+        Self { replica, open, owed, patience_ends_at, is_withdrawing_all: false, send_at }
+    }
+
+    /// Forgets the histories that have been closed, and returns the latest of their fences.
+    pub fn review(&mut self, db: &dyn Read) -> Result<Offset, StoreError> {
+        let mut fence = Offset::ZERO;
+        self.owed.clear();
+        for range in std::mem::take(&mut self.open) {
+            let accounts = LOST_HISTORIES.get(db, &range.before)?.unwrap_or_default();
+            if accounts.is_closed {
+                fence = fence.max(accounts.fence);
+                continue;
+            }
+            self.open.push(range);
+            self.owed.extend((!accounts.replicas.contains(&self.replica)).then_some(range));
+        }
+        Ok(fence)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Whether a retraction of that offset has yet to be made again. One between two ranges may be lost too,
+    /// since a slow clock lets both branches of a fork use the same offsets.
+    pub fn needs(&self, at: Offset) -> bool {
+        let is_among_them =
+            self.open.iter().any(|it| it.after < at) && self.open.iter().any(|it| at < it.before);
+        is_among_them || (self.is_withdrawing_all && !self.is_over())
+    }
+
+    /// True once, when it turns out that everything must be withdrawn. Its records are whole after `whole_after`.
+    pub fn gives_up(&mut self, whole_after: Offset, now: Offset) -> bool {
+        let has_gap = self.owed.iter().any(|range| range.after < whole_after);
+        let is_twin_late = self.owed.is_empty()
+            && *self.patience_ends_at.get_or_insert(now.plus(TWINS_PATIENCE)) <= now;
+        (has_gap || is_twin_late) && !std::mem::replace(&mut self.is_withdrawing_all, true)
+    }
+
+    /// For a replica that has nothing left to repeat or to withdraw.
+    pub fn account(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        has_withdrawn: bool,
+        now: Offset,
+    ) -> Result<Option<Submission>, StoreError> {
+        let (ranges, replica) = match self.is_withdrawing_all {
+            true => (&self.open, None),
+            false => (&self.owed, Some(self.replica)),
+        };
+        if ranges.is_empty() || now < self.send_at {
+            return Ok(None);
+        }
+        self.send_at = now.plus(SEND_AGAIN_AFTER);
+        // A twin may have withdrawn it all before this replica looked.
+        let has_withdrawn = has_withdrawn || self.is_withdrawing_all;
+        let ends = ranges.iter().take(MAX_HISTORIES_AT_ONCE).map(|it| it.before).collect();
+        match Desk::new(db, context).and_then(|desk| desk.account(ends, replica, has_withdrawn)) {
+            Ok(account) => Ok(Some(account)),
+            Err(DeskError::Store(error)) => Err(error),
+            Err(DeskError::Problem(_)) => Ok(None),
+        }
+    }
+}

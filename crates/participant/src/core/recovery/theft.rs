@@ -1,0 +1,270 @@
+//! Commits that this member's keys approved and this node did not: equivocation under stolen keys.
+//!
+//! A sequenced commit is final, so the node applies it and goes on. But first it reads back from the
+//! log what its member sent to the mediator. If no approval is there, it is the mediator that has
+//! lied, and the node stops: the mediator alone cannot make it apply anything. If it was not sent all
+//! of its legs, it first gets them from the other confirmers (`missing_legs.rs`).
+//!
+//! **Why owner and issuer still agree:** what a commit does to an account is a function of the legs
+//! and of committed state, whatever either node voted. A payment takes what the account has, and a
+//! lot moves only if it is there. So no contract is consumed twice. An account can be short only if
+//! the issuer's keys approved without cover too, and they can issue at will in any case.
+//!
+//! **Why it stays a function of the log:** the votes are in the log, and the node lets nothing be
+//! pruned from a request on until a backup has its outcome ([`State::decided_through`]).
+//!
+//! [`State::decided_through`]: crate::State::decided_through
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, Vote};
+use ledger::{Code, Offset, Outcome, TradeKey};
+use seal::{Authority, Header};
+use store::{Read, StoreError};
+use stream::{Delivery, MemberId};
+
+use crate::CommitOffsets;
+use crate::core::recovery::missing_legs::Gap;
+use crate::core::trade::apply::Cover;
+use crate::core::trade::pending_requests::{Flight, LocalTrade};
+use crate::core::{Fault, Step, Topic};
+use crate::state::schema::{ERAS, FLIGHTS, LAST_THEFT, TRADES, TradeRecord};
+
+/// Gives what the log has from this member to the mediator, later than the first offset and not than
+/// the second. It is asked only about a commit that the node did not approve, and may block.
+pub type OwnVotes<'a> = &'a dyn Fn(Offset, Offset) -> Result<Vec<Delivery>, VotesUnread>;
+
+/// How far beyond a commit the votes are read with it.
+const READ_AHEAD: Duration = Duration::from_secs(5);
+
+/// The same, for a batch that ends at `end`. A thief's commits come by the thousand, and each read is a
+/// connection to a sequencer, so one read serves those that follow closely.
+pub(crate) fn reading_ahead(
+    own_votes: OwnVotes<'_>,
+    end: Offset,
+) -> impl Fn(Offset, Offset) -> Result<Vec<Delivery>, VotesUnread> {
+    let kept = RefCell::new((Offset::MAX, Offset::ZERO, Vec::new()));
+    move |after, through| {
+        let (kept_after, kept_through, votes) = &mut *kept.borrow_mut();
+        if after < *kept_after || *kept_through < through {
+            let further = end.min(through.plus(READ_AHEAD)).max(through);
+            (*kept_through, *votes) = match own_votes(after, further) {
+                // What is gone may be later than the commit. If not, no backup need reach further than that.
+                Err(VotesUnread::Pruned(_)) if through < further => {
+                    (through, own_votes(after, through)?)
+                }
+                read => (further, read?),
+            };
+            *kept_after = after;
+        }
+        let is_asked_for = |it: &&Delivery| after < it.timestamp && it.timestamp <= through;
+        Ok(votes.iter().filter(is_asked_for).cloned().collect())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VotesUnread {
+    #[error("the log no longer has this member's votes from before {0}")]
+    Pruned(Offset),
+    #[error("no sequencer has given this member its own votes")]
+    Interrupted,
+}
+
+/// A commit that somebody else approved with this member's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Theft {
+    pub requested_at: Offset,
+    pub committed_at: Offset,
+    /// False if the node was not sent all of its legs, and governance has waived the rest.
+    pub is_whole: bool,
+}
+
+impl Step<'_> {
+    /// For a flight that has landed. If it has committed, and the node did not approve the very leaves
+    /// that the mediator counted, somebody else must have. Returns a gap if the node was not shown those.
+    pub(crate) fn check_own_approval(
+        &mut self,
+        flight: &Flight,
+        decision: Decision,
+        tagged: Tagged,
+        verdict: &SealedVerdict,
+        delivery: &Delivery,
+    ) -> Result<Option<Gap>, Fault> {
+        let (requested_at, committed_at) = (flight.requested_at, delivery.timestamp);
+        let (is_readable, has_approved) =
+            (decision == Decision::Commit, flight.stance.has_approved());
+        let may_be_stolen = match decision {
+            Decision::Commit => !has_approved || tagged != Tagged::Commit,
+            // This is also what the node makes of a commit of a tree that it was not shown.
+            Decision::Abort(reason) => reason == Reason::Malformed && tagged != Tagged::Abort,
+        };
+        if !may_be_stolen {
+            return Ok(None);
+        }
+        let (sent, keyring) =
+            ((self.own_votes)(requested_at, committed_at)?, &self.context.keyring);
+        let mut approvals = Vote::own_approvals(&sent, requested_at, keyring);
+        approvals.retain(|(root, _)| flight.is_of(*root) == is_readable);
+        if is_readable && !has_approved && approvals.is_empty() {
+            return Err(Fault::UnapprovedCommit(requested_at));
+        }
+        // A thief can vote many times. The tag tells which vote was counted, and else it is the first.
+        let is_tagged =
+            |it: &LeafSet| verdict.authenticate(delivery, *it, keyring) == Ok(Tagged::Commit);
+        let mut approved = approvals.iter().map(|(_, leaves)| *leaves);
+        let Some(leaves) = approved.clone().find(is_tagged).or(approved.next()) else {
+            return Ok(None);
+        };
+        if is_readable && leaves == flight.leaves() {
+            if !has_approved {
+                self.note(Theft { requested_at, committed_at, is_whole: true });
+            }
+            return Ok(None);
+        }
+        let roots = approvals.iter().filter(|it| it.1 == leaves).map(|it| it.0).collect();
+        let found = flight.excerpt().filter(|_| is_readable);
+        Ok(Some(Gap { verdict: verdict.clone(), committed_at, leaves, roots, found }))
+    }
+
+    /// For a flight that has landed with a commit of other legs than it was shown. Unless the node has
+    /// read ahead for those already, this ends the step.
+    pub(crate) fn commit_unseen(&mut self, flight: Flight, mut gap: Gap) -> Result<(), StoreError> {
+        let CommitOffsets { requested_at, committed_at: at } = gap.offsets();
+        let was_of_this_tree = gap.found.is_some();
+        match self.recovered.get(&at) {
+            Some(found) => gap.found.clone_from(found),
+            None if gap.is_filled() => {}
+            None if self.given_up.iter().any(|it| it.covers(&gap, self.context)) => {}
+            None => {
+                self.gap = Some(gap);
+                return Ok(());
+            }
+        }
+        self.note(Theft { requested_at, committed_at: at, is_whole: gap.is_filled() });
+        self.settle_draws(&flight, false)?;
+        if let Some(decoy) = flight.trade.as_ref().filter(|_| !was_of_this_tree) {
+            self.give_id_back(decoy, requested_at, at)?;
+        }
+        if !was_of_this_tree {
+            self.abort_stray(&flight, at)?;
+        }
+        let Some(found) = gap.found else { return Ok(()) };
+
+        let shown = flight.trade.or(flight.stray).filter(|_| was_of_this_tree);
+        let (terms, sides, attempt) =
+            shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
+        let (tree_proof, Header { key, authority, .. }) = (found.tree_proof(), found.header.value);
+        let legs = found.legs.into_iter().map(|(place, leg)| (place, leg.value)).collect();
+        let trade = LocalTrade {
+            key,
+            authority,
+            terms,
+            legs,
+            sides,
+            tree_proof,
+            attempt,
+            meets_instruction: false,
+        };
+        self.commit_unreserved(trade, false, &gap.verdict, at)
+    }
+
+    /// A view of another tree than the one that committed was no trade, and leaves no outcome.
+    fn give_id_back(
+        &mut self,
+        decoy: &LocalTrade,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        if decoy.waits() {
+            let (parties, attempts) = (Vec::new(), decoy.attempt);
+            let record =
+                TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+            TRADES.put(&mut self.db, &decoy.key, &record);
+        } else {
+            TRADES.delete(&mut self.db, &decoy.key);
+        }
+        self.effects.touched.push(Topic::Trade(decoy.key.clone()));
+        let outcome = Outcome::Aborted(Code::Malformed);
+        self.end_attempt(
+            decoy,
+            &decoy.hosted_parties(self.context),
+            outcome,
+            false,
+            requested_at,
+            at,
+        )
+    }
+
+    /// A request whose id a commit has [taken](Self::take_id_from_rivals) leaves no outcome, but the
+    /// instructions that it had met must end.
+    pub(crate) fn abort_stray(&mut self, flight: &Flight, at: Offset) -> Result<(), StoreError> {
+        let Some(stray) = flight.stray.as_ref().filter(|it| it.meets_instruction) else {
+            return Ok(());
+        };
+        let (parties, outcome) =
+            (stray.hosted_parties(self.context), Outcome::Aborted(Code::IdConflict));
+        self.end_attempt(stray, &parties, outcome, true, flight.requested_at, at)
+    }
+
+    /// For a flight that has landed with a commit, but without its reservations or its id.
+    pub(crate) fn commit_out_of_turn(
+        &mut self,
+        flight: Flight,
+        verdict: &SealedVerdict,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        let trade = (flight.trade.or(flight.stray))
+            .expect("a verdict is read only with a view that was opened");
+        self.commit_unreserved(trade, !flight.draws.is_empty(), verdict, at)
+    }
+
+    fn commit_unreserved(
+        &mut self,
+        trade: LocalTrade,
+        has_drawn: bool,
+        verdict: &SealedVerdict,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        if !has_drawn && trade.authority == Authority::Mandates {
+            self.count_undrawn(&trade, verdict.requested_at)?;
+        }
+
+        // An id shows its first commit, whatever else has been sequenced under it.
+        let key = &trade.key;
+        let is_commit = |it: &TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
+        let first = TRADES.get(&self.db, key)?.filter(is_commit);
+        self.commit(&trade, verdict, at, Cover::Unreserved)?;
+        first.inspect(|first| TRADES.put(&mut self.db, key, first));
+        self.take_id_from_rivals(key);
+        Ok(())
+    }
+
+    fn note(&mut self, theft: Theft) {
+        let latest = self.last_theft.unwrap_or_default().max(theft.requested_at);
+        LAST_THEFT.put(&mut self.db, &(), self.last_theft.insert(latest));
+        self.effects.thefts.push(theft);
+    }
+
+    /// Or the abort of one that is still in flight would be shown in place of the commit.
+    fn take_id_from_rivals(&mut self, key: &TradeKey) {
+        let rivals =
+            self.flights.iter().filter(|it| it.trade.as_ref().is_some_and(|it| it.key == *key));
+        for requested_at in Vec::from_iter(rivals.map(|it| it.requested_at)) {
+            let mut rival = self.flights.remove(requested_at);
+            rival.stray = rival.trade.take();
+            FLIGHTS.put(&mut self.db, &requested_at, &rival);
+            self.flights.insert(rival);
+        }
+    }
+}
+
+/// Whether governance has given `member` other keys after `offset`.
+pub fn has_rotated_since(
+    db: &dyn Read,
+    member: MemberId,
+    offset: Offset,
+) -> Result<bool, StoreError> {
+    let eras = ERAS.between(db, &offset, &Offset::MAX).collect::<Result<Vec<_>, _>>()?;
+    Ok(eras.iter().any(|(_, era)| era.signing_keys.contains_key(&member)))
+}

@@ -1,0 +1,337 @@
+//! Step 5 of the commit: make an outcome so, at the timestamp that decided it.
+
+use std::collections::BTreeSet;
+
+use commit::{Decision, Reason, SealedVerdict};
+use ledger::{
+    Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
+};
+use seal::Authority;
+use store::StoreError;
+use stream::Delivery;
+
+use crate::core::trade::invariants::{NetChange, assert_sound};
+use crate::core::trade::needs::{Movement, Resource, labels, movements};
+use crate::core::trade::pending_requests::{Flight, LocalTrade, Stance};
+use crate::core::{Fault, Step, Topic};
+use crate::state::pool::Taken;
+use crate::state::schema::{
+    Account, FLIGHTS, HOLDERS, Holding, LIVES, LOT_LABELS, LOTS, Lot, Move, Number, Proof,
+    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+};
+
+/// What became of the contracts that this node stores, each with the place of its leg in the trade.
+type Moves = Vec<(u8, Move)>;
+
+/// What a trade's updates hold beside its outcome.
+#[derive(Default)]
+struct Details {
+    moves: Moves,
+    proof: Option<Proof>,
+    /// Only the submitter is shown legs: see `unsolicited.rs`.
+    omits_legs: bool,
+}
+
+/// Whether this node had set aside all that a commit takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cover {
+    Reserved,
+    /// The commit takes what there is. Only stolen keys lead here: see `theft.rs`.
+    Unreserved,
+}
+
+impl Step<'_> {
+    pub(crate) fn on_verdict(
+        &mut self,
+        delivery: &Delivery,
+        verdict: &SealedVerdict,
+    ) -> Result<(), Fault> {
+        let Some(leaves) = self.flights.get(verdict.requested_at).map(Flight::leaves) else {
+            return Ok(());
+        };
+        let Ok(tagged) = verdict.authenticate(delivery, leaves, &self.context.keyring) else {
+            return Ok(());
+        };
+        let flight = self.land(verdict.requested_at);
+        let decision = match &flight.tree {
+            Some((root, secret)) => verdict.decision_on(*root, secret),
+            None => Decision::Abort(Reason::Malformed),
+        };
+        let (requested_at, at) = (flight.requested_at, delivery.timestamp);
+        if let Some(gap) = self.check_own_approval(&flight, decision, tagged, verdict, delivery)? {
+            self.commit_unseen(*flight, gap)?;
+            return Ok(self.review()?);
+        }
+        self.settle_draws(&flight, decision == Decision::Commit)?;
+        match (decision, &flight.trade) {
+            (Decision::Commit, Some(trade)) if flight.stance == Stance::Approved => {
+                self.commit(trade, verdict, at, Cover::Reserved)?;
+            }
+            (Decision::Commit, _) => self.commit_out_of_turn(*flight, verdict, at)?,
+            (Decision::Abort(reason), Some(trade)) => {
+                self.abort(trade, flight.stance, code(reason, trade), requested_at, at)?;
+            }
+            (Decision::Abort(_), None) => self.abort_stray(&flight, at)?,
+        }
+        Ok(self.review()?)
+    }
+
+    /// The deadline has passed without a verdict.
+    pub(crate) fn time_out(
+        &mut self,
+        requested_at: Offset,
+        deadline: Offset,
+    ) -> Result<(), StoreError> {
+        let flight = self.land(requested_at);
+        self.settle_draws(&flight, false)?;
+        let Some(trade) = &flight.trade else { return self.abort_stray(&flight, deadline) };
+        self.abort(trade, flight.stance, Code::TimedOut, requested_at, deadline)
+    }
+
+    /// Ends a flight, and with it its reservations.
+    fn land(&mut self, requested_at: Offset) -> Box<Flight> {
+        FLIGHTS.delete(&mut self.db, &requested_at);
+        let mut flight = self.flights.remove(requested_at);
+        self.unreserve(&mut flight);
+        flight
+    }
+
+    pub(crate) fn commit(
+        &mut self,
+        trade: &LocalTrade,
+        verdict: &SealedVerdict,
+        at: Offset,
+        cover: Cover,
+    ) -> Result<(), StoreError> {
+        let (mut moves, mut change) = (Moves::new(), NetChange::default());
+        let mut may_take_grants = cover == Cover::Unreserved;
+        for (account, movement) in movements(trade, self.context) {
+            let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
+                HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
+                Holding::default()
+            });
+            let mut holding = Holding { changed_at: at, ..before };
+            let owed = match cover {
+                Cover::Reserved => movement.paid(),
+                Cover::Unreserved => movement.paid().min(before.pooled.amount),
+            };
+            self.move_pooled(&account, &movement, owed, &mut holding, &mut moves)?;
+            let (consumed_lots, surplus) =
+                self.move_lots(&account, &movement, cover, &mut holding, &mut moves)?;
+            let surplus = surplus + (movement.paid() - owed).cast_signed();
+            if surplus != 0 {
+                change.excuse(&account.1, surplus);
+                // Even a commit that this node approved may replace a lot that another has reserved.
+                may_take_grants = true;
+            }
+            self.cache.holdings.set(&mut self.db, &account, Some(holding));
+            let mut legs = movement.sends.iter().chain(&movement.receives);
+            if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
+                let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
+                UNDO.put(&mut self.db, &(account.clone(), at), &undo);
+            }
+            self.diary.waitlists.on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
+            change.add(&account.1, &before, &holding);
+            let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
+            let reserved =
+                if cover == Cover::Reserved { self.queues.granted(&resources[0]) } else { 0 };
+            assert_sound(&before, &holding, reserved);
+            self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
+        }
+        change.assert_conserves(trade, self.context);
+        for label in labels(trade, self.context) {
+            LOT_LABELS.put(&mut self.db, &label, &());
+        }
+        let proof = Proof::new(trade.authority, &trade.tree_proof, verdict);
+        let details = Details { moves, proof: Some(proof), omits_legs: false };
+        self.publish(trade, Outcome::Committed, details, verdict.requested_at, at)?;
+        if may_take_grants { self.requeue() } else { Ok(()) }
+    }
+
+    /// An attempt that may be made again gives its id back, and nobody gets an update.
+    fn abort(
+        &mut self,
+        trade: &LocalTrade,
+        stance: Stance,
+        code: Code,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        let outcome = Outcome::Aborted(code);
+        let is_last = trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken;
+        if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
+            let omits_legs = !self.may_keep_legs(trade, stance, at)?;
+            let details = Details { omits_legs, ..Details::default() };
+            return self.publish(trade, outcome, details, requested_at, at);
+        }
+        let (parties, attempts) = (Vec::new(), trade.attempt);
+        let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+        TRADES.put(&mut self.db, &trade.key, &record);
+        self.effects.outcomes.push((outcome, at.since(requested_at)));
+        self.end_attempt(
+            trade,
+            &trade.hosted_parties(self.context),
+            outcome,
+            false,
+            requested_at,
+            at,
+        )
+    }
+
+    /// At the coordinator's node, which may then have said `REFUSED`, and must not follow that with an outcome.
+    fn has_coordination_ended(&self, key: &TradeKey, at: Offset) -> Result<bool, StoreError> {
+        let life = LIVES.get(&self.db, &(key.submitter.clone(), key.clone()))?;
+        Ok(life.and_then(|it| it.fate(at)).is_some_and(ledger::InstructionState::is_final))
+    }
+
+    fn move_pooled(
+        &mut self,
+        account: &Account,
+        movement: &Movement,
+        owed: u128,
+        holding: &mut Holding,
+        moves: &mut Moves,
+    ) -> Result<(), StoreError> {
+        let (offset, front_found) = (holding.changed_at, holding.front);
+        let id = |leg, serial| ContractId { offset, leg, serial };
+        let by_amount = |(_, leg): &&(u8, &Leg)| leg.lot.is_none();
+        let mut outputs =
+            Vec::from_iter(movement.receives.iter().filter(by_amount).map(|(index, leg)| {
+                let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
+                (id(*index, 0), count, leg.amount, Move::Received)
+            }));
+        if let Some((first_paying_leg, _)) =
+            movement.sends.iter().find(by_amount).filter(|_| owed > 0)
+        {
+            let (taken, change) =
+                self.cache.fronts.consume(&self.db, &*self.flushed, account, holding, owed)?;
+            moves.push((*first_paying_leg, Move::paid(taken, offset)));
+            outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
+        }
+        outputs.sort_by_key(|(first, ..)| *first);
+        for (first, count, amount, output) in outputs {
+            self.cache.fronts.append(
+                &mut self.db,
+                account,
+                holding,
+                front_found,
+                (first, count, amount),
+            );
+            moves.push((first.leg, output));
+        }
+        Ok(())
+    }
+
+    /// Returns the lots that were consumed, and the [surplus](NetChange::excuse).
+    fn move_lots(
+        &mut self,
+        account: &Account,
+        movement: &Movement,
+        cover: Cover,
+        holding: &mut Holding,
+        moves: &mut Moves,
+    ) -> Result<(Vec<(LotName, Lot)>, i128), StoreError> {
+        let (mut consumed, mut surplus) = (Vec::new(), 0);
+        for (index, leg) in &movement.sends {
+            let Some(name) = leg.lot.clone() else { continue };
+            let key = (account.clone(), name);
+            let Some(lot) = LOTS.get(&self.db, &key)?.filter(|it| it.amount == leg.amount) else {
+                if cover == Cover::Reserved {
+                    return Err(StoreError::Damaged("a reserved lot is gone".into()));
+                }
+                surplus += i128::from(leg.amount.get());
+                continue;
+            };
+            LOTS.delete(&mut self.db, &key);
+            holding.lots.amount -= u128::from(lot.amount);
+            holding.lots.contracts -= 1;
+            let taken = Taken { first: lot.id, last: lot.id, count: 1, amount: lot.amount.get() };
+            moves.push((*index, Move::paid(taken, holding.changed_at)));
+            consumed.push((key.1, lot));
+        }
+        for (index, leg) in &movement.receives {
+            let Some(name) = leg.lot_received() else { continue };
+            let id = ContractId { offset: holding.changed_at, leg: *index, serial: 0 };
+            let (key, lot) = ((account.clone(), name), Lot { id, amount: leg.amount });
+            // A name can recur only once stolen keys have overruled this node, so no other looks.
+            if self.last_theft.is_some()
+                && let Some(old) = LOTS.get(&self.db, &key)?
+            {
+                holding.lots.amount -= u128::from(old.amount);
+                holding.lots.contracts -= 1;
+                surplus -= i128::from(old.amount.get());
+                moves.push((*index, Move::displaced(&old, holding.changed_at)));
+                consumed.push((key.1.clone(), old));
+            }
+            holding.lots.amount += u128::from(lot.amount);
+            holding.lots.contracts += 1;
+            moves.push((*index, Move::Received));
+            LOTS.put(&mut self.db, &key, &lot);
+        }
+        Ok((consumed, surplus))
+    }
+
+    /// Gives each party its own update. Sharing a node shows a party nothing of its neighbours.
+    fn publish(
+        &mut self,
+        trade: &LocalTrade,
+        outcome: Outcome,
+        Details { moves, mut proof, omits_legs }: Details,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        let parties = trade.hosted_parties(self.context);
+        let place = UpdatePlace { offset: at, requested_at };
+        for party in &parties {
+            let previous = self.cache.latest_updates.get(&self.db, party)?;
+            self.cache.latest_updates.set(&mut self.db, party, Some(place));
+            let key = (party.clone(), place);
+            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, &moves, self.context);
+            if omits_legs && *party != trade.key.submitter {
+                entry.omit_legs();
+            }
+            entry.proof = proof.take();
+            UPDATES.put(&mut self.db, &key, &entry);
+            self.effects.touched.push(Topic::Updates(party.clone()));
+        }
+        // A commit out of turn may meet an instruction that its request never did.
+        if trade.authority == Authority::Instructions
+            || trade.meets_instruction
+            || self.last_theft.is_some()
+        {
+            self.end_attempt(trade, &parties, outcome, true, requested_at, at)?;
+        }
+        let decided = Some((outcome, at.0 - requested_at.0));
+        let record = TradeRecord {
+            requested_at,
+            decided,
+            parties: self.numbers(&parties),
+            terms: trade.terms,
+            attempts: trade.attempt,
+        };
+        TRADES.put(&mut self.db, &trade.key, &record);
+        self.effects.touched.push(Topic::Trade(trade.key.clone()));
+        self.effects.outcomes.push((outcome, at.since(requested_at)));
+        Ok(())
+    }
+
+    pub(crate) fn numbers(&self, parties: &BTreeSet<Party>) -> Vec<Number> {
+        parties.iter().map(|party| self.context.names.parties.number(party)).collect()
+    }
+}
+
+fn code(reason: Reason, trade: &LocalTrade) -> Code {
+    match reason {
+        Reason::Malformed | Reason::Duplicate => Code::Malformed,
+        Reason::Expired => Code::Expired,
+        Reason::NoMandate => Code::NoMandate,
+        Reason::InstructionMismatch => Code::InstructionMismatch,
+        Reason::InsufficientFunds => Code::InsufficientFunds,
+        Reason::UnknownLot => Code::UnknownLot,
+        Reason::LotLabelTaken => Code::LotLabelTaken,
+        Reason::Suspended => Code::Suspended,
+        Reason::BalanceOverflow => Code::BalanceOverflow,
+        Reason::Postponed if trade.waits() => Code::Postponed,
+        Reason::Contended | Reason::Postponed => Code::Contended,
+    }
+}

@@ -1,0 +1,91 @@
+//! Whether the parties agreed to a trade, judged as of the request's timestamp.
+//!
+//! A node answers for the senders and receivers that it hosts. The issuer's node also makes sure of
+//! each sender, or any member could have it reserve a party's funds, and learn the balance by
+//! trying amounts.
+
+use std::collections::BTreeSet;
+
+use commit::Reason;
+use ledger::{Offset, Sides};
+use seal::{Authority, SideTags};
+use store::Read;
+
+use crate::Context;
+use crate::core::Step;
+use crate::core::instruction::life_cycle::Claims;
+use crate::core::trade::confirm::Objection;
+use crate::core::trade::mandates::Draw;
+use crate::core::trade::pending_requests::LocalTrade;
+use crate::state::schema::{INSTRUCTIONS, WITHDRAWALS};
+
+impl Step<'_> {
+    /// Returns what the trade must draw on mandates, if it is approved.
+    pub(crate) fn check_authority(
+        &mut self,
+        trade: &LocalTrade,
+        claims: &Claims,
+        tags: Option<&SideTags>,
+        at: Offset,
+    ) -> Result<Vec<Draw>, Objection> {
+        if claims.is_barred {
+            return Err(Reason::InstructionMismatch.into());
+        }
+        match trade.authority {
+            Authority::Mandates => self.check_mandates(trade, at),
+            Authority::Instructions => {
+                check_instructions(trade, claims, tags, self.context, &self.db)?;
+                Ok(Vec::new())
+            }
+        }
+    }
+}
+
+/// That each leg comes from its sender's host was proven when the view's parcels were opened. But a
+/// coordinator keeps the parcels of a side that has since cancelled.
+fn check_instructions(
+    trade: &LocalTrade,
+    claims: &Claims,
+    tags: Option<&SideTags>,
+    context: &Context,
+    db: &dyn Read,
+) -> Result<(), Objection> {
+    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    for party in sides.iter().copied().chain([&trade.key.submitter]) {
+        if WITHDRAWALS.get(db, &(party.clone(), trade.key.clone()))?.is_some() {
+            return Err(Reason::InstructionMismatch.into());
+        }
+    }
+    let mut hosted = sides.iter().copied().filter(|party| context.hosts(party));
+    if !hosted.clone().all(|party| claims.agreed.contains(party)) {
+        return Err(Reason::InstructionMismatch.into());
+    }
+    let named = match hosted.next().filter(|_| trade.sides.is_some()) {
+        Some(party) => INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.flatten(),
+        None => None,
+    };
+    let named = named.and_then(|instruction| instruction.sides);
+    if tags.is_some_and(|tags| !has_the_named_sides(trade, tags, named.as_ref(), context)) {
+        return Err(Reason::InstructionMismatch.into());
+    }
+    Ok(())
+}
+
+/// This node's checks of the side tags. `named` is what the instructions of its own sides all name.
+fn has_the_named_sides(
+    trade: &LocalTrade,
+    tags: &SideTags,
+    named: Option<&Sides>,
+    context: &Context,
+) -> bool {
+    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    sides.iter().all(|side| tags.include(side, &context.directory))
+        && match named {
+            Some(named) => {
+                let mut hosted = named.parties.iter().filter(|party| context.hosts(party));
+                tags.are_of(named, &context.directory) && hosted.all(|party| sides.contains(party))
+            }
+            // With no such instruction, the node must not approve as a host of sides.
+            None => trade.sides.is_none(),
+        }
+}

@@ -1,0 +1,194 @@
+//! Requests in flight: where this node stands on each, and when time alone will change that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use commit::{Ballot, LeafSet, Reason, Root, Roster, TradeSecret};
+use ledger::{Leg, Offset, Party, TradeKey};
+use seal::{Authority, Excerpt, SidesDigest, TermsHash, TreeProof};
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
+
+use crate::Context;
+use crate::core::trade::mandates::Draw;
+use crate::core::trade::needs::Needs;
+use crate::state::schema::ERAS;
+
+#[derive(Serialize, Deserialize)]
+pub struct Flight {
+    pub(crate) requested_at: Offset,
+    pub(crate) deadline: Offset,
+    /// What it takes to read the verdict. `None` if the view could not be opened.
+    pub(crate) tree: Option<(Root, TradeSecret)>,
+    /// `None` if the request is no trade at all: forged, late, or for an id that is taken.
+    pub(crate) trade: Option<LocalTrade>,
+    /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
+    pub(crate) stray: Option<LocalTrade>,
+    pub(crate) stance: Stance,
+    /// The queues that it stands in. A flight that has been rejected, or has waited in vain, stands in none.
+    pub(crate) needs: Needs,
+    /// What it has taken of mandates' total limits.
+    pub(crate) draws: Vec<Draw>,
+}
+
+/// Only `Waiting` ever changes its vote.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// All is in order, but earlier flights have reserved what this one needs, and may yet abort.
+    Waiting,
+    Approved,
+    Rejected(Reason),
+    /// It was approved, and then a commit took what it needs, without having reserved that.
+    Overtaken,
+    /// It lacks something [confidential](crate::core::Resource::is_confidential), so the node gives no vote.
+    /// The issuer's node rejects it, or else it times out.
+    Abstained,
+}
+
+impl Stance {
+    pub fn has_approved(self) -> bool {
+        matches!(self, Self::Approved | Self::Overtaken)
+    }
+}
+
+/// This node's part of a trade.
+#[derive(Serialize, Deserialize)]
+pub struct LocalTrade {
+    pub key: TradeKey,
+    pub authority: Authority,
+    pub terms: Option<TermsHash>,
+    /// Each with its place in the trade.
+    pub legs: Vec<(u8, Leg)>,
+    /// If this node hosts a side, and the instructions name the sides.
+    pub sides: Option<SidesDigest>,
+    pub tree_proof: TreeProof,
+    /// Which attempt it is, if the instructions wait, and otherwise 0.
+    pub attempt: u8,
+    /// An instruction here was open under its id, and must be told the outcome.
+    pub meets_instruction: bool,
+}
+
+impl LocalTrade {
+    /// A trade's parties are its legs' stakeholders and its submitter.
+    pub fn hosted_parties(&self, context: &Context) -> BTreeSet<Party> {
+        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
+        let parties = stakeholders.chain([&self.key.submitter]);
+        parties.filter(|party| context.hosts(party)).cloned().collect()
+    }
+
+    pub fn waits(&self) -> bool {
+        self.attempt > 0
+    }
+
+    pub fn legs(&self) -> impl Iterator<Item = &Leg> {
+        self.legs.iter().map(|(_, leg)| leg)
+    }
+}
+
+impl Flight {
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        match self.stance {
+            Stance::Waiting | Stance::Abstained => None,
+            // The verdict goes to every node of the trade, and must not tell them that a party is short.
+            Stance::Rejected(
+                Reason::InsufficientFunds
+                | Reason::UnknownLot
+                | Reason::BalanceOverflow
+                | Reason::Contended,
+            ) if self.trade.as_ref().is_some_and(LocalTrade::waits) => {
+                Some(Ballot::Reject(Reason::Postponed))
+            }
+            Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
+            Stance::Approved | Stance::Overtaken => {
+                Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })
+            }
+        }
+    }
+
+    /// Whether this node's view was of that tree.
+    pub(crate) fn is_of(&self, root: Root) -> bool {
+        self.tree.is_some_and(|(own, _)| own == root)
+    }
+
+    /// Those that this node was shown.
+    pub(crate) fn leaves(&self) -> LeafSet {
+        let Some(trade) = self.trade.as_ref().or(self.stray.as_ref()) else {
+            return LeafSet::default();
+        };
+        let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
+        LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some())
+    }
+
+    /// What this node was shown, with the proof that ties it to its root.
+    pub(crate) fn excerpt(&self) -> Option<Excerpt> {
+        let trade = self.trade.as_ref().or(self.stray.as_ref())?;
+        let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
+        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof))
+    }
+
+    /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would
+    /// pass the wait on to others, and they to others still.
+    fn alarm(&self) -> (Offset, Offset) {
+        let halfway = Offset(self.requested_at.0.midpoint(self.deadline.0));
+        (if self.stance == Stance::Waiting { halfway } else { self.deadline }, self.requested_at)
+    }
+}
+
+/// No request from before this is in flight in a store that has read through `position`. A scan that
+/// began earlier would walk over the tombstones of all the flights that have ever landed.
+pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreError> {
+    let mut longest = Roster::DEFAULT_DECISION_TIMEOUT;
+    for era in ERAS.with_prefix(db, &()) {
+        longest = longest.max(era?.1.decision_timeout);
+    }
+    Ok(position.minus(longest))
+}
+
+#[derive(Default)]
+pub struct Flights {
+    /// Boxed, or each landing would move its neighbours, at nearly a kilobyte each.
+    by_request: BTreeMap<Offset, Box<Flight>>,
+    alarms: BTreeSet<(Offset, Offset)>,
+    /// Those that have changed since their votes were last handed to the link.
+    unsent: BTreeSet<Offset>,
+}
+
+impl Flights {
+    pub fn insert(&mut self, flight: Box<Flight>) {
+        self.alarms.insert(flight.alarm());
+        self.unsent.insert(flight.requested_at);
+        self.by_request.insert(flight.requested_at, flight);
+    }
+
+    pub fn remove(&mut self, requested_at: Offset) -> Box<Flight> {
+        let flight = self.by_request.remove(&requested_at).expect("the caller has just seen it");
+        self.alarms.remove(&flight.alarm());
+        self.unsent.remove(&requested_at);
+        flight
+    }
+
+    pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
+        self.by_request.get(&requested_at).map(Box::as_ref)
+    }
+
+    /// In the order of their timestamps.
+    pub fn iter(&self) -> impl Iterator<Item = &Flight> {
+        self.by_request.values().map(Box::as_ref)
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_request.len()
+    }
+
+    /// The flight that time will change first, and when.
+    pub fn next_alarm(&self) -> Option<(Offset, &Flight)> {
+        self.alarms.first().map(|(at, requested_at)| (*at, &*self.by_request[requested_at]))
+    }
+
+    pub fn mark_all_unsent(&mut self) {
+        self.unsent.extend(self.by_request.keys());
+    }
+
+    pub fn take_unsent(&mut self) -> impl Iterator<Item = &Flight> {
+        std::mem::take(&mut self.unsent).into_iter().map(|at| &*self.by_request[&at])
+    }
+}

@@ -1,0 +1,199 @@
+//! Reserving what a trade needs, and waiting for it.
+//!
+//! A trade that needs more than committed state has is rejected at once. One that is short only of
+//! what earlier flights have reserved waits for their outcomes. If it were rejected instead, a trade
+//! that is doomed elsewhere would take good ones down with it, and a contested lot could find no
+//! winner at all.
+//!
+//! A receiver's node does not tell a grantee what the receiver has room for: it abstains. The issuer's node
+//! says it instead, once it has found that the senders can pay. A flight on which the node abstains at once
+//! still joins the queues, or the wait of a later trade would show whether it fits.
+
+use commit::Reason;
+use ledger::{MandateTerms, Offset, Party, Right};
+use seal::Authority;
+use store::{Read, StoreError};
+
+use crate::core::Step;
+use crate::core::trade::confirm::Objection;
+use crate::core::trade::needs::{Needs, Resource, movements};
+use crate::core::trade::pending_requests::{Flight, Flights, LocalTrade, Stance};
+use crate::core::trade::queues::Queues;
+use crate::state::cache::Cache;
+use crate::state::schema::{Account, FLIGHTS};
+
+/// The queues are a function of the flights and of committed state.
+pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Queues, StoreError> {
+    let mut queues = Queues::default();
+    for flight in flights.iter() {
+        for (resource, need) in flight.needs.iter() {
+            queues.join(resource, flight.requested_at, *need, resource.supply(db, cache)?);
+        }
+    }
+    Ok(queues)
+}
+
+impl Step<'_> {
+    /// Joins every queue, or none.
+    pub(crate) fn reserve(
+        &mut self,
+        flight: Offset,
+        trade: &LocalTrade,
+        needs: &Needs,
+    ) -> Result<Stance, Objection> {
+        let (mut supplies, mut abstains) = (Vec::new(), false);
+        for (resource, need) in needs.iter() {
+            let supply = resource.supply(&self.db, self.cache)?;
+            if *need > supply && !resource.is_confidential(trade, self.context) {
+                return Err(resource.shortage().into());
+            }
+            abstains |= *need > supply;
+            supplies.push(supply);
+        }
+        self.check_receivers_elsewhere(trade, flight)?;
+        let mut has_all = true;
+        for ((resource, need), supply) in needs.iter().zip(supplies) {
+            has_all &= self.queues.join(resource, flight, *need, supply);
+        }
+        Ok(match (abstains, has_all) {
+            (true, _) => Stance::Abstained,
+            (false, true) => Stance::Approved,
+            (false, false) => Stance::Waiting,
+        })
+    }
+
+    /// As the issuer's node, for a trade whose senders can pay. It reserves nothing, as the receiver's node
+    /// does that, and says nothing unless the receiver's mandate covers the trade.
+    fn check_receivers_elsewhere(
+        &mut self,
+        trade: &LocalTrade,
+        at: Offset,
+    ) -> Result<(), Objection> {
+        if trade.authority != Authority::Mandates {
+            return Ok(());
+        }
+        for (account, movement) in movements(trade, self.context) {
+            if self.context.hosts(&account.0) {
+                continue;
+            }
+            for (resource, need) in movement.receivers_needs(&account) {
+                if need > resource.supply(&self.db, self.cache)?
+                    && self.may_give(&trade.key.submitter, &account, movement.received(), at)?
+                {
+                    return Err(resource.shortage().into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn may_give(
+        &mut self,
+        giver: &Party,
+        (owner, instrument): &Account,
+        sum: u128,
+        at: Offset,
+    ) -> Result<bool, StoreError> {
+        let key = (owner.clone(), giver.clone(), instrument.clone());
+        let covers = |terms: MandateTerms| {
+            terms.cover(Right::Receive.into(), sum, at)
+                && terms.total_limit.is_none_or(|total| sum <= total.into())
+        };
+        Ok(giver == owner || self.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
+    }
+
+    /// For a flight that has waited as long as it may.
+    pub(crate) fn stop_waiting(&mut self, requested_at: Offset) {
+        let flight = self.flights.get(requested_at).expect("the caller has just seen it");
+        let is_unspoken = |(resource, _): &(Resource, u128)| {
+            self.queues.is_granted(resource, requested_at) || self.is_confidential(flight, resource)
+        };
+        let stance = match flight.needs.iter().all(is_unspoken) {
+            true => Stance::Abstained,
+            false => Stance::Rejected(Reason::Contended),
+        };
+        self.change_stance(requested_at, stance);
+    }
+
+    /// The stance of a waiting flight for which there is no longer enough of a resource.
+    fn refusal(&self, requested_at: Offset, resource: &Resource) -> Stance {
+        match self.flights.get(requested_at).is_some_and(|it| self.is_confidential(it, resource)) {
+            true => Stance::Abstained,
+            false => Stance::Rejected(resource.shortage()),
+        }
+    }
+
+    fn is_confidential(&self, flight: &Flight, resource: &Resource) -> bool {
+        let trade = flight.trade.as_ref().or(flight.stray.as_ref());
+        trade.is_some_and(|trade| resource.is_confidential(trade, self.context))
+    }
+
+    /// Takes a flight out of its queues, which are then due a [`Step::review`].
+    pub(crate) fn unreserve(&mut self, flight: &mut Flight) {
+        for (resource, _) in std::mem::take(&mut flight.needs) {
+            if self.queues.leave(&resource, flight.requested_at) {
+                self.changed.insert(resource);
+            }
+        }
+    }
+
+    /// Looks again at whoever waits for a resource whose queue or supply has changed.
+    pub(crate) fn review(&mut self) -> Result<(), StoreError> {
+        while let Some(resource) = self.changed.pop_first() {
+            if !self.queues.has_waiters(&resource) {
+                continue;
+            }
+            let supply = resource.supply(&self.db, self.cache)?;
+            for waiter in self.queues.review(&resource, supply) {
+                let flight = self.flights.get(waiter).filter(|it| it.stance == Stance::Waiting);
+                let Some(Flight { needs, .. }) = flight else { continue };
+                if needs.iter().any(|(it, need)| *it == resource && *need > supply) {
+                    self.change_stance(waiter, self.refusal(waiter, &resource));
+                } else if self.has_all(waiter, needs) {
+                    self.change_stance(waiter, Stance::Approved);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
+    /// as they are at a start. An approval cannot be taken back, and its flight keeps its place.
+    pub(crate) fn requeue(&mut self) -> Result<(), StoreError> {
+        *self.queues = queue_up(self.flights, &self.db, self.cache)?;
+        for requested_at in Vec::from_iter(self.flights.iter().map(|it| it.requested_at)) {
+            let flight = self.flights.get(requested_at).expect("none lands meanwhile");
+            let mut shortage = None;
+            for (resource, need) in flight.needs.iter() {
+                if *need > resource.supply(&self.db, self.cache)? {
+                    shortage.get_or_insert(self.refusal(requested_at, resource));
+                }
+            }
+            let stance = match (flight.stance, shortage, self.has_all(requested_at, &flight.needs))
+            {
+                (Stance::Waiting, Some(refusal), _) => refusal,
+                (Stance::Waiting, None, true) => Stance::Approved,
+                (Stance::Approved, _, false) => Stance::Overtaken,
+                _ => continue,
+            };
+            self.change_stance(requested_at, stance);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn change_stance(&mut self, requested_at: Offset, stance: Stance) {
+        let mut flight = self.flights.remove(requested_at);
+        let is_same_vote = flight.stance.has_approved() && stance.has_approved();
+        assert!(flight.stance == Stance::Waiting || is_same_vote, "a vote never changes");
+        flight.stance = stance;
+        if !stance.has_approved() {
+            self.unreserve(&mut flight);
+        }
+        FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
+        self.flights.insert(flight);
+    }
+
+    fn has_all(&self, flight: Offset, needs: &Needs) -> bool {
+        needs.iter().all(|(resource, _)| self.queues.is_granted(resource, flight))
+    }
+}

@@ -1,0 +1,414 @@
+//! Matching: what an open instruction is waiting for, and what its node should send next.
+//!
+//! It is a function of rows that only the log changes, and both the core and the desk call it. So
+//! replicas agree, and what a client is shown is what the node acts on. It takes point reads only.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use base::version::Feature;
+use ledger::{
+    Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
+};
+use seal::Contribution;
+use store::{Read, StoreError};
+use stream::MemberId;
+
+use crate::Context;
+use crate::core::{Cache, Resource};
+use crate::state::schema::{
+    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, INSTRUCTIONS,
+    LIVES, Lack, Life,
+};
+
+/// An instruction is alleged only if it is still open after this long: the first if it waits, and
+/// the second if it is to fail at once. Most settle within milliseconds, and those cost no message.
+const ALLEGE_AFTER: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
+/// A coordinator asks after the sides that it has not heard from for this long.
+const ASK_SIDES_AFTER: Duration = Duration::from_secs(2);
+/// The pause after the first abort, which doubles with each further one, and the longest.
+const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
+
+pub struct Dossier {
+    pub case: Case,
+    pub life: Life,
+    pub side: Option<Instruction>,
+    /// From those that the party has [named](Self::named).
+    pub heard: BTreeMap<Party, Alleged>,
+}
+
+/// What a node does for an instruction with no client there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    /// As the coordinator, make the attempt that all sides have released.
+    Assemble,
+    /// As the coordinator, ask again for the contributions that the node had no room for. A side that has
+    /// not been heard from is asked too, and answers if its instruction has expired already.
+    Recall,
+    /// Give the coordinator the party's legs for the next attempt.
+    Release,
+    /// Tell the counterparties and the coordinator of the instruction.
+    Allege,
+}
+
+pub struct Assessment {
+    pub state: InstructionState,
+    pub waiting_for: Vec<Obstacle>,
+    /// These are apart from the other obstacles until they are [named](Self::name_suspensions).
+    pub suspensions: Vec<Obstacle>,
+    /// The first thing that the party is short of, or else what it awaits its turn at.
+    pub lack: Option<Lack>,
+    /// With the offset from which it is due.
+    pub next: Option<(Offset, Chore)>,
+    /// If it has a settle-by time: the nodes that its trade is known to need.
+    pub needed_members: Vec<MemberId>,
+}
+
+impl Assessment {
+    /// For a state in which an instruction waits for nothing.
+    pub fn of(state: InstructionState) -> Self {
+        Self {
+            state,
+            waiting_for: Vec::new(),
+            suspensions: Vec::new(),
+            lack: None,
+            next: None,
+            needed_members: Vec::new(),
+        }
+    }
+
+    /// No side gets ready during a suspension, so that takes the place of the obstacles which would blame one.
+    pub fn name_suspensions(&mut self) {
+        if !self.suspensions.is_empty() {
+            self.waiting_for.retain(|it| {
+                !matches!(it, Obstacle::Others | Obstacle::Side(_) | Obstacle::NextAttempt)
+            });
+            self.waiting_for.append(&mut self.suspensions);
+        }
+    }
+}
+
+impl Dossier {
+    pub fn of(
+        db: &dyn Read,
+        case: Case,
+        life: Life,
+        side: Option<Instruction>,
+    ) -> Result<Self, StoreError> {
+        let mut dossier = Self { case, life, side, heard: BTreeMap::new() };
+        if let Some(mut allegers) = ALLEGERS.get(db, &dossier.case)? {
+            let named = dossier.named();
+            allegers.retain(|it| named.contains(it));
+            for other in allegers {
+                let alleged = ALLEGEMENTS.get(db, &(dossier.case.clone(), other.clone()))?;
+                dossier.heard.extend(alleged.map(|it| (other, it)));
+            }
+        }
+        Ok(dossier)
+    }
+
+    pub fn read(db: &dyn Read, case: &Case) -> Result<Option<Self>, StoreError> {
+        let Some(life) = LIVES.get(db, case)? else { return Ok(None) };
+        Self::of(db, case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()).map(Some)
+    }
+
+    /// Whether the case [names](Self::named) `other`, and an attempt could begin at that offset or is in
+    /// flight. It reads nothing that another member has sent.
+    pub fn awaits(
+        db: &dyn Read,
+        case: &Case,
+        other: &Party,
+        at: Offset,
+    ) -> Result<bool, StoreError> {
+        let is_open = |it: &Life| it.is_waiting(at) || it.state == InstructionState::InFlight;
+        let Some(life) = LIVES.get(db, case)?.filter(is_open) else { return Ok(false) };
+        Ok(Self::own_part(db, case, life)?.named().contains(other))
+    }
+
+    /// The dossier without anything that another member has sent.
+    pub fn own_part(db: &dyn Read, case: &Case, life: Life) -> Result<Self, StoreError> {
+        let side = INSTRUCTIONS.get(db, case)?.flatten();
+        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() })
+    }
+
+    /// Whether it must end, since the time of a party that it names is over.
+    pub fn needs_expired_party(&self, context: &Context) -> bool {
+        !self.life.lapsed.is_empty()
+            && context.protocol().allows(Feature::SharedExpiry)
+            && self.named().iter().any(|it| self.life.lapsed.contains(it))
+    }
+
+    /// Those to whom the party's instruction is alleged: its counterparties, and the coordinator.
+    pub fn addressees(&self) -> BTreeSet<&Party> {
+        let mut others = self.side.as_ref().map(Instruction::counterparties).unwrap_or_default();
+        others.extend(Some(&self.case.1.submitter).filter(|it| **it != self.case.0));
+        others
+    }
+
+    /// The sides that the party coordinates, has not heard from, and sends no allegement to.
+    pub fn unheard_sides<'a>(&self, obstacles: &'a [Obstacle]) -> impl Iterator<Item = &'a Party> {
+        let told = self.addressees();
+        obstacles.iter().filter_map(move |it| match it {
+            Obstacle::NotInstructed(side) if *side != self.case.0 && !told.contains(side) => {
+                Some(side)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
+        self.side.iter().flat_map(|it| &it.legs)
+    }
+
+    /// The party's counterparties, the sides that it coordinates, and the coordinator.
+    pub fn named(&self) -> BTreeSet<&Party> {
+        let mut named = self.side.as_ref().map(Instruction::counterparties).unwrap_or_default();
+        named.extend(self.life.coordinates.iter().flatten().chain([&self.case.1.submitter]));
+        named
+    }
+
+    /// For one that is open and has no attempt in flight. One that has lacked funds keeps its place in the
+    /// waitlist, and releases nothing, until it `has_turn`: the funds may be meant for smaller ones.
+    pub fn assess(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        has_turn: bool,
+        now: Offset,
+    ) -> Result<Assessment, StoreError> {
+        let mut obstacles = self.disagreements();
+        let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
+        let parties = self.named().into_iter().chain(sides).chain([&self.case.0]);
+        let suspensions = context.suspensions(parties, self.legs());
+        let may_release = self.may_release(&obstacles, context)
+            && (suspensions.is_empty() || !self.life.term.retries());
+        let (released, unready) = self.hear_sides(db, now, &mut obstacles)?;
+        // A release under retired keys cannot serve, and its side makes another. Until then it still
+        // counts for the state, which a rotation must not change unseen.
+        let is_current = |it: &Contribution| {
+            let confirms = |member| it.parcels.contains_key(&member);
+            it.release.is_some_and(|release| !context.has_rekeyed(release.edition, confirms))
+        };
+        let is_ready = !released.is_empty()
+            && unready.is_empty()
+            && released.iter().all(is_current)
+            && !obstacles.iter().any(Obstacle::is_objection);
+        let state = if obstacles.is_empty() {
+            InstructionState::Pending
+        } else if obstacles.iter().any(|it| matches!(it, Obstacle::InstructedOtherwise(_))) {
+            InstructionState::Mismatched
+        } else {
+            InstructionState::Unmatched
+        };
+
+        let lacks = match &self.side {
+            Some(side) if self.life.term.retries() => lacks(db, side)?,
+            _ => Vec::new(),
+        };
+        let short = BTreeSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.1)));
+        obstacles.extend(short.into_iter().cloned().map(Obstacle::Funds));
+        // A side that is matched and not ready is short, which a counterparty must not be told.
+        if self.side.is_none() && state == InstructionState::Pending {
+            obstacles.extend(unready.into_iter().cloned().map(Obstacle::Side));
+        }
+        if obstacles.is_empty() {
+            obstacles.push(if is_ready || may_release {
+                Obstacle::NextAttempt
+            } else {
+                Obstacle::Others
+            });
+        }
+
+        let lack =
+            lacks.into_iter().next().or_else(|| self.life.lack.clone().filter(|_| !has_turn));
+        let chores = [
+            is_ready.then_some((Offset::ZERO, Chore::Assemble)),
+            self.recall_at(db, context, &obstacles, now)?.map(|at| (at, Chore::Recall)),
+            (may_release && lack.is_none()).then(|| (self.rested_at(), Chore::Release)),
+            self.allege_at().map(|at| (at, Chore::Allege)),
+        ];
+        let next = chores.into_iter().flatten().min();
+        let needed_members = self.needed_members(&released, context);
+        Ok(Assessment { state, waiting_for: obstacles, suspensions, lack, next, needed_members })
+    }
+
+    /// A coordinator knows the confirmers of the others' legs only from their contributions.
+    fn needed_members(&self, released: &[Contribution], context: &Context) -> Vec<MemberId> {
+        if !self.life.term.retries() {
+            return Vec::new();
+        }
+        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
+        let parties = self.named().into_iter().chain(stakeholders);
+        let hosts = parties.filter_map(|party| context.directory.host(party).ok());
+        hosts.chain(released.iter().flat_map(|it| it.parcels.keys().copied())).collect()
+    }
+
+    /// Where the counterparties' instructions do not agree with the party's own.
+    fn disagreements(&self) -> Vec<Obstacle> {
+        let Some(side) = &self.side else { return Vec::new() };
+        let counterparties = side.counterparties();
+        let mut found = Vec::from_iter(counterparties.iter().filter_map(|other| {
+            self.disagreement(other, |it| {
+                it.names_sides == side.sides.is_some() && it.legs == side.legs_with(other)
+            })
+        }));
+        let coordinator = &side.key.submitter;
+        if !counterparties.contains(coordinator)
+            && self.heard.get(coordinator).is_some_and(|it| it.is_withdrawn)
+        {
+            found.push(Obstacle::CancelledBy(coordinator.clone()));
+        }
+        found
+    }
+
+    fn disagreement(&self, other: &Party, agrees: impl Fn(&Alleged) -> bool) -> Option<Obstacle> {
+        match self.heard.get(other) {
+            None => Some(Obstacle::NotInstructed(other.clone())),
+            Some(it) if it.is_withdrawn => Some(Obstacle::CancelledBy(other.clone())),
+            Some(it) if it.term.retries() == self.life.term.retries() && agrees(it) => None,
+            Some(_) => Some(Obstacle::InstructedOtherwise(other.clone())),
+        }
+    }
+
+    /// Funds aside. A side does not wait to hear from its counterparties, since the attempt itself
+    /// compares their legs, unless an attempt has found that they differ.
+    fn may_release(&self, disagreements: &[Obstacle], context: &Context) -> bool {
+        let confirms = |member| {
+            let mut sent = self.legs().filter(|leg| leg.sender == self.case.0);
+            sent.any(|leg| context.directory.confirmers(leg).is_ok_and(|it| it.contains(&member)))
+        };
+        let mismatch = Some(Outcome::Aborted(Code::InstructionMismatch));
+        let has_differed =
+            self.life.attempts.iter().any(|it| it.outcome.map(|it| it.0) == mismatch);
+        let is_stale = |edition| self.life.term.retries() && context.has_rekeyed(edition, confirms);
+        self.side.is_some()
+            && self.life.released.is_none_or(is_stale)
+            && !disagreements.iter().any(|it| has_differed || it.is_objection())
+    }
+
+    /// If the party coordinates: the sides' releases, and the sides that have made none. It adds where
+    /// their instructions do not agree with the coordination.
+    fn hear_sides(
+        &self,
+        db: &dyn Read,
+        now: Offset,
+        obstacles: &mut Vec<Obstacle>,
+    ) -> Result<(Vec<Contribution>, Vec<&Party>), StoreError> {
+        let (mut ready, mut unready) = (Vec::new(), Vec::new());
+        let (Some(sides), (party, key)) = (&self.life.coordinates, &self.case) else {
+            return Ok((ready, unready));
+        };
+        for side in sides {
+            let released = contribution(db, key, side, self.life.term, now)?;
+            let has_instructed = released.is_some() || side == party && self.side.is_some();
+            let obstacle =
+                self.disagreement(side, |_| true).filter(|it| !has_instructed || it.is_objection());
+            obstacles.extend(obstacle.filter(|it| !obstacles.contains(it)));
+            match released {
+                Some(contribution) => ready.push(contribution),
+                None => unready.push(side),
+            }
+        }
+        // The coordinator has left a side out or named one too many, or the sides are not tied together.
+        let omits_itself = self.side.is_some() && !sides.contains(party);
+        if omits_itself || unready.is_empty() && seal::check_contributions(&ready).is_err() {
+            obstacles.push(Obstacle::InstructedOtherwise(party.clone()));
+        }
+        Ok((ready, unready))
+    }
+
+    /// The earliest of the trade's times that the node has heard of.
+    pub fn deadline(&self) -> Offset {
+        self.heard.values().map(|it| it.term.end()).fold(self.life.term.end(), Offset::min)
+    }
+
+    /// No attempt is released before this. A pause takes at most half of the time that is left.
+    fn rested_at(&self) -> Offset {
+        let doublings = self.life.attempts.len().saturating_sub(1).min(16);
+        let pause = BACKOFF.1.min(BACKOFF.0 * (1 << doublings));
+        let last = self.life.attempts.last().and_then(|it| it.outcome);
+        last.map_or(Offset::ZERO, |(_, aborted_at)| {
+            aborted_at.plus((self.deadline().since(aborted_at) / 2).clamp(BACKOFF.0, pause))
+        })
+    }
+
+    fn recall_at(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        obstacles: &[Obstacle],
+        now: Offset,
+    ) -> Result<Option<Offset>, StoreError> {
+        let Some(sides) = self.life.coordinates.as_ref().filter(|_| self.life.must_recall) else {
+            return Ok(None);
+        };
+        if !may_be_dropped(db, context, &self.case.1, sides, now)?.is_empty() {
+            return Ok(Some(Offset::ZERO));
+        }
+        Ok(self.unheard_sides(obstacles).next().map(|_| self.life.filed_at.plus(ASK_SIDES_AFTER)))
+    }
+
+    /// Once, and once more for each counterparty that has since said that it has not heard. Only a
+    /// hostile one asks again after its instruction has expired, to use up this node's quota.
+    fn allege_at(&self) -> Option<Offset> {
+        let Life { term, filed_at, alleged_at, .. } = self.life;
+        let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
+        let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
+        let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
+        (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
+    }
+}
+
+/// What the party's committed holdings do not cover of what it is to send.
+pub fn lacks(db: &dyn Read, side: &Instruction) -> Result<Vec<Lack>, StoreError> {
+    let mut needs = BTreeMap::<Resource, u128>::new();
+    for leg in side.legs.iter().filter(|leg| leg.sender == side.party && !leg.is_issue()) {
+        let account = (side.party.clone(), leg.instrument.clone());
+        let (resource, need) = match &leg.lot {
+            None => (Resource::Funds(account), leg.amount.into()),
+            Some(name) => (Resource::Lot(account, name.clone(), leg.amount), 1),
+        };
+        *needs.entry(resource).or_default() += need;
+    }
+    let (mut lacks, mut cache) = (Vec::new(), Cache::default());
+    for (resource, need) in needs {
+        if resource.supply(db, &mut cache)? < need {
+            lacks.push((resource, need));
+        }
+    }
+    Ok(lacks)
+}
+
+/// What a side has given the coordinator, unless it has lapsed or is for the other kind of term. Its
+/// [parcels](crate::state::schema::PARCELS) are empty.
+pub fn contribution(
+    db: &dyn Read,
+    key: &TradeKey,
+    side: &Party,
+    term: Term,
+    now: Offset,
+) -> Result<Option<Contribution>, StoreError> {
+    let given = CONTRIBUTIONS.get(db, &(key.clone(), side.clone()))?;
+    Ok(given.filter(|it| now < it.expires_at && it.release.is_some() == term.retries()))
+}
+
+/// The sides from which the coordinator's node has no contribution, and whose hosts have sent it one
+/// that it had no room for.
+pub fn may_be_dropped(
+    db: &dyn Read,
+    context: &Context,
+    key: &TradeKey,
+    sides: &BTreeSet<Party>,
+    now: Offset,
+) -> Result<BTreeSet<Party>, StoreError> {
+    let mut found = BTreeSet::new();
+    for side in sides {
+        if let Ok(host) = context.directory.host(side)
+            && DROPPED_UNTIL.get(db, &host)? >= Some(now)
+            && !CONTRIBUTORS.get(db, key)?.is_some_and(|it| it.contains_key(side))
+        {
+            found.insert(side.clone());
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,454 @@
+//! A scheduler for what the node sends by itself: when it next looks at an open instruction.
+//!
+//! **Invariant:** the diary decides only *when* something is sent. What is sent is worked out afresh
+//! from the store, and counts only if the core accepts it when it comes back from the log. So a
+//! diary is not stored, twins each keep their own, and a look too many is harmless.
+//!
+//! **Why its memory is bounded:** only an instruction that has something to send has an appointment,
+//! and there are at most [`MAX_APPOINTMENTS`]. Any that finds no room, or was lost with the process,
+//! is found again by a slow *rescan* of the store.
+//!
+//! **Why none is starved:** an attempt that needs a silent member is [parked](parking) and has no appointment.
+//! A rescan has its own queue and a share of every period, however many repeats are turned away.
+//! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
+
+mod line;
+mod parking;
+mod waitlists;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use base::version::Feature;
+use ledger::{Obstacle, Offset};
+use rand::CryptoRng;
+use store::{Read, ScanLimits, StoreError};
+use stream::{Congestion, MemberId, Shut, Submission, Work};
+
+use self::line::{Line, Ticket};
+use self::parking::Parking;
+use self::waitlists::Waitlists;
+use crate::matching::{Chore, Dossier};
+use crate::overload::Reporter;
+use crate::state::schema::{Case, EXPIRIES, Timer};
+use crate::{Context, Desk, DeskError, Word};
+
+const MAX_APPOINTMENTS: usize = 16_384;
+/// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
+/// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
+const LOOKS_PER_BATCH: usize = 1024;
+const SENDS_PER_BATCH: usize = 64;
+/// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many
+/// refusals. So do the looks at what the rescan has found, of which the first few go ahead of all others.
+const PERIOD: Duration = Duration::from_millis(50);
+const REFUSALS_PER_PERIOD: u32 = 16;
+const RESCAN_SHARE: u32 = 16;
+/// The most rows and tombstones that a rescan passes in one period.
+const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
+/// After a message could not be made.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A message that has not come back is repeated no sooner than this, however little time is left.
+const MIN_REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// With this many attempts held back by overload, the node takes no new coordination at all.
+const MAX_HELD_BACK: usize = 64;
+/// The sides of an attempt that is held back are told so once no more than this is left of its time.
+const WARN_WITHIN: Duration = Duration::from_secs(2);
+
+pub struct Diary {
+    pub waitlists: Waitlists,
+    appointments: BTreeMap<Case, (Offset, Kind)>,
+    by_due: [BTreeSet<(Offset, Case)>; QUEUES],
+    parking: Parking,
+    line: Line,
+    /// The attempts that overload has turned away, by when it first did.
+    held_back: BTreeSet<(Offset, Case)>,
+    /// Where the rescan that is under way goes on, and whether another must begin after it.
+    rescan_from: Option<Vec<u8>>,
+    wants_rescan: bool,
+    period_ends: Offset,
+    /// In this period, by queue.
+    refusals: [u32; QUEUES],
+    /// What is left of the rescan's share of this period.
+    rescan_share: u32,
+    pub reporter: Reporter,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    News,
+    Repeat,
+    /// The repeat of an attempt that overload has turned away since then.
+    HeldBack(Offset),
+    /// By a rescan.
+    Found,
+}
+
+/// What a look at a case comes to.
+enum Finding {
+    Nothing,
+    /// With a ticket, it is an attempt. The offset is the trade's deadline.
+    Message(Submission, Work, Option<Ticket>, Offset),
+    /// An older attempt has just been turned away.
+    MustWait(Ticket),
+}
+
+const NEWS: usize = 0;
+const REPEATS: usize = 1;
+const FOUND: usize = 2;
+const QUEUES: usize = 3;
+
+impl Kind {
+    fn queue(self) -> usize {
+        match self {
+            Self::News => NEWS,
+            Self::Repeat | Self::HeldBack(_) => REPEATS,
+            Self::Found => FOUND,
+        }
+    }
+}
+
+impl Diary {
+    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+        Ok(Self {
+            waitlists: Waitlists::load(db)?,
+            appointments: BTreeMap::new(),
+            by_due: Default::default(),
+            parking: Parking::default(),
+            line: Line::default(),
+            held_back: BTreeSet::new(),
+            rescan_from: None,
+            wants_rescan: true,
+            period_ends: Offset::ZERO,
+            refusals: [0; QUEUES],
+            rescan_share: 0,
+            reporter: Reporter::default(),
+        })
+    }
+
+    /// The case has changed, and next has something to send at that offset, if at all.
+    pub fn set(&mut self, case: &Case, due: Option<Offset>) {
+        let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
+        match due {
+            Some(due) => self.put(case.clone(), due, kind),
+            None => self.line.leave(case),
+        }
+    }
+
+    pub fn on_congestion(&mut self, congestion: Congestion, context: &Context, now: Offset) {
+        for parked in self.parking.release(|member| !congestion.is_silent(member)) {
+            self.wants_rescan |= parked.has_overflowed;
+            self.line.begin_period();
+            for (case, ticket) in parked.cases {
+                self.line.join(&case, ticket);
+                if !self.appointments.contains_key(&case) {
+                    self.put(case, now, Kind::Repeat);
+                }
+            }
+        }
+        self.reporter.observe(congestion, self.waitlists.is_behind(now), context);
+    }
+
+    pub fn want_rescan(&mut self) {
+        self.wants_rescan = true;
+    }
+
+    /// How long the oldest attempt has been held back, or for ever if there are too many.
+    pub fn backlog(&self, now: Offset) -> Duration {
+        let oldest = self.held_back.first().map_or(now, |(since, _)| *since);
+        if self.held_back.len() < MAX_HELD_BACK { now.since(oldest) } else { Duration::MAX }
+    }
+
+    pub fn is_due(&self, now: Offset) -> bool {
+        self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
+            || self.waitlists.is_due(now)
+            || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
+                && self.period_ends <= now
+    }
+
+    pub fn report_overload(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        send: impl FnOnce(Submission, Work) -> Result<(), Shut>,
+    ) -> Result<(), StoreError> {
+        let (reports, seen_at) = (self.reporter.reports(), self.reporter.congestion.through);
+        match Desk::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
+            Ok(report) => {
+                send(report, Work::Unpaced).iter().for_each(|()| self.reporter.were_sent())
+            }
+            Err(DeskError::Problem(_)) => {}
+            Err(DeskError::Store(error)) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn follow_up(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        rng: &mut impl CryptoRng,
+        mut send: impl FnMut(Submission, Work) -> Result<(), Shut>,
+    ) -> Result<(), StoreError> {
+        let desk = match Desk::new(db, context) {
+            Ok(desk) => desk,
+            Err(DeskError::Problem(_)) => return Ok(()),
+            Err(DeskError::Store(error)) => return Err(error),
+        };
+        let (now, mut sends) = (desk.offset(), 0);
+        if self.period_ends <= now {
+            self.period_ends = now.plus(PERIOD);
+            (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
+            self.line.begin_period();
+            self.rescan(db, now)?;
+        }
+        for _ in 0..LOOKS_PER_BATCH {
+            let Some((case, has_turn)) = self.next_look(db, now)? else { break };
+            let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
+            let since = self.strike(&case).unwrap_or(now);
+            self.line.leave(&case);
+            let finding = self.look(db, &desk, &case, has_turn, rng);
+            let (submission, work, ticket, end) = match finding {
+                Ok(Finding::Message(message, work, ticket, end)) => (message, work, ticket, end),
+                Ok(Finding::MustWait(ticket)) => {
+                    sends += self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
+                    if sends >= SENDS_PER_BATCH {
+                        break;
+                    }
+                    continue;
+                }
+                Ok(Finding::Nothing) => continue,
+                Err(DeskError::Problem(_)) => {
+                    self.put(case, now.plus(TRY_AGAIN_AFTER), Kind::Repeat);
+                    continue;
+                }
+                Err(DeskError::Store(error)) => return Err(error),
+            };
+            // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
+            // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
+            let sent_at = now.max(self.reporter.congestion.through);
+            let patience = MIN_REPEAT_AFTER.max(end.since(sent_at) / 2);
+            let lost_at = submission.expires_at.min(sent_at.plus(patience));
+            let is_attempt = ticket.is_some();
+            let sent =
+                send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
+            self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(sent.is_err());
+            match (sent, ticket) {
+                (Ok(()), _) => self.put(case, lost_at, Kind::Repeat),
+                // The time to retry is for those who bring new work, and this goes ahead of theirs.
+                (Err(Shut::Overloaded(_)), Some(ticket)) => {
+                    self.line.note_refusal(&ticket, &self.reporter.congestion.paced);
+                    self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
+                }
+                (Err(shut), _) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
+            }
+            sends += 1;
+            if sends >= SENDS_PER_BATCH {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts an attempt in line. It warns the sides if time is short, and returns how many messages that took.
+    fn hold_back(
+        &mut self,
+        db: &dyn Read,
+        desk: &Desk,
+        case: Case,
+        (ticket, since): (Ticket, Offset),
+        send: &mut impl FnMut(Submission, Work) -> Result<(), Shut>,
+    ) -> Result<usize, StoreError> {
+        let Some(dossier) = Dossier::read(db, &case)? else { return Ok(0) };
+        let (now, warn_at) = (desk.offset(), dossier.life.term.end().minus(WARN_WITHIN));
+        let warns = warn_at <= now && !dossier.life.is_held_back;
+        if warns && let Ok(warning) = desk.word(&dossier, Word::HeldBack) {
+            let _ = send(warning, Work::Unpaced);
+        }
+        self.line.join(&case, ticket);
+        let again = now.plus(TRY_AGAIN_AFTER);
+        self.put(
+            case,
+            if now < warn_at { again.min(warn_at) } else { again },
+            Kind::HeldBack(since),
+        );
+        Ok(usize::from(warns))
+    }
+
+    /// Returns a case, and whether it is its turn at the funds that it has been waiting for.
+    fn next_look(
+        &mut self,
+        db: &dyn Read,
+        now: Offset,
+    ) -> Result<Option<(Case, bool)>, StoreError> {
+        let due = |queue: usize| {
+            let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
+            let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= now)?;
+            Some((case.clone(), false))
+        };
+        if self.rescan_share > 0
+            && let Some(found) = due(FOUND)
+        {
+            self.rescan_share -= 1;
+            return Ok(Some(found));
+        }
+        if let Some(held_back) = self.line.next() {
+            return Ok(Some((held_back, false)));
+        }
+        if let Some(news) = due(NEWS) {
+            return Ok(Some(news));
+        }
+        let turn = self.waitlists.next_turn(db, now)?.map(|case| (case, true));
+        Ok(turn.or_else(|| due(REPEATS)).or_else(|| due(FOUND)))
+    }
+
+    fn look(
+        &mut self,
+        db: &dyn Read,
+        desk: &Desk,
+        case: &Case,
+        has_turn: bool,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Finding, DeskError> {
+        let now = desk.offset();
+        let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
+        let Some(dossier) = dossier else { return Ok(Finding::Nothing) };
+        let recount = || {
+            Ok(Finding::Message(desk.recount(&dossier)?, Work::Unpaced, None, dossier.deadline()))
+        };
+        // This one was left open under an earlier protocol.
+        if dossier.needs_expired_party(desk.context()) {
+            return recount();
+        }
+        let found = dossier.assess(db, desk.context(), has_turn, now)?;
+        if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
+            // Its last turn may have been lost.
+            self.waitlists.join(resource, (need, case.1.clone()));
+        }
+        let ticket = matches!(found.next, Some((_, Chore::Assemble))).then(|| Ticket {
+            filed_at: dossier.life.filed_at,
+            needed_members: found.needed_members.clone(),
+        });
+        if let Some(ticket) = &ticket {
+            let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
+            if let Some(silent) = needed.find(|it| self.reporter.congestion.is_silent(**it)) {
+                self.parking.park(*silent, case, ticket.clone());
+                return Ok(Finding::Nothing);
+            }
+            if self.line.must_wait(&ticket.needed_members) {
+                return Ok(Finding::MustWait(ticket.clone()));
+            }
+        }
+        let told = dossier.life.waiting_for.iter().filter(|it| it.is_suspension());
+        // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
+        let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
+        let has_other_suspensions = desk.context().protocol().allows(Feature::SuspensionObstacles)
+            && (is_short || found.lack.is_none())
+            && told.ne(&found.suspensions);
+        match found.next {
+            Some((due, chore)) if due <= now => {
+                if let Some((submission, work)) = desk.do_chore(&dossier, chore, rng)? {
+                    return Ok(Finding::Message(submission, work, ticket, dossier.deadline()));
+                }
+            }
+            // The core has yet to hear that the funds have come, or that they have gone.
+            _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
+                return recount();
+            }
+            _ if has_other_suspensions => return recount(),
+            Some((due, _)) => self.put(case.clone(), due, Kind::News),
+            None => {}
+        }
+        Ok(Finding::Nothing)
+    }
+
+    /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by
+    /// their timers, so that it starts after all those whose time has passed, and with the most urgent.
+    fn rescan(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {
+        if !self.by_due[FOUND].is_empty()
+            || self.rescan_from.is_none() && !std::mem::take(&mut self.wants_rescan)
+        {
+            return Ok(());
+        }
+        let mut keys = EXPIRIES.keys(&now, &Offset::MAX);
+        keys.start = keys.start.max(self.rescan_from.take().unwrap_or_default());
+        self.rescan_from = db.scan_limit(keys.clone(), RESCAN_LIMITS)?;
+        keys.end = self.rescan_from.clone().unwrap_or(keys.end);
+        for row in EXPIRIES.scan(db, keys) {
+            let (expiry, ()) = row?;
+            if self.by_due[FOUND].len() == LOOKS_PER_BATCH {
+                self.rescan_from = Some(EXPIRIES.encode(&expiry));
+                break;
+            }
+            if let (_, case, Timer::Life) = expiry
+                && !self.appointments.contains_key(&case)
+            {
+                self.book(case, now, Kind::Found);
+            }
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, case: Case, due: Offset, kind: Kind) {
+        let room = if kind == Kind::News { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
+        if self.by_due[kind.queue()].len() < room {
+            self.book(case, due, kind)
+        } else {
+            self.want_rescan()
+        }
+    }
+
+    fn book(&mut self, case: Case, due: Offset, kind: Kind) {
+        if let Kind::HeldBack(since) = kind {
+            self.held_back.insert((since, case.clone()));
+        }
+        self.by_due[kind.queue()].insert((due, case.clone()));
+        self.appointments.insert(case, (due, kind));
+    }
+
+    /// Returns since when its attempt has been held back, if it has.
+    fn strike(&mut self, case: &Case) -> Option<Offset> {
+        let (case, (due, kind)) = self.appointments.remove_entry(case)?;
+        self.by_due[kind.queue()].remove(&(due, case.clone()));
+        let Kind::HeldBack(since) = kind else { return None };
+        self.held_back.remove(&(since, case));
+        Some(since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledger::TradeKey;
+    use store::{LsmStore, MemoryDisk, StagedStore, Transaction};
+
+    use super::*;
+    use crate::state::schema::INSTRUCTIONS;
+
+    #[test]
+    fn a_rescan_crosses_what_settled_instructions_have_left_a_little_at_a_time() {
+        let disk = LsmStore::open(Arc::new(MemoryDisk::default()), Default::default(), None);
+        let store = StagedStore::new(Arc::new(disk.unwrap()));
+        let case = |number: usize| -> Case {
+            let id = format!("t{number:06}").parse().unwrap();
+            ("a".parse().unwrap(), TradeKey { submitter: "a".parse().unwrap(), id })
+        };
+        let (settled, mut db) = (3 * RESCAN_LIMITS.tombstones, Transaction::new(store.snapshot()));
+        for case in (0..settled).map(case) {
+            INSTRUCTIONS.delete(&mut db, &case);
+            EXPIRIES.delete(&mut db, &(Offset::MAX, case, Timer::Life));
+        }
+        INSTRUCTIONS.put(&mut db, &case(settled), &None);
+        EXPIRIES.put(&mut db, &(Offset::MAX, case(settled), Timer::Life), &());
+        store.stage(db.into_changes());
+        store.flush(|_, _| {}).unwrap();
+
+        let db = store.snapshot();
+        let mut diary = Diary::load(&*db).unwrap();
+        let found = [(); 4].map(|()| {
+            diary.rescan(&*db, Offset(1)).unwrap();
+            diary.appointments.contains_key(&case(settled))
+        });
+        assert_eq!(found, [false, false, false, true]);
+    }
+}

@@ -1,0 +1,207 @@
+//! Turns for the instructions that lack funds, paced by a delay-based window, as in TCP Vegas.
+//!
+//! Each account or lot has a waitlist on the disk, smallest need first. A credit *stirs* it, and its
+//! instructions then get *turns* for as long as the holdings cover them and the turns still out. A turn
+//! ends with its attempt's outcome. So a million that wait cost nothing until funds come, a small credit
+//! wakes few of them, and a large one wakes them no faster than the ledger decides trades promptly.
+//!
+//! **Invariant:** this decides only *when* something is sent, as the rest of the diary does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledger::{Leg, Offset, TradeKey};
+use store::{Read, StoreError};
+
+use crate::core::{Cache, Resource};
+use crate::state::head::Head;
+use crate::state::schema::{Account, Case, Lack, WAITLISTS};
+
+/// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
+/// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.
+const PROMPT: Duration = Duration::from_millis(120);
+/// After this long a turn holds up no other, since its counterparty may never be ready.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// An outcome that is later still says nothing about the ledger's load.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+/// Turns that may be out at once: the fewest, at first, the most if none ends, and the most.
+const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 1024.0);
+/// What one turn adds to the window, and what a slow one takes from it.
+const STEP: (f64, f64) = (0.125, 0.5);
+
+/// How much an instruction needs, and its id.
+type Place = (u128, TradeKey);
+
+struct Waitlist {
+    head: Head<Place, 128>,
+    is_stirred: bool,
+    /// What the turns that are out need in all.
+    promised: u128,
+    /// Turns may need this many times the holdings. It doubles with each that runs out of patience,
+    /// so that those whose counterparties are absent cannot keep the funds from the rest for long.
+    overbooking: u128,
+}
+
+struct Turn {
+    began_at: Offset,
+    /// `None` once it has run out of patience.
+    promise: Option<Lack>,
+}
+
+pub struct Waitlists {
+    lists: BTreeMap<Resource, Waitlist>,
+    /// They take turns in rotation.
+    stirred: VecDeque<Resource>,
+    turns: BTreeMap<Case, Turn>,
+    /// How many of those still have a promise.
+    turns_out: u32,
+    window: f64,
+    fastest: Duration,
+    review_at: Offset,
+    /// While the window keeps some from their turns: since when it has.
+    full_since: Option<Offset>,
+}
+
+impl Waitlist {
+    fn new(least: Option<Place>) -> Self {
+        Self { head: Head::new(least), is_stirred: false, promised: 0, overbooking: 1 }
+    }
+}
+
+impl Waitlists {
+    /// Reads one row of each list.
+    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+        let mut this = Self {
+            lists: BTreeMap::new(),
+            stirred: VecDeque::new(),
+            turns: BTreeMap::new(),
+            turns_out: 0,
+            window: WINDOW.1,
+            fastest: FORGET_AFTER,
+            review_at: Offset::ZERO,
+            full_since: None,
+        };
+        let mut next = None;
+        while let Some(row) = WAITLISTS.resume(db, &(), next.as_ref()).next() {
+            let ((resource, least), ()) = row?;
+            this.lists.insert(resource.clone(), Waitlist::new(Some(least.clone())));
+            this.stir(&resource);
+            next = Some((resource, (u128::MAX, least.1)));
+        }
+        Ok(this)
+    }
+
+    /// The table has this row, and its instruction is to have a turn, even if it has had one.
+    pub fn join(&mut self, resource: Resource, place: Place) {
+        let list = self.lists.entry(resource.clone()).or_insert_with(|| Waitlist::new(None));
+        list.head.insert(place);
+        // The funds may be there already, and then no credit will come to stir the list.
+        self.stir(&resource);
+    }
+
+    pub fn leave(&mut self, resource: &Resource, place: &Place) {
+        if let Some(list) = self.lists.get_mut(resource) {
+            list.head.remove(place);
+        }
+        self.stir(resource);
+    }
+
+    /// A commit has brought the account these legs.
+    pub fn on_credit<'a>(&mut self, account: &Account, legs: impl Iterator<Item = &'a Leg>) {
+        if self.lists.is_empty() {
+            return;
+        }
+        for leg in legs {
+            self.stir(&match leg.lot_received() {
+                None => Resource::Funds(account.clone()),
+                Some(name) => Resource::Lot(account.clone(), name, leg.amount),
+            });
+        }
+    }
+
+    fn stir(&mut self, resource: &Resource) {
+        if let Some(list) = self.lists.get_mut(resource).filter(|it| !it.is_stirred) {
+            list.is_stirred = true;
+            self.stirred.push_back(resource.clone());
+        }
+    }
+
+    pub fn on_outcome(&mut self, case: &Case, now: Offset) {
+        let Some(turn) = self.turns.remove(case) else { return };
+        let took = now.since(turn.began_at);
+        self.fastest = self.fastest.min(took);
+        let step = if took <= PROMPT.max(2 * self.fastest) { STEP.0 } else { -STEP.1 };
+        self.window = (self.window + step).clamp(WINDOW.0, WINDOW.3);
+        self.take_back(turn.promise, |_| 1);
+    }
+
+    pub fn is_due(&self, now: Offset) -> bool {
+        !self.stirred.is_empty() && f64::from(self.turns_out) < self.window
+            || !self.turns.is_empty() && self.review_at <= now
+    }
+
+    pub fn is_behind(&self, now: Offset) -> bool {
+        self.full_since.is_some_and(|since| now.since(since) >= PATIENCE)
+    }
+
+    pub fn next_turn(&mut self, db: &dyn Read, now: Offset) -> Result<Option<Case>, StoreError> {
+        self.review(now);
+        while f64::from(self.turns_out) < self.window
+            && let Some(resource) = self.stirred.pop_front()
+        {
+            let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
+            list.is_stirred = false;
+            let scan = |from| {
+                let rows = WAITLISTS.resume(db, &resource, Some(&(resource.clone(), from)));
+                rows.map(|row| Ok(row?.0.1))
+            };
+            let Some(&(need, _)) = list.head.first(scan)? else {
+                if list.promised == 0 {
+                    self.lists.remove(&resource);
+                }
+                continue;
+            };
+            let supply = resource.supply(db, &mut Cache::default())?;
+            if supply < need || supply.saturating_mul(list.overbooking) < list.promised + need {
+                continue;
+            }
+            let (_, key) = list.head.take().expect("it has just been seen");
+            let (party, _) = resource.account().expect("only funds and lots are lacked");
+            let case = (party.clone(), key);
+            list.promised += need;
+            self.turns_out += 1;
+            self.stir(&resource);
+            let turn = Turn { began_at: now, promise: Some((resource, need)) };
+            let earlier = self.turns.insert(case.clone(), turn);
+            self.take_back(earlier.and_then(|it| it.promise), |same| same);
+            return Ok(Some(case));
+        }
+        self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());
+        Ok(None)
+    }
+
+    fn review(&mut self, now: Offset) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now.plus(PATIENCE / 5);
+        let mut overdue = Vec::new();
+        self.turns.retain(|_, turn| {
+            let age = now.since(turn.began_at);
+            overdue.extend(turn.promise.take_if(|_| age >= PATIENCE));
+            age < FORGET_AFTER
+        });
+        for promise in overdue {
+            self.window = self.window.max(WINDOW.2.min(self.window + STEP.0));
+            self.take_back(Some(promise), |it| it.saturating_mul(2));
+        }
+    }
+
+    fn take_back(&mut self, promise: Option<Lack>, overbooking: impl FnOnce(u128) -> u128) {
+        let Some((resource, need)) = promise else { return };
+        let list = self.lists.get_mut(&resource).expect("a list stays while it has promised");
+        (list.promised, list.overbooking) = (list.promised - need, overbooking(list.overbooking));
+        self.turns_out -= 1;
+        self.stir(&resource);
+    }
+}

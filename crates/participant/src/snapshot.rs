@@ -1,0 +1,117 @@
+//! The front desk: all that a client can ask of a node, answered from one snapshot of its store.
+//!
+//! The desk changes nothing and waits for nothing. Where a call needs something to be sequenced, it
+//! returns the submission, and the caller comes back with a later snapshot.
+
+pub(crate) mod queries;
+pub mod submissions;
+
+use std::time::Duration;
+
+use commit::codec::encode;
+use ledger::{Code, Offset, Party, Problem};
+use seal::Registry;
+use serde::Serialize;
+use store::{Read, StoreError};
+use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
+
+pub use self::queries::holdings::{Cursor, Holdings, Page};
+pub use self::queries::instructions::InstructionQuery;
+pub(crate) use self::queries::receipts::stored_commit;
+pub use self::queries::update_page::{News, Subscription};
+pub(crate) use self::submissions::cancel::Cancelling;
+pub use self::submissions::mandates::MandateChange;
+pub(crate) use self::submissions::notices::Withdrawal;
+pub use self::submissions::trade_command::{Errand, Progress};
+use crate::Context;
+use crate::state::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, read_roster};
+
+pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
+
+pub struct Desk<'a> {
+    db: &'a dyn Read,
+    context: &'a Context,
+    offset: Offset,
+    /// History up to here counts as pruned, although the store may keep it for a twin.
+    own_horizon: Offset,
+}
+
+/// Why the desk has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum DeskError {
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    /// The node, and not the call, is at fault.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+type Answer<T> = Result<T, DeskError>;
+
+impl<'a> Desk<'a> {
+    pub fn new(snapshot: &'a dyn Read, context: &'a Context) -> Answer<Self> {
+        let (_, position) = POSITION.get(snapshot, &())?.ok_or(Problem::from(Code::NotReady))?;
+        Ok(Self { db: snapshot, context, offset: position.offset, own_horizon: Offset::ZERO })
+    }
+
+    /// Answers as if a sweep had pruned the history up to `horizon`.
+    pub fn with_horizon(self, horizon: Offset) -> Self {
+        Self { own_horizon: horizon.min(self.offset), ..self }
+    }
+
+    /// Holdings can be read as of this offset and later ones.
+    fn horizon(&self) -> Result<Offset, StoreError> {
+        Ok(HORIZON.get(self.db, &())?.unwrap_or_default().max(self.own_horizon))
+    }
+
+    /// None of the party's updates up to this offset is shown.
+    fn pruned_through(&self, party: &Party) -> Result<Offset, StoreError> {
+        Ok(PRUNED_THROUGH.get(self.db, party)?.unwrap_or_default().max(self.own_horizon))
+    }
+
+    /// The moment that every answer of this desk reflects.
+    pub fn offset(&self) -> Offset {
+        self.offset
+    }
+
+    pub fn context(&self) -> &Context {
+        self.context
+    }
+
+    /// As of [`Self::offset`].
+    pub fn registry(&self) -> Answer<Registry> {
+        let roster = read_roster(self.db)?.ok_or(Problem::from(Code::NotReady))?;
+        Ok(Registry { roster, directory: DIRECTORY.get(self.db, &())?.unwrap_or_default() })
+    }
+
+    /// For a client that names no expiry.
+    pub fn default_expiry(&self) -> Offset {
+        self.offset.plus(DEFAULT_EXPIRY)
+    }
+
+    pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {
+        if self.context.directory.host(party)? == self.context.me() {
+            return Ok(());
+        }
+        Err(Problem::new(Code::WrongNode, format!("This node does not host {party}")))
+    }
+
+    /// The expiry for something that must be sequenced at most once. A rival with the same tag is
+    /// either in this snapshot, where the desk has looked for it, or later than the snapshot and so
+    /// within the sequencer's window of whatever is sent now.
+    fn send_by(&self, expires_at: Offset) -> Offset {
+        expires_at.min(self.offset.plus(ONCE_WINDOW))
+    }
+
+    fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
+        let key = self.context.keyring.first_secret().own_key("harbourline once tag");
+        OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+fn check_size(submission: Submission) -> Result<Submission, Problem> {
+    if submission.payload_bytes() > MAX_SUBMISSION_BYTES {
+        return Err(Problem::new(Code::TooLarge, "Encrypted, the request exceeds 4 MiB"));
+    }
+    Ok(submission)
+}

@@ -1,0 +1,8 @@
+//! The calls that only read: holdings, history, instructions and receipts.
+
+pub(crate) mod history;
+pub(crate) mod holdings;
+pub(crate) mod instructions;
+pub(crate) mod lookup;
+pub(crate) mod receipts;
+pub(crate) mod update_page;

@@ -1,0 +1,246 @@
+//! Balances and contracts, as of any offset from the node's horizon to where it has read.
+//!
+//! An account's past is in its queue ([`pool::holding_at`]). Only for lots does a read cost much
+//! more the further back it goes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{
+    Balance, Code, Comparison, Contract, Instrument, LotName, Offset, Party, Problem,
+    ReconciliationReport,
+};
+use serde::{Deserialize, Serialize};
+use store::StoreError;
+
+use crate::reconcile::peer_of;
+use crate::snapshot::{Answer, Desk};
+use crate::state::pool;
+use crate::state::schema::{Account, HOLDERS, HOLDINGS, Holding, LOTS};
+
+/// Which accounts a party asks about.
+pub struct Holdings {
+    pub party: Party,
+    pub instrument: Option<Instrument>,
+    /// Everybody's holdings of what the party issues, rather than the party's own.
+    pub as_issuer: bool,
+}
+
+/// Where a page ended. It only narrows a read, so a forged one shows nothing more.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cursor {
+    pub offset: Offset,
+    account: Account,
+    place: Place,
+}
+
+/// Within an account, pooled contracts are listed by age, and then lots by name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Place {
+    Pooled(u64),
+    Lot(LotName),
+}
+
+pub struct Page {
+    pub contracts: Vec<Contract>,
+    pub next: Option<Cursor>,
+}
+
+type Accounts<'a> = Box<dyn Iterator<Item = Result<(Account, Holding), StoreError>> + 'a>;
+
+impl Desk<'_> {
+    pub fn balances(&self, holdings: &Holdings, at: Offset) -> Answer<Vec<Balance>> {
+        let mut balances = Vec::new();
+        for row in self.accounts(holdings, None, at)? {
+            let (account, holding) = row?;
+            let totals = pool::holding_at(self.db, &account, holding, at)?;
+            if totals.pooled.contracts + totals.lots.contracts > 0 {
+                // Only a node that approves what it should not can have so much.
+                let narrow = |amount| u64::try_from(amount).map_err(|_| too_large(&account));
+                let (amount, amount_in_lots) =
+                    (narrow(totals.pooled.amount)?, narrow(totals.lots.amount)?);
+                balances.push(Balance {
+                    owner: account.0,
+                    instrument: account.1,
+                    amount,
+                    contracts: totals.pooled.contracts,
+                    amount_in_lots,
+                    lots: totals.lots.contracts,
+                });
+            }
+        }
+        Ok(balances)
+    }
+
+    pub fn contracts(
+        &self,
+        holdings: &Holdings,
+        at: Offset,
+        after: Option<&Cursor>,
+        page_size: usize,
+    ) -> Answer<Page> {
+        let (mut contracts, mut last) = (Vec::new(), None);
+        for row in self.accounts(holdings, after.map(|cursor| &cursor.account), at)? {
+            let (account, holding) = row?;
+            let after =
+                after.filter(|cursor| cursor.account == account).map(|cursor| &cursor.place);
+            // One more than fits shows whether there is another page.
+            let wanted = page_size - contracts.len() + 1;
+            for (place, contract) in self.live_at(&account, holding, at, after, wanted)? {
+                if contracts.len() == page_size {
+                    return Ok(Page { contracts, next: last });
+                }
+                contracts.push(contract);
+                last = Some(Cursor { offset: at, account: account.clone(), place });
+            }
+        }
+        Ok(Page { contracts, next: None })
+    }
+
+    /// Adds to a party's `comparisons` each account that holds something and is not among them.
+    pub fn reconciliation_report(
+        &self,
+        party: &Party,
+        comparisons: Vec<Comparison>,
+    ) -> Answer<ReconciliationReport> {
+        let compared =
+            BTreeSet::from_iter(comparisons.iter().map(|it| (&it.owner, &it.instrument)));
+        let (mut uncompared, mut unshared) = (Vec::new(), Vec::new());
+        for as_issuer in [false, true] {
+            let holdings = Holdings { party: party.clone(), instrument: None, as_issuer };
+            for row in self.accounts(&holdings, None, self.offset)? {
+                let (account, holding) = row?;
+                let is_listed = compared.contains(&(&account.0, &account.1))
+                    || (as_issuer && account.0 == *party);
+                if is_listed || holding.pooled.contracts + holding.lots.contracts == 0 {
+                    continue;
+                }
+                match peer_of(&account, self.context.me(), &self.context.directory) {
+                    Some(_) => uncompared.push(account),
+                    None => unshared.push(account),
+                }
+            }
+        }
+        Ok(ReconciliationReport { comparisons, uncompared, unshared })
+    }
+
+    /// In order, from `first` on.
+    fn accounts<'a>(
+        &'a self,
+        holdings: &'a Holdings,
+        first: Option<&'a Account>,
+        at: Offset,
+    ) -> Answer<Accounts<'a>> {
+        if at > self.offset {
+            return Err(Problem::new(Code::NotReady, "The node has not read that far").into());
+        }
+        let Holdings { party, instrument, as_issuer } = holdings;
+        self.check_hosts(party)?;
+        let earliest = self.horizon()?;
+        if at < earliest {
+            return Err(self.context.history_pruned(earliest).into());
+        }
+        if let Some(instrument) = instrument {
+            let issuer = self.context.directory.issuer(instrument)?;
+            if *as_issuer && issuer != party {
+                let what = format!("{instrument} is issued by {issuer}, and not by {party}");
+                return Err(Problem::new(Code::NotIssuer, what).into());
+            }
+        }
+        let is_in_scope = |(owner, held): &Account| {
+            instrument.as_ref().is_none_or(|only| only == held)
+                && if *as_issuer { self.context.is_issuer(party, held) } else { owner == party }
+        };
+        if !first.is_none_or(is_in_scope) {
+            return Err(Problem::foreign_page_token().into());
+        }
+        if !as_issuer {
+            return Ok(match instrument {
+                Some(only) => {
+                    Box::new(HOLDINGS.with_prefix(self.db, &(party.clone(), only.clone())))
+                }
+                None => {
+                    let first = first.map(|(_, instrument)| (party.clone(), instrument.clone()));
+                    Box::new(HOLDINGS.resume(self.db, party, first.as_ref()))
+                }
+            });
+        }
+        let issued = self.context.directory.instruments.iter().filter(move |(name, listing)| {
+            listing.issuer == *party
+                && instrument.as_ref().is_none_or(|only| only == *name)
+                && first.is_none_or(|(_, first)| *name >= first)
+        });
+        let holders = issued.flat_map(move |(name, _)| {
+            let first = first.filter(|(_, first)| first == name);
+            HOLDERS.resume(
+                self.db,
+                name,
+                first.map(|(owner, _)| (name.clone(), owner.clone())).as_ref(),
+            )
+        });
+        Ok(Box::new(holders.map(|row| {
+            let ((instrument, owner), ()) = row?;
+            let account = (owner, instrument);
+            let holding = HOLDINGS.get(self.db, &account)?.unwrap_or_default();
+            Ok((account, holding))
+        })))
+    }
+
+    /// The first `wanted` of an account's contracts that were live at `at`.
+    fn live_at(
+        &self,
+        account: &Account,
+        now: Holding,
+        at: Offset,
+        after: Option<&Place>,
+        wanted: usize,
+    ) -> Result<BTreeMap<Place, Contract>, StoreError> {
+        let then = pool::holding_at(self.db, account, now, at)?;
+        let mut found = BTreeMap::new();
+        // Keeps the first that are wanted, and says whether there are enough.
+        let mut offer = |place: Place, contract: Contract| {
+            if contract.id.offset <= at && after.is_none_or(|after| place > *after) {
+                found.insert(place, contract);
+            }
+            if found.len() > wanted {
+                found.pop_last();
+            }
+            found.len() == wanted
+        };
+
+        let (first, lots) = match after {
+            None => (then.front, None),
+            Some(Place::Pooled(place)) => (then.front.max(*place), None),
+            Some(Place::Lot(name)) => (then.end(), Some((account.clone(), name.clone()))),
+        };
+        if first < then.end() {
+            for row in pool::rows(self.db, account, first..then.end())? {
+                let (place, pooled) = row?;
+                if offer(Place::Pooled(place), pooled.contract(account)) {
+                    return Ok(found);
+                }
+            }
+        }
+        if then.lots.contracts == 0 {
+            return Ok(found);
+        }
+        for row in LOTS.resume(self.db, account, lots.as_ref()) {
+            let ((_, name), lot) = row?;
+            if offer(Place::Lot(name.clone()), lot.contract(account, &name)) {
+                break;
+            }
+        }
+        for row in pool::undone_after(self.db, account, at) {
+            for (name, lot) in row?.1.consumed_lots {
+                offer(Place::Lot(name.clone()), lot.contract(account, &name));
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn too_large((owner, instrument): &Account) -> Problem {
+    let message = format!(
+        "The balance of {owner} in {instrument} is too large to show. List its contracts instead."
+    );
+    Problem { message, ..Code::BalanceOverflow.into() }
+}

@@ -1,0 +1,175 @@
+//! Where a party's instructions stand, and whom they are waiting for.
+
+use std::collections::BTreeSet;
+
+use ledger::{
+    Allegement, Code, InstructionState, InstructionStatus, Leg, Obstacle, Party, Problem, TradeKey,
+    TradeState,
+};
+use store::StoreError;
+use stream::MemberId;
+
+use crate::matching::Dossier;
+use crate::overload;
+use crate::snapshot::{Answer, Desk};
+use crate::state::schema::{ALLEGEMENTS, ALLEGERS, Alleged, Case, INSTRUCTIONS, LIVES, Life};
+
+/// A page ends after this many keys of any table, however few of them it shows.
+const KEYS_PER_PAGE: usize = 4096;
+/// A page, and a batch of allegements, ends once it has about this many bytes.
+pub(crate) const BATCH_BYTES: usize = 4 << 20;
+
+/// Whether the leader has struck a member off.
+type IsSilent<'a> = &'a dyn Fn(MemberId) -> bool;
+
+/// One page of a party's instructions.
+pub struct InstructionQuery {
+    pub party: Party,
+    pub include_finished: bool,
+    pub first: Option<TradeKey>,
+    pub page_size: usize,
+}
+
+impl Desk<'_> {
+    /// With the first key of the next page, if there is one.
+    pub fn instructions(
+        &self,
+        query: &InstructionQuery,
+        is_silent: IsSilent,
+    ) -> Answer<(Vec<InstructionStatus>, Option<TradeKey>)> {
+        self.check_hosts(&query.party)?;
+        let (keys, next) = self.keys_on_page(query)?;
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for key in keys {
+            if page.len() >= query.page_size || bytes >= BATCH_BYTES {
+                return Ok((page, Some(key)));
+            }
+            if let Some(status) = self.describe((query.party.clone(), key), is_silent)?
+                && (query.include_finished || !status.state.is_final())
+            {
+                let alleged = status.allegements.iter().map(|it| rough_bytes(&it.legs));
+                bytes += rough_bytes(&status.legs) + alleged.sum::<usize>();
+                page.push(status);
+            }
+        }
+        Ok((page, next))
+    }
+
+    pub fn instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        is_silent: IsSilent,
+    ) -> Answer<InstructionStatus> {
+        self.check_hosts(party)?;
+        Ok(self
+            .describe((party.clone(), key.clone()), is_silent)?
+            .ok_or_else(|| unknown(party, key))?)
+    }
+
+    /// If its time ended under overload, only the core can say whether it has expired or was held back.
+    pub(crate) fn fate(&self, life: &Life) -> Answer<Option<InstructionState>> {
+        let fate = life.fate(self.offset);
+        let is_in_doubt = fate == Some(InstructionState::Expired)
+            && overload::may_have_stopped(self.db, life, self.offset)?;
+        Ok(fate.filter(|_| !is_in_doubt))
+    }
+
+    fn keys_on_page(
+        &self,
+        query: &InstructionQuery,
+    ) -> Answer<(BTreeSet<TradeKey>, Option<TradeKey>)> {
+        fn first_keys<V>(
+            rows: impl Iterator<Item = Result<(Case, V), StoreError>>,
+        ) -> Result<BTreeSet<TradeKey>, StoreError> {
+            rows.take(KEYS_PER_PAGE + 1).map(|row| row.map(|((_, key), _)| key)).collect()
+        }
+        let (db, party) = (self.db, &query.party);
+        let first = query.first.clone().map(|key| (party.clone(), key));
+        let mut all = match query.include_finished {
+            true => first_keys(LIVES.resume(db, party, first.as_ref()))?,
+            false => first_keys(INSTRUCTIONS.resume(db, party, first.as_ref()))?,
+        };
+        all.append(&mut first_keys(ALLEGERS.resume(db, party, first.as_ref()))?);
+        let next = all.iter().nth(KEYS_PER_PAGE).cloned();
+        next.as_ref().map(|next| all.split_off(next));
+        Ok((all, next))
+    }
+
+    /// `None` if the party has nothing to do with that id.
+    fn describe(&self, case: Case, is_silent: IsSilent) -> Answer<Option<InstructionStatus>> {
+        let (party, key) = case.clone();
+        let mut allegements = Vec::new();
+        for from in ALLEGERS.get(self.db, &case)?.unwrap_or_default() {
+            let alleged = ALLEGEMENTS.get(self.db, &(case.clone(), from.clone()))?;
+            allegements.extend(
+                alleged.filter(|it| it.is_shown).map(|it| allegement(key.clone(), from, it)),
+            );
+        }
+        let mut status = InstructionStatus {
+            offset: self.offset,
+            party,
+            key,
+            state: InstructionState::Alleged,
+            legs: Vec::new(),
+            sides: BTreeSet::new(),
+            term: None,
+            waiting_for: Vec::new(),
+            allegements,
+            attempts: Vec::new(),
+        };
+        let Some(dossier) = Dossier::read(self.db, &case)? else {
+            return Ok(status.allegements.iter().any(|it| !it.is_withdrawn).then_some(status));
+        };
+        (status.state, status.waiting_for) = match self.fate(&dossier.life)? {
+            Some(state) => (state, Vec::new()),
+            None => self.obstacles(&dossier, is_silent)?,
+        };
+        let Dossier { life, side, .. } = dossier;
+        let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
+        status.legs = legs;
+        if life.state == InstructionState::Settled
+            && let Some(TradeState::Decided(update)) = self.last_attempt(&case, &life)?
+        {
+            status.legs.extend(update.legs.into_iter().filter(|leg| leg.has_side(&case.0)));
+        }
+        status.sides = life.coordinates.or(named.map(|it| it.parties)).unwrap_or_default();
+        (status.term, status.attempts) = (Some(life.term), life.attempts);
+        Ok(Some(status))
+    }
+
+    /// To what the log says, this adds the nodes that are silent.
+    fn obstacles(
+        &self,
+        dossier: &Dossier,
+        is_silent: IsSilent,
+    ) -> Answer<(InstructionState, Vec<Obstacle>)> {
+        let directory = &self.context.directory;
+        let mut found = dossier.assess(self.db, self.context, false, self.offset)?;
+        found.name_suspensions();
+        let mut needed = dossier.named();
+        needed.extend(dossier.legs().flat_map(|leg| directory.stakeholders(leg)));
+        let silent = needed.into_iter().filter(|party| directory.host(party).is_ok_and(is_silent));
+        let mut silent = Vec::from_iter(silent.map(|party| Obstacle::Node(Some(party.clone()))));
+        silent.extend(is_silent(MemberId::MEDIATOR).then_some(Obstacle::Node(None)));
+        if !silent.is_empty() {
+            found.waiting_for.retain(|it| !matches!(it, Obstacle::Others | Obstacle::NextAttempt));
+        }
+        found.waiting_for.extend(silent);
+        Ok((found.state, found.waiting_for))
+    }
+}
+
+pub(crate) fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
+    let Alleged { at: offset, legs, term, names_sides, is_withdrawn, .. } = alleged;
+    Allegement { offset, key, from, legs, term, names_sides, is_withdrawn }
+}
+
+pub(crate) fn rough_bytes(legs: &[Leg]) -> usize {
+    256 + legs.iter().map(|leg| 64 + leg.memo.as_str().len()).sum::<usize>()
+}
+
+pub(crate) fn unknown(party: &Party, key: &TradeKey) -> Problem {
+    let what = format!("{party} has no instruction {} of {}", key.id, key.submitter);
+    Problem::new(Code::UnknownInstruction, what)
+}

@@ -1,0 +1,89 @@
+//! Finality receipts, put together when they are asked for. A commit stores only what its updates
+//! lack: salts, hashes and the mediator's signature.
+
+use std::collections::BTreeMap;
+
+use envelope::Signature;
+use ledger::{Code, Outcome, Party, Problem, TradeKey, Update};
+use seal::{ConsortiumKeys, Excerpt, Finality, Receipt};
+use store::{Read, StoreError};
+
+use crate::CommitOffsets;
+use crate::snapshot::{Answer, Desk};
+use crate::state::schema::{ERAS, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
+
+/// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
+/// commit, has pruned some of it, or had a party in it that is not among `parties`.
+pub fn stored_commit<'a>(
+    db: &dyn Read,
+    names: &Names,
+    CommitOffsets { requested_at, committed_at }: CommitOffsets,
+    parties: impl IntoIterator<Item = &'a Party>,
+) -> Result<Option<(Excerpt, Signature)>, StoreError> {
+    let place = UpdatePlace { offset: committed_at, requested_at };
+    let (mut found, mut legs) = (None, BTreeMap::new());
+    for party in parties {
+        let Some(entry) = UPDATES.get(db, &(party.clone(), place))? else { continue };
+        let Update { submitter, trade_id, legs: own, .. } = entry.to_update(place, names)?;
+        legs.extend(entry.places().into_iter().zip(own));
+        found = found.or(entry.proof.map(|it| (TradeKey { submitter, id: trade_id }, it)));
+    }
+    let Some((key, proof)) = found else { return Ok(None) };
+    let (authority, signature) = (proof.authority, proof.signature);
+    let tree = proof.into_tree(requested_at);
+    let is_whole = legs.len() == tree.leg_salts.len();
+    Ok(is_whole.then(|| (Excerpt::new(key, authority, legs, tree), signature)))
+}
+
+impl Desk<'_> {
+    pub fn receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
+        self.check_hosts(party)?;
+        // A neighbour's trade gets the same answer as one that does not exist.
+        let names = &self.context.names;
+        let record = TRADES.get(self.db, key)?.filter(|record| record.has_party(party, names));
+        let outcome = record.as_ref().and_then(TradeRecord::outcome);
+        let (
+            Some(TradeRecord { requested_at, parties, .. }),
+            Some((Outcome::Committed, committed_at)),
+        ) = (record, outcome)
+        else {
+            let what = format!("{party} has no such commit up to offset {}", self.offset);
+            return Err(Problem::new(Code::NotCommitted, what).into());
+        };
+        let horizon = self.horizon()?;
+        if committed_at <= horizon {
+            return Err(self.context.history_pruned(horizon).into());
+        }
+
+        let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());
+        let offsets = CommitOffsets { requested_at, committed_at };
+        // The neighbours' legs too, since their hashes are not stored.
+        let (whole, signature) = self
+            .with_names(|names| {
+                let parties = parties.iter().map(|number| names.parties.name(*number));
+                stored_commit(self.db, names, offsets, parties.collect::<Result<Vec<_>, _>>()?)
+            })?
+            .ok_or_else(lost)?;
+
+        let directory = &self.context.directory;
+        let trade = whole.narrow_to(party, directory).ok_or_else(lost)?;
+        let finality = Finality {
+            party: party.clone(),
+            root: trade.root(directory).ok_or_else(lost)?,
+            trade,
+            requested_at,
+            committed_at,
+            mediator_signature: signature,
+        };
+        Ok(finality.sign(self.context.keyring.secret()))
+    }
+
+    pub fn public_keys(&self) -> Answer<ConsortiumKeys> {
+        let eras = ERAS.with_prefix(self.db, &()).collect::<Result<_, _>>()?;
+        Ok(ConsortiumKeys {
+            eras,
+            directory: (*self.context.directory).clone(),
+            abandoned: self.context.abandoned.to_vec(),
+        })
+    }
+}

@@ -1,0 +1,11 @@
+//! The calls that send something to the log, and the submissions that are made for them.
+
+pub mod admission;
+pub(crate) mod cancel;
+pub(crate) mod dedup;
+pub(crate) mod follow_up;
+pub(crate) mod mandates;
+pub(crate) mod notices;
+pub(crate) mod reminders;
+pub(crate) mod request;
+pub(crate) mod trade_command;

@@ -1,0 +1,87 @@
+//! Cancelling an instruction. The log's order decides between a cancellation and a request.
+
+use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, TradeKey};
+use stream::Submission;
+
+use crate::Notice;
+use crate::matching::Dossier;
+use crate::snapshot::queries::instructions::unknown;
+use crate::snapshot::{Answer, Desk, Withdrawal};
+use crate::state::schema::BARRIERS;
+
+pub enum Cancelling {
+    /// The instruction can never settle.
+    Done(Box<InstructionStatus>),
+    /// It may be sent any number of times.
+    Send(Withdrawal),
+    /// The cancellation came during an attempt. It holds if that aborts.
+    AwaitsOutcome,
+}
+
+impl Desk<'_> {
+    /// Call this at first, and whenever the trade has been touched, until it is done or fails.
+    pub(crate) fn cancel(&self, party: &Party, key: &TradeKey) -> Answer<Cancelling> {
+        self.check_hosts(party)?;
+        let dossier = Dossier::read(self.db, &(party.clone(), key.clone()))?;
+        let dossier = dossier.ok_or_else(|| unknown(party, key))?;
+        let life = &dossier.life;
+        Ok(match self.fate(life)? {
+            Some(
+                InstructionState::Cancelled
+                | InstructionState::Expired
+                | InstructionState::OVERLOADED,
+            ) => Cancelling::Done(self.instruction(party, key, &|_| false)?.into()),
+            fate @ (None | Some(InstructionState::InFlight))
+                if fate.is_none() || life.is_cancelling || life.term.retries() =>
+            {
+                match life.is_cancelling || life.term.end() <= self.offset {
+                    true => Cancelling::AwaitsOutcome,
+                    false => Cancelling::Send(self.cancellation(&dossier)?),
+                }
+            }
+            _ => {
+                let what = format!("The instruction is {}", life.state.as_str());
+                return Err(Problem::new(Code::TooLate, what).into());
+            }
+        })
+    }
+
+    pub(crate) fn barrier(&self, nonce: u64, key: Option<TradeKey>) -> Answer<Submission> {
+        let notice = Notice::Barrier { nonce, key };
+        Ok(self.note_to_self(notice, &("barrier", nonce, self.offset), Offset::MAX)?)
+    }
+
+    pub(crate) fn account(
+        &self,
+        ends: Vec<Offset>,
+        replica: Option<u8>,
+        has_withdrawn: bool,
+    ) -> Answer<Submission> {
+        let subject = ("account", ends.clone(), replica);
+        Ok(self
+            .note_to_self(Notice::Account { ends, replica, has_withdrawn }, &subject, Offset::MAX)?
+            .urgent())
+    }
+
+    pub(crate) fn has_passed_barrier(&self, nonce: u64) -> Answer<bool> {
+        Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
+    }
+
+    fn cancellation(&self, dossier: &Dossier) -> Answer<Withdrawal> {
+        let ((party, key), term) = (&dossier.case, dossier.life.term);
+        let (mut told, directory) = (dossier.named(), &self.context.directory);
+        for leg in dossier.legs().filter(|leg| leg.sender == *party) {
+            told.insert(directory.issuer(&leg.instrument)?);
+        }
+        let to = told.iter().copied().cloned().collect();
+        let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };
+        let notices = self.to_hosts(told, |to| Notice::Cancellation {
+            from: party.clone(),
+            key: key.clone(),
+            term,
+            to,
+        })?;
+        let whole = self.notices(notices, &("cancellation", key, party), term.end())?;
+        self.withdrawal(whole, alone)
+    }
+}

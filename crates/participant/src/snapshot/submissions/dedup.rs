@@ -1,0 +1,246 @@
+//! One trade id has one outcome, for ever: whether a call is new, a retry, or other terms under an
+//! id that is taken.
+
+use std::time::Duration;
+
+use ledger::{
+    Attempt, Code, Coordination, Deadline, Instruction, InstructionState, Offset, Outcome, Problem,
+    Term, TradeKey, TradeState,
+};
+use seal::{Authority, SidesDigest, TermsHash};
+
+use crate::snapshot::{Answer, Desk, DeskError};
+use crate::state::schema::{
+    Case, DEADLINES, LIVES, Life, REFUSALS, Role, Side, TRADES, UpdatePlace,
+};
+
+/// An instruction and a coordination that are given together have expiries that differ by less.
+const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
+
+/// Where an errand stands before anything is sent.
+pub(crate) enum Standing {
+    Sequenced(TradeState),
+    Absent,
+    /// It is absent, and the party's own claim on the id says that it must not be sent.
+    Barred(Problem),
+}
+
+impl Desk<'_> {
+    pub(crate) fn standing_of_request(
+        &self,
+        key: &TradeKey,
+        terms: TermsHash,
+        authority: Authority,
+    ) -> Answer<Standing> {
+        let life = || LIVES.get(self.db, &(key.submitter.clone(), key.clone()));
+        let taken = |problem| match life()? {
+            Some(life) if life.state == InstructionState::Cancelled => Err(cancelled().into()),
+            _ => Err(DeskError::Problem(problem)),
+        };
+        match TRADES.get(self.db, key)? {
+            Some(record) if record.attempts > 0 => taken(used_the_other_way(key)),
+            Some(record) if record.terms != Some(terms) => taken(conflict(key)),
+            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
+            None => Ok(match life()? {
+                Some(life) if life.term.retries() => {
+                    Standing::Barred(self.claimed(key, &life, given_a_time))
+                }
+                Some(life) if life.state == InstructionState::Cancelled => {
+                    Standing::Barred(cancelled())
+                }
+                Some(life) if authority == Authority::Mandates => {
+                    Standing::Barred(self.claimed(key, &life, conflict))
+                }
+                _ => Standing::Absent,
+            }),
+        }
+    }
+
+    /// For a coordination that has expired, or its coordinator's own instruction. A refusal would invite
+    /// a new id, while the other of the two can still settle under this one. So the call waits if that
+    /// is about to expire too, and fails if it stands for longer.
+    pub(crate) fn awaits_other_role(&self, key: &TradeKey) -> Answer<bool> {
+        let life = LIVES.get(self.db, &(key.submitter.clone(), key.clone()))?;
+        match life.filter(|it| it.fate(self.offset).is_none()).map(|it| it.term.end()) {
+            Some(end) if end.since(self.offset) > ABOUT_TO_EXPIRE => {
+                Err(still_instructed(key, end).into())
+            }
+            end => Ok(end.is_some()),
+        }
+    }
+
+    pub(crate) fn standing_of_instruction(
+        &self,
+        side: &Instruction,
+        term: Term,
+    ) -> Answer<Standing> {
+        let (case, hash) =
+            ((side.party.clone(), side.key.clone()), Side::of(&side.legs, SidesDigest::of(side)));
+        if let Some(life) = LIVES.get(self.db, &case)? {
+            if life.term.retries() != term.retries() {
+                let if_open = if term.retries() { conflict } else { given_a_time };
+                return Err(self.claimed(&side.key, &life, if_open).into());
+            }
+            return self.standing(&case, &life, life.side.as_ref().map(|filed| *filed == hash));
+        }
+        // The trade came first: without this side, or under mandates.
+        let Some(state) = self.conclusion(&case)? else { return Ok(Standing::Absent) };
+        match &state {
+            _ if term.retries() => Err(used_the_other_way(&side.key).into()),
+            TradeState::Decided(update)
+                if update.outcome == Outcome::Committed
+                    && !side
+                        .matches(update.legs.iter().filter(|leg| leg.has_side(&side.party))) =>
+            {
+                Err(if update.is_pruned { old_conflict(&side.key) } else { conflict(&side.key) }
+                    .into())
+            }
+            _ => Ok(Standing::Sequenced(state)),
+        }
+    }
+
+    /// Of one that waits.
+    pub(crate) fn standing_of_coordination(&self, it: &Coordination) -> Answer<Standing> {
+        let case = (it.key.submitter.clone(), it.key.clone());
+        match LIVES.get(self.db, &case)? {
+            Some(life) if !life.term.retries() => {
+                Err(self.claimed(&it.key, &life, conflict).into())
+            }
+            Some(life) => self.standing(
+                &case,
+                &life,
+                life.coordinates.as_ref().map(|filed| *filed == it.sides),
+            ),
+            None if self.conclusion(&case)?.is_some() => Err(used_the_other_way(&it.key).into()),
+            None => Ok(Standing::Absent),
+        }
+    }
+
+    /// `is_same` is `None` if the party has the id only in its other role, as a side or as the coordinator.
+    fn standing(&self, case: &Case, life: &Life, is_same: Option<bool>) -> Answer<Standing> {
+        Ok(Standing::Sequenced(match (is_same, self.fate(life)?) {
+            (Some(false), _)
+            | (_, Some(InstructionState::Failed(Code::IdConflict)))
+            | (None, Some(InstructionState::Settled)) => {
+                return Err(self.claimed(&case.1, life, conflict).into());
+            }
+            (None, None | Some(InstructionState::InFlight)) => return Ok(Standing::Absent),
+            (_, None | Some(InstructionState::InFlight)) => TradeState::Pending,
+            (_, Some(InstructionState::Cancelled)) => return Err(cancelled().into()),
+            (_, Some(InstructionState::Expired)) => TradeState::Refused,
+            (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
+            (_, Some(_)) => self.last_attempt(case, life)?.unwrap_or(TradeState::Refused),
+        }))
+    }
+
+    /// For what the log does not have. A coordination that `waits` is not what was refused, but other terms.
+    pub(crate) fn standing_by_refusals(&self, row: &(Case, Role), waits: bool) -> Answer<Standing> {
+        Ok(match REFUSALS.get(self.db, row)? {
+            None => Standing::Absent,
+            Some(_) if waits => Standing::Barred(out_of_time(&row.0.1)),
+            Some(true) => Standing::Sequenced(TradeState::Overloaded),
+            Some(false) => Standing::Sequenced(TradeState::Refused),
+        })
+    }
+
+    /// A repeat of what is still open must give the time that its party gave in that role, or the earlier
+    /// one that its status shows. Any other would be taken for an amendment, and there is none.
+    pub(crate) fn check_deadline(
+        &self,
+        row @ (case, _): &(Case, Role),
+        given: Offset,
+    ) -> Answer<()> {
+        let Some(life) = LIVES.get(self.db, case)?.filter(|it| it.term.end() != given) else {
+            return Ok(());
+        };
+        let standing = match DEADLINES.get(self.db, row)? {
+            Some(own) if own.at == given => return Ok(()),
+            Some(own) => own,
+            // It was filed by a build that kept only the earlier of the two times.
+            None if life.has_both_roles() && life.term.end() < given => return Ok(()),
+            None => Deadline { at: life.term.end(), given_at: life.filed_at },
+        };
+        Err(Problem::other_deadline(&case.1, standing).into())
+    }
+
+    /// The problem for other terms under an id that the party has claimed. Only an instruction that has
+    /// not been cancelled or run out of time may still settle.
+    fn claimed(&self, key: &TradeKey, life: &Life, otherwise: fn(&TradeKey) -> Problem) -> Problem {
+        match life.fate(self.offset) {
+            Some(InstructionState::Cancelled) => cancelled(),
+            Some(InstructionState::Expired | InstructionState::OVERLOADED) => out_of_time(key),
+            _ => otherwise(key),
+        }
+    }
+
+    /// The trade with which an instruction has settled or failed. After a theft, the id may show another.
+    pub(crate) fn last_attempt(
+        &self,
+        (party, key): &Case,
+        life: &Life,
+    ) -> Answer<Option<TradeState>> {
+        let Some(&Attempt { requested_at, outcome: Some((outcome, offset)) }) =
+            life.attempts.last()
+        else {
+            return Ok(None);
+        };
+        self.decided(party, key, outcome, UpdatePlace { offset, requested_at }).map(Some)
+    }
+
+    /// The state of the party's trade that decides the id, if there is one.
+    fn conclusion(&self, (party, key): &Case) -> Answer<Option<TradeState>> {
+        let record = TRADES
+            .get(self.db, key)?
+            .filter(|it| it.is_conclusive() && it.has_party(party, &self.context.names));
+        record.map(|record| self.state(party, key, &record)).transpose()
+    }
+}
+
+fn cancelled() -> Problem {
+    Problem::new(Code::Cancelled, "The instruction has been cancelled")
+}
+
+fn out_of_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "What was first given under the id {id} of {submitter} ran out of time without settling, \
+         and the id stays used. Take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+fn conflict(key: &TradeKey) -> Problem {
+    let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
+    Problem::new(Code::IdConflict, what)
+}
+
+fn used_the_other_way(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let what = format!(
+        "The id {id} of {submitter} has been given both with a settle-by time and without, and the \
+         other has led to a trade"
+    );
+    Problem::new(Code::IdConflict, what)
+}
+
+fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "The id {id} of {submitter} has been given with a settle-by time, and so cannot be used \
+         without. Take a new id only once that instruction is cancelled, expired or failed."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+fn still_instructed(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
+    let message = format!(
+        "This call's time has passed, but what {submitter} gave earlier under the id {id} stands \
+         until {end}. Call again with a later time, or cancel that before you take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+fn old_conflict(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let what = format!(
+        "The trade {id} of {submitter} was decided before this node's history begins, and nothing \
+         that is left of it matches this instruction"
+    );
+    Problem::new(Code::IdConflict, what)
+}

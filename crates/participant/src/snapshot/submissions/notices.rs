@@ -1,0 +1,126 @@
+//! From [`Notice`]s to the submission that carries them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{Code, Instruction, Offset, Party, Problem, Term, TradeKey};
+use rand::CryptoRng;
+use seal::{Contribution, Release};
+use stream::{MemberId, Submission};
+
+use crate::matching::lacks;
+use crate::snapshot::{Answer, Desk, check_size};
+use crate::{Notice, Word};
+
+/// A cancellation or a revocation, as alternatives under one tag. They must be sent in this order.
+pub struct Withdrawal {
+    /// For every node that it concerns.
+    pub whole: Submission,
+    /// For this node alone. The sequencer takes it only if it has passed over the other.
+    pub alone: Option<Submission>,
+}
+
+impl Desk<'_> {
+    pub(crate) fn withdrawal(&self, whole: Submission, alone: Notice) -> Answer<Withdrawal> {
+        let alone = match whole.parts.len() {
+            1 => None,
+            _ => Some(self.note_to_self(alone, &(), whole.expires_at)?),
+        };
+        let alone = alone.map(|it| Submission { once: whole.once, ..it }.urgent());
+        Ok(Withdrawal { whole: whole.urgent(), alone })
+    }
+
+    /// One that waits holds its legs back while they cannot be paid for, so that no abort gives that away.
+    pub(crate) fn instruction_notice(
+        &self,
+        side: &Instruction,
+        term: Term,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Submission> {
+        let is_funded = !term.retries() || lacks(self.db, side)?.is_empty();
+        let release = is_funded.then(|| self.release());
+        let notice = Notice::Instruction { instruction: side.clone(), term, release };
+        let mut notices = vec![(self.context.me(), notice)];
+        if is_funded {
+            notices.push(self.contribute(side, term, rng)?);
+        }
+        Ok(self.notices(notices, &instruction_subject(&side.party, &side.key), term.end())?)
+    }
+
+    pub(crate) fn instruction_tag(&self, party: &Party, key: &TradeKey) -> stream::OnceTag {
+        self.once_tag(&instruction_subject(party, key))
+    }
+
+    pub(crate) fn release(&self) -> Release {
+        Release { as_of: self.offset, edition: self.context.keyring.roster().edition }
+    }
+
+    /// The party's legs, sealed, for the coordinator's node.
+    pub(crate) fn contribute(
+        &self,
+        side: &Instruction,
+        term: Term,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<(MemberId, Notice)> {
+        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        let release = term.retries().then(|| self.release());
+        let contribution = Contribution::new(side, term.end(), release, keyring, directory, rng)?;
+        Ok((directory.host(&side.key.submitter)?, Notice::Contribution(contribution)))
+    }
+
+    /// The sequencer takes one such word about a trade in a second.
+    pub(crate) fn tell_sides<'a>(
+        &self,
+        key: &TradeKey,
+        parties: impl IntoIterator<Item = &'a Party>,
+        word: Word,
+    ) -> Answer<Submission> {
+        let notices =
+            self.to_hosts(parties, |to| Notice::ToSides { key: key.clone(), to, word })?;
+        let second = self.offset.since(Offset::ZERO).as_secs();
+        Ok(self.notices(notices, &("word", key, word, second), Offset::MAX)?)
+    }
+
+    /// A notice for each of these parties' hosts, made from its share of them, and one for this node.
+    pub(crate) fn to_hosts<'a>(
+        &self,
+        parties: impl IntoIterator<Item = &'a Party>,
+        notice: impl Fn(BTreeSet<Party>) -> Notice,
+    ) -> Answer<Vec<(MemberId, Notice)>> {
+        let mut by_host = BTreeMap::from([(self.context.me(), BTreeSet::new())]);
+        for party in parties {
+            by_host.entry(self.context.directory.host(party)?).or_default().insert(party.clone());
+        }
+        Ok(by_host.into_iter().map(|(host, to)| (host, notice(to))).collect())
+    }
+
+    pub(crate) fn note_to_self(
+        &self,
+        notice: Notice,
+        subject: &impl serde::Serialize,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
+        self.notices([(self.context.me(), notice)], subject, expires_at)
+    }
+
+    /// Of all that have the same `subject`, the sequencer takes one in any of its windows.
+    pub(crate) fn notices(
+        &self,
+        notices: impl IntoIterator<Item = (MemberId, Notice)>,
+        subject: &impl serde::Serialize,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
+        let (once, keyring) = (self.once_tag(subject), &self.context.keyring);
+        let (send_by, widths) = (self.send_by(expires_at), self.context.directory.name_widths());
+        let submission = Notice::padded_submission(notices, once, send_by, keyring, widths);
+        check_size(submission.map_err(missing_key)?)
+    }
+}
+
+/// Rival instructions of one party and id have one subject, so that only one is sequenced.
+fn instruction_subject(party: &Party, key: &TradeKey) -> impl serde::Serialize {
+    ("instruction", party, key)
+}
+
+fn missing_key(_: commit::codec::Malformed) -> Problem {
+    Problem::new(Code::Internal, "The registry names a host for which it has no key")
+}

@@ -1,0 +1,84 @@
+//! The messages that tell other nodes of cancellations and revocations for which they had no room,
+//! and of expiries that they cannot see for themselves.
+
+use std::collections::BTreeMap;
+
+use ledger::{Instrument, Offset, Party, Revocation};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stream::{MemberId, Submission};
+
+use crate::Notice;
+use crate::snapshot::{Answer, Desk};
+use crate::state::schema::{UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS};
+use crate::state::table::{Key, Table};
+
+/// For each member, in one round.
+const MAX_CANCELLATIONS: usize = 16;
+const MAX_EXPIRIES: usize = 32;
+const MAX_REVOCATIONS: usize = 256;
+
+/// A member, and the first of its rows.
+type Owed<K, V> = (MemberId, Vec<(K, V)>);
+
+impl Desk<'_> {
+    /// It is empty only if every node has been told everything.
+    pub(crate) fn reminders(&self) -> Answer<Vec<Submission>> {
+        let (me, mut reminders) = (self.context.me(), Vec::new());
+        for (member, rows) in self.first_rows(&UNTOLD_REVOCATIONS, MAX_REVOCATIONS)? {
+            let mut by_grantor = BTreeMap::<Party, BTreeMap<Party, Vec<Instrument>>>::new();
+            for ((grantor, grantee, instrument), ()) in rows {
+                by_grantor.entry(grantor).or_default().entry(grantee).or_default().push(instrument);
+            }
+            for (grantor, revoked) in by_grantor {
+                let revocation = |(grantee, instruments)| Revocation { grantee, instruments };
+                let (revoke, tag) =
+                    (revoked.into_iter().map(revocation).collect(), self.once_tag(&"reminder"));
+                // It is a change like any other, so it cannot undo a grant that this desk has not seen.
+                let subject = self.next_mandate_change(&grantor)?;
+                let notice = Notice::Mandates { grantor, revoke, grant: Vec::new(), tag };
+                let reminder = self.notices([(member, notice)], &subject, Offset::MAX)?;
+                reminders.push(reminder.with_copies_for(me).urgent());
+            }
+        }
+        for (member, rows) in self.first_rows(&UNTOLD_CANCELLATIONS, MAX_CANCELLATIONS)? {
+            for (case, (term, to)) in rows {
+                let (from, key) = case.clone();
+                let told = Notice::Told { member, from: from.clone(), key: key.clone() };
+                let mut notices = vec![(me, told)];
+                // Once the instruction's time is over, nobody needs to hear of it.
+                if self.offset < term.end() {
+                    notices.push((member, Notice::Cancellation { from, key, term, to }));
+                }
+                let subject = ("reminder", member, case);
+                reminders.push(self.notices(notices, &subject, Offset::MAX)?.urgent());
+            }
+        }
+        for (member, rows) in self.first_rows(&UNTOLD_EXPIRIES, MAX_EXPIRIES)? {
+            for (row, (since, until)) in rows {
+                let ((from, key), to) = row.clone();
+                let notice = Notice::Expiry { from, key, to };
+                let other = (member != me && self.offset < until).then_some(member);
+                let notices = other.into_iter().chain([me]).map(|it| (it, notice.clone()));
+                reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
+            }
+        }
+        Ok(reminders)
+    }
+
+    fn first_rows<K: Key, V: Serialize + DeserializeOwned>(
+        &self,
+        table: &Table<(MemberId, K), V>,
+        count: usize,
+    ) -> Answer<Vec<Owed<K, V>>> {
+        let (mut found, mut next) = (Vec::new(), MemberId::FIRST_PARTICIPANT);
+        while let Some(row) = table.between(self.db, &next, &MemberId::SEQUENCER).next() {
+            let ((member, _), _) = row?;
+            let rows = table.with_prefix(self.db, &member).take(count);
+            let rows = rows.map(|row| row.map(|((_, key), value)| (key, value)));
+            found.push((member, rows.collect::<Result<_, _>>()?));
+            next = MemberId(member.0 + 1);
+        }
+        Ok(found)
+    }
+}

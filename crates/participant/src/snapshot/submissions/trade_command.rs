@@ -1,0 +1,309 @@
+//! The three ways in. Each makes an [`Errand`], which [`Desk::advance`] takes to its outcome.
+//!
+//! An errand is safe to repeat, on any replica and after any crash. It sends only while the node has
+//! not met the id (`standing.rs`), and under a tag that lets the sequencer drop a rival which is
+//! still on its way. What it sends is made in `request.rs` or `notices.rs`.
+
+use std::time::Duration;
+
+use base::version::Feature;
+use envelope::Seed;
+use ledger::{
+    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
+    TradeStatus,
+};
+use rand::CryptoRng;
+use seal::{Authority, Draft, Opened, Sealed, TermsHash};
+use stream::{MemberId, Shut, Submission, Work};
+
+use crate::matching::may_be_dropped;
+use crate::snapshot::submissions::admission;
+use crate::snapshot::submissions::dedup::Standing;
+use crate::snapshot::submissions::request::{stale, unsound};
+use crate::snapshot::{Answer, Desk};
+use crate::state::schema::{CONTRIBUTORS, Case, Role};
+use crate::{Notice, Word, overload};
+
+/// The longest time to retry for a coordination that a backlog turns away.
+const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
+
+/// A client's call that is not over until something has come back from the log.
+pub struct Errand {
+    key: TradeKey,
+    expires_at: Offset,
+    /// The caller named no time, so the node chose the expiry.
+    pub(crate) has_default_expiry: bool,
+    task: Task,
+    /// Until the node has read past this, what the errand last sent may yet be sequenced.
+    sent_until: Option<Offset>,
+}
+
+enum Task {
+    Submit {
+        request: Submission,
+        terms: TermsHash,
+        edition: u64,
+        key_ids: seal::KeyIds,
+    },
+    Instruct(Instruction, Term),
+    /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
+    /// at once saves that message, and the errand makes its one attempt.
+    Coordinate(Coordination, Term),
+}
+
+pub struct Progress {
+    pub status: TradeStatus,
+    /// For admission control, and then the sequencer.
+    pub send: Option<Submission>,
+    /// The hosts of the sides that have yet to instruct. If one is silent, waiting is in vain.
+    pub awaited: Vec<MemberId>,
+    /// Whether the errand's own message is in the log, so that it needs nobody to see it through.
+    pub is_sequenced: bool,
+}
+
+impl Errand {
+    /// Or the settle-by time.
+    pub fn expires_at(&self) -> Offset {
+        self.expires_at
+    }
+
+    pub(crate) fn key(&self) -> &TradeKey {
+        &self.key
+    }
+
+    /// Whether what it sends is a notice, and not a request.
+    pub(crate) fn sends_notice(&self) -> bool {
+        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
+    }
+
+    /// Who hands it in, under which id, and as what.
+    fn role(&self) -> (Case, Role) {
+        let (party, role) = match &self.task {
+            Task::Instruct(side, _) => (&side.party, Role::Side),
+            Task::Submit { .. } | Task::Coordinate(..) => (&self.key.submitter, Role::Submitter),
+        };
+        ((party.clone(), self.key.clone()), role)
+    }
+
+    /// The parties whose instructions may be waiting for it.
+    fn named(&self) -> Vec<&Party> {
+        match &self.task {
+            Task::Instruct(side, _) => {
+                side.counterparties().into_iter().chain([&self.key.submitter]).collect()
+            }
+            Task::Coordinate(it, _) => it.sides.iter().collect(),
+            Task::Submit { .. } => Vec::new(),
+        }
+    }
+
+    /// Whether it is a coordination, or its coordinator's own instruction.
+    fn is_of_the_coordinator(&self) -> bool {
+        match &self.task {
+            Task::Submit { .. } => false,
+            Task::Instruct(side, _) => side.party == self.key.submitter,
+            Task::Coordinate(..) => true,
+        }
+    }
+
+    /// Whether what it last sent has gone out, for all that the node knows.
+    pub(crate) fn was_sent(&self) -> bool {
+        self.sent_until.is_some()
+    }
+
+    pub(crate) fn was_not_sent(&mut self) {
+        self.sent_until = None;
+    }
+
+    /// What its submission counts as for admission control.
+    pub(crate) fn work(&self) -> Work {
+        match self.task {
+            Task::Submit { .. } => Work::New,
+            Task::Instruct(_, term) | Task::Coordinate(_, term @ Term::SettleBy(_)) => {
+                admission::work_of_notice(&self.key, term)
+            }
+            Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
+        }
+    }
+
+    fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
+        Self { key: key.clone(), expires_at, has_default_expiry: false, task, sent_until: None }
+    }
+}
+
+impl Desk<'_> {
+    /// The node seals, and so takes only a trade of which it may see every leg.
+    pub fn submit(
+        &self,
+        trade: &Trade,
+        expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Errand> {
+        self.check_hosts(&trade.key.submitter)?;
+        trade.check()?;
+        let directory = &self.context.directory;
+        for (number, leg) in (1..).zip(&trade.legs) {
+            if !directory.confirmers(leg)?.contains(&self.context.me()) {
+                let what = format!("Leg {number} concerns no party that this node hosts");
+                return Err(Problem::new(Code::ForeignLeg, what).into());
+            }
+        }
+        // No leg is hidden from this node, so the sealing key goes unused.
+        let draft = Draft::of_trade(trade, expires_at, directory, &Seed::random(rng), rng)?;
+        self.submit_sealed(&trade.key.submitter, self.encrypt(&draft, rng)?)
+    }
+
+    /// The node opens only its own view, and vouches for the root if the header names `submitter`.
+    pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<Errand> {
+        self.check_hosts(submitter)?;
+        let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
+        let is_current = edition == self.context.keyring.roster().edition
+            && key_ids.are_current(self.context.keyring.roster())
+            && sealed.directory_size <= self.context.directory.size();
+        let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
+        let (request, Opened { header, terms, .. }) = vouched?;
+        if header.key.submitter != *submitter {
+            let what = "The sealed trade names another submitter";
+            return Err(Problem::new(Code::PermissionDenied, what).into());
+        }
+        let terms =
+            terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
+        Ok(Errand::new(
+            &header.key,
+            header.expires_at,
+            Task::Submit { request, terms, edition, key_ids },
+        ))
+    }
+
+    pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
+        self.check_hosts(&instruction.party)?;
+        instruction.check()?;
+        self.context.directory.host(&instruction.key.submitter)?;
+        for leg in &instruction.legs {
+            self.context.directory.confirmers(leg)?;
+        }
+        for side in instruction.sides.iter().flat_map(|sides| &sides.parties) {
+            self.context.directory.host(side)?;
+        }
+        let term = term.into();
+        Ok(Errand::new(&instruction.key.clone(), term.end(), Task::Instruct(instruction, term)))
+    }
+
+    pub fn coordinate(&self, coordination: Coordination, term: impl Into<Term>) -> Answer<Errand> {
+        self.check_hosts(&coordination.key.submitter)?;
+        coordination.check()?;
+        for side in &coordination.sides {
+            self.context.directory.host(side)?;
+        }
+        let term = term.into();
+        Ok(Errand::new(&coordination.key.clone(), term.end(), Task::Coordinate(coordination, term)))
+    }
+
+    /// Call this at first, whenever the errand's trade has been touched, and now and then as time
+    /// passes, until the status is final.
+    pub fn advance(&self, errand: &mut Errand, rng: &mut impl CryptoRng) -> Answer<Progress> {
+        let standing = match &errand.task {
+            Task::Submit { terms, .. } => {
+                self.standing_of_request(&errand.key, *terms, Authority::Mandates)?
+            }
+            Task::Coordinate(it, Term::Once(_)) => self.standing_of_request(
+                &it.key,
+                seal::coordination_terms(it),
+                Authority::Instructions,
+            )?,
+            Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
+            Task::Instruct(it, term) => self.standing_of_instruction(it, *term)?,
+        };
+        let waits = matches!(errand.task, Task::Coordinate(_, Term::SettleBy(_)));
+        let standing = match standing {
+            Standing::Absent => self.standing_by_refusals(&errand.role(), waits)?,
+            found => found,
+        };
+        let progress = |state, send, is_sequenced| {
+            let status = TradeStatus { offset: self.offset, state, in_flight: None };
+            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
+        };
+        let is_on_its_way = errand.sent_until.is_some_and(|until| self.offset < until);
+        match standing {
+            Standing::Sequenced(state) => {
+                if !state.is_final() && errand.sends_notice() && !errand.has_default_expiry {
+                    self.check_deadline(&errand.role(), errand.expires_at)?;
+                }
+                return progress(state, None, true);
+            }
+            // An error would say that the send did not go out.
+            Standing::Barred(problem) if !is_on_its_way => return Err(problem.into()),
+            Standing::Barred(_) | Standing::Absent => {}
+        }
+        if self.offset >= errand.expires_at {
+            if errand.is_of_the_coordinator() && self.awaits_other_role(&errand.key)? {
+                return progress(TradeState::Pending, None, false);
+            }
+            return progress(
+                overload::missed(self.db, self.context.me(), errand.expires_at)?,
+                None,
+                false,
+            );
+        }
+        if is_on_its_way {
+            return progress(TradeState::Pending, None, false);
+        }
+        let mut send = match &errand.task {
+            Task::Submit { request, edition, key_ids, .. } => {
+                self.check_keys_are_current(request, *edition, key_ids)?;
+                Some(request.clone())
+            }
+            Task::Instruct(it, term) => Some(self.instruction_notice(it, *term, rng)?),
+            // It would join the queue, and must have time to spare at the end of that.
+            Task::Coordinate(_, Term::SettleBy(settle_by))
+                if self.context.backlog > settle_by.since(self.offset) / 8 =>
+            {
+                return Err(admission::refusal(Shut::Overloaded(AFTER_A_BACKLOG), rng).into());
+            }
+            &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
+                let notice = Notice::Coordination { coordination: it.clone(), settle_by };
+                Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
+            }
+            Task::Coordinate(it, term) => {
+                let awaited = self.awaited_hosts(it)?;
+                if !awaited.is_empty() {
+                    let lost =
+                        may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
+                    let recall =
+                        (!lost.is_empty()).then(|| self.tell_sides(&it.key, &lost, Word::Recall));
+                    return progress(TradeState::Pending, recall.transpose()?, false)
+                        .map(|progress| Progress { awaited, ..progress });
+                }
+                self.assemble(it, *term, rng)?
+            }
+        };
+        if let Some(submission) = &mut send {
+            submission.expires_at = self.send_by(submission.expires_at);
+            errand.sent_until = Some(submission.expires_at);
+        }
+        progress(TradeState::Pending, send, false)
+    }
+
+    /// The notice that closes the errand's id. Ask for it only at a desk that has just found the errand
+    /// absent and out of time: a rival is then either sequenced first, or never.
+    pub(crate) fn refusal(&self, errand: &Errand, is_overloaded: bool) -> Answer<Submission> {
+        if !self.context.protocol().allows(Feature::RecordedRefusals) {
+            let what =
+                "Until the ledger is upgraded, only a call that gives an expiry can be refused";
+            return Err(Problem::new(Code::Unavailable, what).into());
+        }
+        let ((party, key), role) = errand.role();
+        let once = Some(match role {
+            Role::Side => self.instruction_tag(&party, &key),
+            Role::Submitter => self.request_tag(&key),
+        });
+        let named = errand.named().into_iter().filter(|it| **it != party).cloned().collect();
+        let notice = Notice::Refusal { party, key, role, is_overloaded, named };
+        Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
+    }
+
+    fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
+        let contributors = CONTRIBUTORS.get(self.db, &coordination.key)?.unwrap_or_default();
+        let missing = coordination.sides.iter().filter(|side| !contributors.contains_key(side));
+        Ok(missing.map(|side| self.context.directory.host(side)).collect::<Result<_, _>>()?)
+    }
+}

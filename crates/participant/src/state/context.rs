@@ -1,0 +1,112 @@
+//! The registry as this node has read it so far.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::version::Protocol;
+use commit::Keyring;
+use ledger::{Instrument, Leg, Obstacle, Offset, Party, Problem};
+use seal::{Directory, Registry};
+use stream::{Abandoned, MemberId};
+
+use crate::state::schema::Names;
+
+#[derive(Clone)]
+pub struct Context {
+    pub keyring: Arc<Keyring>,
+    pub directory: Arc<Directory>,
+    /// Has every name of the directory.
+    pub(crate) names: Arc<Names>,
+    /// As the sequencer last listed them. No vote depends on it.
+    pub abandoned: Arc<[Abandoned]>,
+    /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
+    pub backlog: Duration,
+}
+
+impl Context {
+    pub fn me(&self) -> MemberId {
+        self.keyring.me()
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        self.keyring.protocol()
+    }
+
+    pub fn registry(&self) -> Registry {
+        Registry { roster: self.keyring.roster().clone(), directory: (*self.directory).clone() }
+    }
+
+    /// A client that names an abandoned offset may believe in commits that the ledger no longer has.
+    /// So may one that names an offset which both branches of a fork may have used.
+    pub fn check_not_abandoned(&self, offset: Offset) -> Result<(), Problem> {
+        self.send_back(offset, |range| range.contains(offset) || range.doubts(offset))
+    }
+
+    /// For an offset that only says how fresh an answer must be. One that is in doubt passes, since a
+    /// client that follows through those offsets again asks about the trades that it finds there.
+    pub fn check_minimum(&self, offset: Offset) -> Result<(), Problem> {
+        self.send_back(offset, |range| range.contains(offset))
+    }
+
+    fn send_back(
+        &self,
+        offset: Offset,
+        is_hit: impl Fn(&&Abandoned) -> bool,
+    ) -> Result<(), Problem> {
+        let earliest = self.abandoned.iter().filter(is_hit).map(|range| range.shared_through).min();
+        earliest.map_or(Ok(()), |earliest| Err(Problem::offset_abandoned(offset, earliest)))
+    }
+
+    /// For a history that begins at `horizon`. That is reckoned by the clock, and may lie among offsets
+    /// that were given up. The problem then names their end, at which a read does work.
+    pub(crate) fn history_pruned(&self, mut horizon: Offset) -> Problem {
+        for range in self.abandoned.iter() {
+            if range.contains(horizon) || range.doubts(horizon) {
+                horizon = range.before.max(Offset(range.doubted_through.0 + 1));
+            }
+        }
+        Problem::history_pruned(horizon)
+    }
+
+    /// Whether one of these members has been given other keys since that edition of the roster.
+    pub fn has_rekeyed(&self, edition: u64, is_among: impl Fn(MemberId) -> bool) -> bool {
+        self.keyring.roster().retired_since(edition).any(|it| is_among(it.member))
+    }
+
+    /// The suspensions for which a confirmer or the mediator would now abort a request that has these
+    /// legs, and these parties as its sides or its submitter.
+    pub fn suspensions<'a>(
+        &'a self,
+        parties: impl Iterator<Item = &'a Party>,
+        legs: impl Iterator<Item = &'a Leg>,
+    ) -> Vec<Obstacle> {
+        let (roster, directory) = (self.keyring.roster(), &self.directory);
+        let mut parties = BTreeSet::from_iter(parties);
+        let instruments = BTreeSet::from_iter(legs.map(|leg| &leg.instrument));
+        let suspended =
+            instruments.iter().copied().filter(|it| directory.is_instrument_suspended(it));
+        let mut found = Vec::from_iter(suspended.cloned().map(Obstacle::InstrumentSuspended));
+        let suspended = parties.iter().copied().filter(|it| directory.is_party_suspended(it));
+        found.extend(suspended.cloned().map(Obstacle::PartySuspended));
+        if !roster.terms.is_empty() {
+            parties.extend(instruments.iter().filter_map(|it| directory.issuer(it).ok()));
+            parties.retain(|it| directory.host(it).is_ok_and(|host| roster.is_suspended(host)));
+            found.extend(parties.into_iter().cloned().map(Obstacle::NodeSuspended));
+        }
+        found
+    }
+
+    pub fn hosts(&self, party: &Party) -> bool {
+        self.directory.is_hosted_by(party, self.me())
+    }
+
+    pub fn is_issuer(&self, party: &Party, instrument: &Instrument) -> bool {
+        self.directory.issuer(instrument).is_ok_and(|issuer| issuer == party)
+    }
+
+    /// Contracts are stored by their owner's node and their issuer's node, and nowhere else.
+    pub fn stores(&self, owner: &Party, instrument: &Instrument) -> bool {
+        self.hosts(owner) || self.directory.issuer(instrument).is_ok_and(|it| self.hosts(it))
+    }
+}

@@ -1,0 +1,194 @@
+//! Everything that a participant stores. All of it changes in one write, together with [`POSITION`].
+
+mod accounts;
+mod instructions;
+mod mandates;
+mod names;
+mod roster;
+mod trades;
+mod updates;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use backup::Periods;
+use base::version::Protocol;
+use bytes::Bytes;
+use commit::Roster;
+use ledger::{
+    Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset,
+    Party, Term, TradeKey,
+};
+use seal::{Contribution, Directory, DirectoryKey, Era};
+use store::{Read, StoreError, Transaction};
+use stream::{EpochHistory, MemberId, OnceTag, Position};
+
+pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
+pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Role, Side, Timer};
+pub use self::mandates::{Budget, Direction, MandateKey};
+pub use self::names::{Names, Number};
+pub use self::roster::{read_roster, write_roster};
+pub use self::trades::{Proof, TradeRecord};
+pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
+use crate::core::{Accounts, Flight, KeyFate, Resource};
+use crate::overload::{Bottleneck, Episode};
+use crate::state::table::Table;
+
+/// The mark of the store's format version. Neither its key nor its form ever changes.
+pub const VERSION: Table<(), [u8; 5]> = Table::new(b'P');
+/// The protocol that is in force at [`POSITION`]. Without a row, it is the oldest.
+const PROTOCOL: Table<(), Protocol> = Table::new(b'^');
+/// Whose store this is, and how far into that member's stream the rest of it reflects.
+pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'@');
+/// The epochs of the history that [`POSITION`] is in. A store from an earlier release has none.
+/// Twins are told of an epoch at different positions, so this is among the rows that are a replica's own.
+const EPOCHS: Table<u8, EpochHistory> = Table::new(backup::OWN_ROWS);
+const EPOCHS_KEY: u8 = b'e';
+/// Even an envelope that changed nothing else stays in the log until a backup has passed it.
+pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
+/// See [`read_roster`].
+const ROSTER: Table<(), Roster> = Table::new(b'R');
+/// What each roster changed, so that old receipts can be verified. None is ever pruned.
+pub const ERAS: Table<Offset, Era> = Table::new(b'E');
+/// Whether the keys of each of this member's rotations were claimed, or are void.
+pub const KEY_FATES: Table<(), Vec<KeyFate>> = Table::new(b'F');
+pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
+/// The numbers of the directory's names.
+pub const NAMES: Table<(), Names> = Table::new(b'#');
+/// The latest that this node has been given.
+pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
+/// The changes to the directory that it cannot open, by their offset, until it is given a key.
+pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
+
+/// Undecided requests, by their timestamp.
+pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
+/// The latest request that somebody else approved with this member's keys, and that committed.
+pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
+/// Every trade id that this node has met. None is ever pruned.
+pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
+/// Each party's history, by the offset of the outcome.
+pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
+/// The newest of those. Each names the one before, so a client that keeps up costs no scan.
+pub const LATEST_UPDATES: Table<Party, UpdatePlace> = Table::new(b'U');
+/// The last day on which legs of a member's unsolicited trades were kept, and how many bytes of them.
+pub const UNSOLICITED: Table<MemberId, (u64, u64)> = Table::new(b'~');
+/// The offset of the last of a party's updates that has been pruned. Some of their rows may be left,
+/// and readers pass over those.
+pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
+/// Holdings can be read as of this offset and later ones. What only earlier reads need may be gone.
+pub const HORIZON: Table<(), Offset> = Table::new(b'Z');
+/// How much history each of the member's replicas keeps. Only a sweep reads it.
+pub const PERIODS: Table<(), Periods> = Table::new(b'%');
+
+pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
+/// The keys of [`HOLDINGS`] the other way round, for issuers.
+pub const HOLDERS: Table<(Instrument, Party), ()> = Table::new(b'H');
+/// Contracts that pay for legs by amount, by their place in the account's queue, oldest first.
+/// A row is under the place of its first. Those from [`Holding::front`] on are live.
+pub const CONTRACTS: Table<(Account, u64), Span> = Table::new(b'c');
+/// Live contracts that move only when a leg names them.
+pub const LOTS: Table<(Account, LotName), Lot> = Table::new(b'L');
+/// A holding as a commit found it, where [`CONTRACTS`] does not tell: the commit moved a lot, or
+/// added nothing to the queue.
+pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
+/// Every label ever issued, at the issuer's node.
+pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
+
+/// By grantor, grantee and instrument, at the grantor's node and the issuer's.
+pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');
+/// What has been used of those that have a total limit. A row outlasts its mandate, until the next
+/// grant with a total limit replaces it.
+pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
+/// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
+/// pruned, since a change may be sent again with any expiry.
+pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
+/// The offset of each grantor's latest, at its own node.
+pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
+/// How far the member has accounted for each abandoned history, by the offset at which the log went on.
+pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
+/// The nonces of the latest read barriers that this node has sent itself, oldest first.
+pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
+/// The revocations that have taken effect here, and that the issuer's node has yet to be told.
+pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v');
+/// The same for cancellations, each with its term and the parties of that node that it concerns.
+pub const UNTOLD_CANCELLATIONS: Table<(MemberId, Case), (Term, BTreeSet<Party>)> = Table::new(b'V');
+/// The parties that have yet to be told that a case has expired: since when, and until when that is of use.
+pub const UNTOLD_EXPIRIES: Table<(MemberId, (Case, Party)), (Offset, Offset)> = Table::new(b'&');
+/// The parties that a case named, if it was refused or ended without a trade, until each has asked after it. None is ever pruned.
+pub const UNANSWERED: Table<Case, BTreeSet<Party>> = Table::new(b'?');
+
+/// Where each instruction or coordination of a party here stands. A row is also the party's claim on
+/// the id, so none is ever pruned.
+pub const LIVES: Table<Case, Life> = Table::new(b's');
+/// What the party has instructed, or `None` if it only coordinates. A row goes when it settles, or
+/// else with the change that ended it.
+pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
+/// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
+/// No vote depends on these rows, and what an earlier build filed has none.
+pub const DEADLINES: Table<(Case, Role), Deadline> = Table::new(b'$');
+/// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
+pub const REFUSALS: Table<(Case, Role), bool> = Table::new(b'!');
+/// Each party's changes of state, numbered from 0.
+pub const CHANGES: Table<(Party, u64), InstructionChange> = Table::new(b'n');
+/// How many of those there have been.
+pub const CHANGE_COUNTS: Table<Party, u64> = Table::new(b'C');
+/// How many of those have been pruned, and the offset of the last one that was.
+pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
+/// The open instructions that lack funds, by what they lack and how much of it they need.
+pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
+/// The latest spans of time in which the node met overload, by where it was.
+pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
+/// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.
+pub const PAST_OVERLOADS: Table<(Bottleneck, Offset), Episode> = Table::new(b'O');
+/// The open instructions, the allegements and the contributions, by their last offset.
+pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
+/// The leaky bucket that spreads out expiries which fall due together.
+pub const EXPIRY_CLOCK: Table<(), Offset> = Table::new(b'o');
+/// At the coordinator's node, until their trade is sequenced or they lapse.
+pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
+/// The parcels of each of those, whose own row has them empty. They are read only to make an attempt, so
+/// that no small message can have the core read a large row.
+pub const PARCELS: Table<(TradeKey, Party), BTreeMap<MemberId, Bytes>> = Table::new(b'=');
+/// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
+pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
+/// How many bytes of those rows are charged to each member.
+pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
+/// The last expiry of a member's contributions for which there was no room.
+pub const DROPPED_UNTIL: Table<MemberId, Offset> = Table::new(b'd');
+/// What a party here has heard of another's instruction, by the one and then the other.
+pub const ALLEGEMENTS: Table<(Case, Party), Alleged> = Table::new(b'a');
+/// The others that have a row of [`ALLEGEMENTS`] for a case.
+pub const ALLEGERS: Table<Case, BTreeSet<Party>> = Table::new(b'j');
+/// How many of those rows say that a party has cancelled an id.
+pub const WITHDRAWALS: Table<Case, u64> = Table::new(b'w');
+/// How many bytes of them are charged to each member.
+pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
+/// The keys of those that a party is shown, by the offset at which each last changed.
+pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
+/// The last such offset, so that a client that keeps up costs no scan.
+pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
+
+pub fn read_epochs(db: &dyn Read) -> Result<EpochHistory, StoreError> {
+    Ok(EPOCHS.get(db, &EPOCHS_KEY)?.unwrap_or_default())
+}
+
+pub fn write_epochs(db: &mut Transaction, epochs: &EpochHistory) {
+    EPOCHS.put(db, &EPOCHS_KEY, epochs);
+}
+
+#[cfg(test)]
+mod tests {
+
+    use std::collections::BTreeSet;
+
+    /// It reads the list above, so that a new table cannot be left out.
+    #[test]
+    fn no_two_tables_share_a_tag() {
+        let source = include_str!("schema.rs");
+        let tags = source.split(concat!("Table::", "new(")).skip(1).map(|rest| &rest[..4]);
+        let mut taken = BTreeSet::new();
+        for tag in tags {
+            assert!(taken.insert(tag), "two tables have the tag {tag}");
+        }
+        assert!(taken.contains("b'P'"), "the tables are no longer written as this test expects");
+    }
+}

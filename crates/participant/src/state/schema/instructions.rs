@@ -1,0 +1,187 @@
+//! The rows of an instructed trade.
+
+use std::collections::BTreeSet;
+
+use commit::codec::encode;
+use ledger::{Attempt, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
+use seal::SidesDigest;
+use serde::{Deserialize, Serialize};
+use stream::MemberId;
+
+use crate::core::Resource;
+use crate::state::table::Key;
+
+/// A party on this node, and the id of a trade.
+pub type Case = (Party, TradeKey);
+/// When something ends, and what.
+pub type Expiry = (Offset, Case, Timer);
+/// What an instruction needs more of than its party has, and how much it needs in all.
+pub type Lack = (Resource, u128);
+
+/// What of a case a timer is for.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    Life,
+    AllegementFrom(Party),
+    /// Here the case's party is the side, which may be on any node.
+    Contribution,
+}
+
+impl Key for Timer {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Life => 0u8.write(bytes),
+            Self::AllegementFrom(party) => (1u8, party.clone()).write(bytes),
+            Self::Contribution => 2u8.write(bytes),
+        }
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        match u8::read(bytes)? {
+            0 => Some(Self::Life),
+            1 => Party::read(bytes).map(Self::AllegementFrom),
+            2 => Some(Self::Contribution),
+            _ => None,
+        }
+    }
+}
+
+/// The capacity in which a party hands something in under an id.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It instructs its own legs.
+    Side,
+    /// It submits or coordinates the trade.
+    Submitter,
+}
+
+impl Role {
+    pub const ALL: [Self; 2] = [Self::Side, Self::Submitter];
+}
+
+impl Key for Role {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (*self as u8).write(bytes)
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Self::ALL.get(usize::from(u8::read(bytes)?)).copied()
+    }
+}
+
+/// One party's part in one instructed trade: as a side, as the coordinator, or both.
+#[derive(Serialize, Deserialize)]
+pub struct Life {
+    /// The earlier, if the party is both.
+    pub term: Term,
+    pub side: Option<Side>,
+    /// The sides, if the party coordinates with a settle-by time.
+    pub coordinates: Option<BTreeSet<Party>>,
+    /// As the party was last told. `InFlight` and the final states are facts, and the others follow
+    /// from the rest of the [dossier](crate::matching).
+    pub state: InstructionState,
+    pub waiting_for: Vec<Obstacle>,
+    pub attempts: Vec<Attempt>,
+    /// When the side was filed, or else the coordination, and when its counterparties were last told of it.
+    pub filed_at: Offset,
+    pub alleged_at: Option<Offset>,
+    /// Those that it names and whose own instructions have expired. They are told nothing again.
+    pub lapsed: BTreeSet<Party>,
+    /// If the next attempt has been released: the edition of the roster with which that was done.
+    pub released: Option<u64>,
+    /// Its place in [`WAITLISTS`](crate::state::schema::WAITLISTS).
+    pub lack: Option<Lack>,
+    /// A cancellation came during the attempt that is in flight.
+    pub is_cancelling: bool,
+    /// The coordinator's node has said that overload holds back the last attempt that there is time for.
+    pub is_held_back: bool,
+    /// While it is open and waits: the nodes that its trade is known to need.
+    pub needed_members: BTreeSet<MemberId>,
+    /// As the coordinator: it has yet to recall the contributions that its node had no room for, and to
+    /// ask after the sides that it has not heard from.
+    pub must_recall: bool,
+    /// As a side: how often its contribution has been recalled.
+    pub recalls: u8,
+}
+
+impl Life {
+    pub fn new(term: Term) -> Self {
+        Self {
+            term,
+            side: None,
+            coordinates: None,
+            state: InstructionState::Alleged,
+            waiting_for: Vec::new(),
+            attempts: Vec::new(),
+            filed_at: Offset::ZERO,
+            alleged_at: None,
+            lapsed: BTreeSet::new(),
+            released: None,
+            lack: None,
+            is_cancelling: false,
+            is_held_back: false,
+            needed_members: BTreeSet::new(),
+            must_recall: false,
+            recalls: 0,
+        }
+    }
+
+    /// The state, if an attempt, a cancellation or the time decides it, for whoever has read through
+    /// that offset. The row itself may hear of its expiry a little later.
+    pub fn fate(&self, read_through: Offset) -> Option<InstructionState> {
+        if self.state.is_final() || self.state == InstructionState::InFlight {
+            return Some(self.state);
+        }
+        (self.term.end() <= read_through).then_some(InstructionState::Expired)
+    }
+
+    pub fn has_both_roles(&self) -> bool {
+        self.side.is_some() && self.coordinates.is_some()
+    }
+
+    /// Whether an attempt may begin at that offset.
+    pub fn is_waiting(&self, at: Offset) -> bool {
+        self.fate(Offset::ZERO).is_none() && at <= self.term.end()
+    }
+}
+
+/// The terms on which a coordinator's node keeps a contribution.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    pub until: Offset,
+    /// How many bytes of the allowance of the side's host it uses.
+    pub charge: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Alleged {
+    /// When it arrived, or was withdrawn.
+    pub at: Offset,
+    /// In order.
+    pub legs: Vec<Leg>,
+    pub term: Term,
+    pub names_sides: bool,
+    /// Its sender had not heard from the party to which it is addressed.
+    pub asks: bool,
+    pub is_withdrawn: bool,
+    /// A withdrawal of what a party was never told is no news to it.
+    pub is_shown: bool,
+    /// Whose allowance it uses, and how many bytes of that.
+    pub charge: (MemberId, u32),
+}
+
+/// A hash of a party's legs, in whatever order, and one of the sides that it named. The node's vote rests on them.
+/// A counterparty can choose the memos of both the agreed legs and its own, so they must resist collisions.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    pub legs: [u8; 32],
+    sides: Option<SidesDigest>,
+}
+
+impl Side {
+    pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>, sides: Option<SidesDigest>) -> Self {
+        let mut legs = Vec::from_iter(legs);
+        legs.sort();
+        Self { legs: blake3::hash(&encode(&legs)).into(), sides }
+    }
+}

@@ -1,0 +1,23 @@
+//! The roster, and the protocol version that is stored beside it.
+
+use base::version::{Feature, Protocol};
+use commit::Roster;
+use store::{Read, StoreError, Transaction};
+
+use crate::state::schema::{PROTOCOL, ROSTER, VERSION};
+
+pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
+    let Some(mut roster) = ROSTER.get(db, &())? else { return Ok(None) };
+    roster.charter.protocol = PROTOCOL.get(db, &())?.unwrap_or(Protocol::OLDEST);
+    Ok(Some(roster))
+}
+
+/// The write that applies an upgrade also raises the store's version. So after a crash the store is
+/// either wholly from before the upgrade, or refused by the builds that lack it.
+pub fn write_roster(db: &mut Transaction, roster: &Roster) {
+    ROSTER.put(db, &(), roster);
+    if roster.protocol().allows(Feature::StoredProtocol) {
+        PROTOCOL.put(db, &(), &roster.protocol());
+        VERSION.put(db, &(), &roster.protocol().version().mark());
+    }
+}

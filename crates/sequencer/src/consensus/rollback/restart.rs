@@ -1,0 +1,433 @@
+//! The restart rule. Raft assumes that a disk never forgets; ours may have been wiped or rolled
+//! back, and the replica cannot tell.
+//!
+//! **Invariant.** While fewer than a majority of the disks are damaged, a forgotten vote or acknowledgement never elects
+//! a leader that lacks a committed entry. So after *every* start:
+//!
+//! 1. The replica ignores Raft until all the others have answered it twice, each round under a
+//!    fresh nonce. The first round draws lines: from then on nothing counts that it said in an
+//!    earlier run. Whatever was decided on its old word is therefore over before the second round,
+//!    and shows in some answer.
+//! 2. It adopts the highest term of either round, and counts itself as having voted in it. The
+//!    greatest synced entry of the second is its *floor*.
+//! 3. Below the floor it accepts entries, but does not campaign, nor vote for a log below it.
+//! 4. Below the floor with no leader, it asks again and replaces the floor.
+//! 5. If a round shows that entries may have been lost ([`crate::consensus::rollback::survey`]), it *halts*: it takes no
+//!    floor, ignores Raft, and keeps asking. A round in which a replica answered before it had learned
+//!    that its disk is [old](crate::consensus::rollback::marks) is repeated.
+//!
+//! Of four or more replicas, one that an operator has [retired](crate::consensus::rollback::retirement) is not asked.
+//!
+//! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
+//! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
+//! can have seen. The asker issues new ones when it has its answers, which no message made before
+//! those answers can show. A late question or greeting costs a few messages, and never safety.
+//! These passes have nothing to do with a member's [`stream::Pass`], which shuts out its old keys.
+//!
+//! An earlier run may still be alive, as on the old machine of a replica that was moved, and may be
+//! handed a pass that was meant for its successor. So every message names its *run*, and a replica
+//! hears one run of each peer:
+//!
+//! - A question of the first round claims the seat. It must show the pass, which a late one cannot.
+//!   A run that has once joined claims only a seat in which no other is heard.
+//! - A replica that has started knows no runs. It takes those that answer its first round, if its
+//!   second shows that every other replica hears the same ones.
+//! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
+//! - A replica that was skipped as retired forgets the runs that it knows, as if it had started.
+//!
+//! A machine that runs on from a snapshot of its memory has not started. It goes through the rule once
+//! its hypervisor tells it, or a peer shows it [its mark](crate::consensus::rollback::marks). Until then no majority is made with a replica that has been
+//! out of touch, unless a witness agrees: see [`crate::consensus::rollback::contact`], and the replica's `candidacy`.
+//!
+//! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Seat;
+use crate::consensus::rollback::retirement::Retirement;
+use crate::consensus::rollback::survey::{Report, Runs, Survey};
+use crate::entry::LogId;
+
+const REPEAT_QUESTION: Duration = Duration::from_millis(50);
+/// Long enough for an election to finish, which new lines would interrupt.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+const ASK_AGAIN_WHILE_HALTED: Duration = Duration::from_millis(100);
+/// A run ends once it has been told for this long that another has its seat. A peer that runs on from
+/// a snapshot may say so wrongly, until it finds that out.
+const UNHEARD_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    DrawLines,
+    Rejoin,
+    ReplaceFloor,
+}
+
+/// Whether a question asks for its sender's run to be heard from now on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claim {
+    Never,
+    /// Unless another run is.
+    IfVacant,
+    Always,
+}
+
+struct Round {
+    purpose: Purpose,
+    nonce: u64,
+    /// When its first question went out.
+    began: Option<Duration>,
+    unanswered: Vec<u8>,
+    survey: Survey,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Line {
+    issued: u64,
+    held: u64,
+    answered_nonce: u64,
+    /// The only run of this peer that is heard.
+    run: Option<u64>,
+    /// The run that answered the first round.
+    met: Option<u64>,
+    /// The order under which this run joined without claiming its seat there, until that peer hears it.
+    skipped_under: Option<Retirement>,
+}
+
+/// A round is complete.
+pub enum Answered {
+    /// Everybody should be greeted with a new pass.
+    GoOn {
+        /// The term to adopt, and to count as voted in.
+        adopt: Option<u64>,
+    },
+    Halt,
+}
+
+pub struct Restart {
+    seat: Seat,
+    retirement: Retirement,
+    seed: u64,
+    drawn: u64,
+    /// Tells this process from any other that has had the seat.
+    run: u64,
+    /// Whether it has gone on from a round since it last claimed the seat.
+    has_joined: bool,
+    /// For its first round. Once it has joined, it may be the old process of a replica that was moved.
+    claim: Claim,
+    /// When it was first and last told that another run has its seat.
+    unheard: Option<(Duration, Duration)>,
+    lines: Vec<Line>,
+    round: Option<Round>,
+    floor: Option<LogId>,
+    ask_at: Duration,
+    /// The highest in any answer. Whoever reported it may have lost its disk by the next round.
+    term: u64,
+    /// Of the last round that was complete.
+    survey: Option<Survey>,
+    /// How many were.
+    pub survey_count: u64,
+    /// No answer in the last one is older than this.
+    pub survey_began: Duration,
+    /// See [`Self::confirmed_halt`].
+    is_halt_confirmed: bool,
+}
+
+impl Restart {
+    pub fn new(seat: Seat, retirement: Retirement, seed: u64) -> Self {
+        let lines = vec![Line::default(); seat.replica_count.into()];
+        let (round, floor, ask_at, survey) = Default::default();
+        let mut restart = Self {
+            seat,
+            retirement,
+            seed,
+            drawn: 0,
+            run: 0,
+            has_joined: false,
+            claim: Claim::Always,
+            unheard: None,
+            lines,
+            round,
+            floor,
+            ask_at,
+            term: 0,
+            survey,
+            survey_count: 0,
+            survey_began: Duration::ZERO,
+            is_halt_confirmed: false,
+        };
+        restart.issue_passes();
+        restart.begin(Purpose::DrawLines);
+        restart.run = restart.fresh();
+        restart
+    }
+
+    pub fn run(&self) -> u64 {
+        self.run
+    }
+
+    /// For an answer: the run that it knows of each replica, in their order.
+    pub fn runs(&self) -> Runs {
+        let mut runs = Runs::default();
+        runs.iter_mut().zip(&self.lines).for_each(|(run, line)| *run = line.run.or(line.met));
+        runs[usize::from(self.seat.replica)] = Some(self.run);
+        runs
+    }
+
+    /// `None` if it knows of no run of `peer` yet.
+    pub fn hears(&self, peer: u8, run: u64) -> Option<bool> {
+        self.lines[usize::from(peer)].run.map(|heard| heard == run)
+    }
+
+    /// Only the questions of the first round claim the seat.
+    pub fn own_claim(&self) -> Claim {
+        let first = self.round.as_ref().filter(|round| round.purpose == Purpose::DrawLines);
+        first.map_or(Claim::Never, |_| self.claim)
+    }
+
+    fn is_claiming(&self) -> bool {
+        self.own_claim() != Claim::Never
+    }
+
+    /// Returns whether `run` is heard from now on, in place of any other.
+    pub fn claim(&mut self, peer: u8, run: u64, shown: u64) -> bool {
+        let line = &mut self.lines[usize::from(peer)];
+        if shown == line.issued {
+            line.run = Some(run);
+        }
+        line.run == Some(run)
+    }
+
+    /// Goes back to its first round, and returns true, if it has yet to join.
+    pub fn claim_again(&mut self) -> bool {
+        let may_try_again = self.claim == Claim::Always;
+        if may_try_again && !self.is_claiming() {
+            self.issue_passes();
+            self.begin(Purpose::DrawLines);
+        }
+        may_try_again
+    }
+
+    /// A peer hears another run in this seat. Returns whether that is the end of this one.
+    pub fn yield_seat(&mut self, now: Duration) -> bool {
+        let may_try_again = self.claim_again();
+        let unbroken = self.unheard.filter(|(_, last)| now < *last + UNHEARD_FOR / 2);
+        let since = unbroken.map_or(now, |(since, _)| since);
+        self.unheard = Some((since, now));
+        !may_try_again && now >= since + UNHEARD_FOR
+    }
+
+    /// The order under which this run joined without asking `peer`, unless that peer has since heard it.
+    pub fn skipped_under(&mut self, peer: u8) -> &mut Option<Retirement> {
+        &mut self.lines[usize::from(peer)].skipped_under
+    }
+
+    /// Goes through both rounds as if it had started, but takes the seat from nobody. Its memory is a copy's, so with the same seed it
+    /// would draw the numbers that the original has used.
+    pub fn start_over(&mut self, entropy: u64) {
+        self.seed ^= entropy;
+        self.issue_passes();
+        self.set_retirement(self.retirement, true);
+        self.claim = Claim::Never;
+    }
+
+    /// A number that neither this run nor any other has used.
+    pub fn fresh(&mut self) -> u64 {
+        self.drawn += 1;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.seed.to_le_bytes()).update(&self.drawn.to_le_bytes());
+        let mut bytes = [0; 8];
+        hasher.update(&[self.seat.replica]).finalize_xof().fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    fn issue_passes(&mut self) {
+        for peer in self.seat.others() {
+            self.lines[usize::from(peer)].issued = self.fresh();
+        }
+    }
+
+    fn begin(&mut self, purpose: Purpose) {
+        let (nonce, retired) = (self.fresh(), self.retirement.retired());
+        let unanswered = self.seat.others().filter(|peer| Some(*peer) != retired).collect();
+        let unheard =
+            |replica| Report { is_retired: Some(replica) == retired, ..Report::default() };
+        let survey = Survey((0..self.seat.replica_count).map(unheard).collect());
+        self.round = Some(Round { purpose, nonce, began: None, unanswered, survey });
+        if purpose == Purpose::DrawLines {
+            self.has_joined = false;
+            self.lines.iter_mut().for_each(|line| line.met = None);
+        }
+        self.ask_at = Duration::ZERO;
+    }
+
+    pub fn retirement(&self) -> Retirement {
+        self.retirement
+    }
+
+    /// No answer counts that was given under another order. With `as_if_started`, it goes through
+    /// both rounds even if Raft was running.
+    pub fn set_retirement(&mut self, retirement: Retirement, as_if_started: bool) {
+        self.retirement = retirement;
+        if as_if_started {
+            // The others may have restarted without asking it.
+            self.lines.iter_mut().for_each(|line| line.run = None);
+            self.claim = self.claim.max(Claim::IfVacant);
+        }
+        if as_if_started || self.waiting_for().is_some() {
+            self.begin(Purpose::DrawLines);
+        } else if self.round.is_some() {
+            self.begin(Purpose::ReplaceFloor);
+        }
+    }
+
+    /// Ignores Raft from now on, until a round that begins after this finds that the log may go on.
+    pub fn suspend(&mut self) {
+        if self.round.as_ref().is_none_or(|round| round.purpose != Purpose::DrawLines) {
+            self.begin(Purpose::Rejoin);
+        }
+    }
+
+    /// Another replica has halted, so this one finds out for itself whether it must.
+    pub fn look_into_it(&mut self) {
+        if self.round.is_none() {
+            self.begin(Purpose::ReplaceFloor);
+        }
+    }
+
+    pub fn survey(&self) -> Option<&Survey> {
+        self.survey.as_ref()
+    }
+
+    /// The round for which it has halted, if it has.
+    pub fn halt(&self) -> Option<&Survey> {
+        self.survey().filter(|survey| survey.must_halt())
+    }
+
+    /// A halt that is worth an operator's time. A round's answers can be far apart, so its suspect disks
+    /// may never have been suspect together. They were, if two rounds in a row find the same ones.
+    pub fn confirmed_halt(&self) -> Option<&Survey> {
+        self.halt().filter(|_| self.is_halt_confirmed)
+    }
+
+    /// Whose answers Raft is waiting for, unless it is running.
+    pub fn waiting_for(&self) -> Option<&[u8]> {
+        let round = self.round.as_ref().filter(|round| round.purpose != Purpose::ReplaceFloor)?;
+        Some(&round.unanswered)
+    }
+
+    /// Whether a log that ends at `last` may be voted for, this replica's own included.
+    pub fn is_electable(&self, last: LogId) -> bool {
+        self.waiting_for().is_none() && self.floor.is_none_or(|floor| last >= floor)
+    }
+
+    /// Returns whether the log has reached the floor, and so lacks nothing that it once acknowledged.
+    pub fn synced(&mut self, last: LogId) -> bool {
+        let has_reached = self.is_electable(last);
+        if has_reached {
+            (self.floor, self.round) = (None, None);
+        }
+        has_reached
+    }
+
+    /// The questions to send now, as peer and nonce.
+    pub fn questions(&mut self, now: Duration, has_leader: bool) -> Vec<(u8, u64)> {
+        if self.round.is_none() && has_leader {
+            self.ask_at = now + ASK_AGAIN;
+        }
+        if now < self.ask_at {
+            return Vec::new();
+        }
+        if self.round.is_none() && self.floor.is_some() {
+            self.begin(Purpose::ReplaceFloor);
+        }
+        let Some(round) = &mut self.round else { return Vec::new() };
+        round.began.get_or_insert(now);
+        self.ask_at = now + REPEAT_QUESTION;
+        round.unanswered.iter().map(|peer| (*peer, round.nonce)).collect()
+    }
+
+    /// Returns whether a new line was drawn, in which case a leader must forget how far `peer` had
+    /// got. A repeated question is already behind its line.
+    pub fn asked(&mut self, peer: u8, nonce: u64) -> bool {
+        let peer = usize::from(peer);
+        let is_new = std::mem::replace(&mut self.lines[peer].answered_nonce, nonce) != nonce;
+        if is_new {
+            self.lines[peer].issued = self.fresh();
+        }
+        is_new
+    }
+
+    pub fn answer(
+        &mut self,
+        now: Duration,
+        peer: u8,
+        nonce: u64,
+        report: Report,
+        own: Report,
+    ) -> Option<Answered> {
+        let round = self.round.as_mut().filter(|round| round.nonce == nonce)?;
+        round.unanswered.retain(|unanswered| *unanswered != peer);
+        self.term = self.term.max(report.term);
+        round.survey.0[usize::from(peer)] = report;
+        round.survey.0[usize::from(self.seat.replica)] = own;
+        let round = self.round.take_if(|round| round.unanswered.is_empty())?;
+        if round.purpose == Purpose::DrawLines {
+            for (replica, line) in self.lines.iter_mut().enumerate() {
+                line.met = round.survey.0[replica].runs[replica];
+            }
+            self.begin(Purpose::Rejoin);
+            return None;
+        }
+        if !round.survey.agrees_on_runs() {
+            self.begin(if self.has_joined { round.purpose } else { Purpose::DrawLines });
+            self.ask_at = now + REPEAT_QUESTION;
+            return None;
+        }
+        self.lines.iter_mut().for_each(|line| line.run = line.run.or(line.met));
+        if round.survey.is_outdated(own.marks) && !round.survey.must_halt() {
+            self.begin(round.purpose);
+            return None;
+        }
+        let is_repeat = self.halt().is_some_and(|it| it.suspects() == round.survey.suspects());
+        self.survey_count += 1;
+        self.survey_began = round.began.unwrap_or_default();
+        let survey = self.survey.insert(round.survey);
+        self.is_halt_confirmed =
+            survey.must_halt() && (self.is_halt_confirmed || is_repeat || survey.loss().is_some());
+        if survey.must_halt() {
+            self.begin(Purpose::Rejoin);
+            self.ask_at = now + ASK_AGAIN_WHILE_HALTED;
+            return Some(Answered::Halt);
+        }
+        let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
+        (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
+        self.issue_passes();
+        if let Some(retired) = self.retirement.retired().filter(|_| self.claim == Claim::Always) {
+            self.lines[usize::from(retired)].skipped_under = Some(self.retirement);
+        }
+        (self.has_joined, self.claim) = (true, self.claim.min(Claim::IfVacant));
+        Some(Answered::GoOn { adopt })
+    }
+
+    /// For a message to `peer`: the pass to show, and the one to issue.
+    pub fn passes(&self, peer: u8) -> (u64, u64) {
+        let line = self.lines[usize::from(peer)];
+        (line.held, line.issued)
+    }
+
+    /// For a message from `peer`. Returns whether it is on this side of the line.
+    pub fn check_passes(&mut self, peer: u8, shown: u64, issued: u64) -> bool {
+        let line = &mut self.lines[usize::from(peer)];
+        line.held = issued;
+        shown == line.issued
+    }
+
+    /// The question to repeat at once, now that `peer` has handed over the pass that it must show.
+    pub fn unanswered_claim(&self, peer: u8) -> Option<u64> {
+        let round = self.round.as_ref().filter(|_| self.is_claiming())?;
+        round.unanswered.contains(&peer).then_some(round.nonce)
+    }
+}

@@ -1,0 +1,62 @@
+//! Load balancing between replicas: while the log is heavy, the leader only orders and replicates.
+//!
+//! It must send every entry to each follower, so its link fills first. Uploading the archive and
+//! serving its share of the readers would nearly double that, and followers can do both.
+//!
+//! **Invariant.** All of this is advice, and no guarantee rests on it. A reader moves only once the
+//! other replica has answered it, and a leader that finds segments missing uploads them itself again.
+
+use std::time::Duration;
+
+use crate::replica::{Now, Replica};
+
+const DECIDE_EVERY: Duration = Duration::from_millis(250);
+/// A follower uploads for this long after it was last asked to.
+pub const UPLOADS_FOR: Duration = Duration::from_secs(1);
+/// A single follower that took on everything would be as busy as the leader had been.
+const LEAST_HELPERS: usize = 2;
+/// The leader takes the uploads back once a segment has waited this long, and keeps them for a while.
+const UPLOAD_OVERDUE: Duration = Duration::from_secs(2);
+const KEEPS_UPLOADS_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Delegation {
+    /// The followers to which this replica, as leader, sends its readers.
+    pub helpers: Vec<u8>,
+    /// As leader, it has asked a follower to upload.
+    has_uploader: bool,
+    /// As follower, it has been asked to upload until then.
+    pub uploads_until: Duration,
+    keeps_uploads_until: Duration,
+    decide_at: Duration,
+}
+
+impl Delegation {
+    /// Whether this replica should upload each segment as soon as it is closed.
+    pub fn is_uploader(&self, now: Duration, is_leader: bool) -> bool {
+        if is_leader { !self.has_uploader } else { now < self.uploads_until }
+    }
+}
+
+impl Replica {
+    pub(crate) fn delegate(&mut self, now: Now) {
+        let (delegation, time) = (&mut self.delegation, now.monotonic);
+        if time < delegation.decide_at {
+            return;
+        }
+        delegation.decide_at = time + DECIDE_EVERY;
+        let mut helpers = self.consensus.fit_followers(time);
+        if !self.cadence.is_heavy() || helpers.len() < LEAST_HELPERS {
+            helpers.clear();
+        }
+        if delegation.helpers.is_empty() {
+            self.readers.suggest(&helpers, &mut self.connections);
+        }
+        if delegation.has_uploader && self.archiving.longest_wait(&self.history) > UPLOAD_OVERDUE {
+            delegation.keeps_uploads_until = time + KEEPS_UPLOADS_FOR;
+        }
+        let uploader = helpers.first().filter(|_| time >= delegation.keeps_uploads_until);
+        uploader.inspect(|follower| self.consensus.ask_to_upload(now, **follower));
+        (delegation.has_uploader, delegation.helpers) = (uploader.is_some(), helpers);
+    }
+}

@@ -1,0 +1,461 @@
+//! How far a sender may run ahead of a reader.
+//!
+//! Fair turns share out the log, but an envelope can cost its reader a hundred times what it costs
+//! the log. Without this, one member could bury every node under requests that only need rejecting.
+//!
+//! **Invariant.** Of one sender's envelopes from the last [`PATIENCE`], a reader has at most
+//! [`MAX_UNREAD`] that it has not reported read. So a sender goes as fast as its readers do, and a
+//! reader that is down, or lies, still gets that many from each sender in each such span.
+//! Votes have an allowance of their own, so that neither kind can hold up the other. There an
+//! envelope counts by its size, as it may hold many. Of either kind, a sender that has
+//! [`MAX_UNREAD_BYTES`] there gets no more in, since one envelope can be as large as thousands.
+//!
+//! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
+//! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
+//! uses it while the reader lags, and grows back once the reader has caught up.
+//!
+//! A sender has one queue for all of its readers. So one whose window at a lagging reader holds only a
+//! few of its envelopes is given a [rate limit](SenderLimit) for that reader, which keeps it within the window.
+//! What it had taken on before that waits at the sender, which is told how much [`Credit`] the window has.
+
+pub(crate) mod delays;
+pub(crate) mod failure_detector;
+pub(crate) mod overloads;
+pub(crate) mod pacing;
+pub(crate) mod shares;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stream::wire::{Credit, Pace};
+use stream::{Class, MemberId, Submission, Timestamp};
+
+use crate::replica::flow_control::pacing::{Gauge, PACE_FROM_UNREAD};
+
+/// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
+/// milliseconds of the mediator's time.
+const MAX_UNREAD: [u16; 2] = [512, 4096];
+/// An ordinary sender reaches the count first.
+const MAX_UNREAD_BYTES: u32 = 2 << 20;
+/// About four votes, which cost the mediator as much as the envelope that holds them.
+const VOTE_UNIT_BYTES: usize = 212;
+/// That of a full envelope. The mediator does not open one that is longer.
+const MAX_VOTE_UNITS: usize = 17;
+/// A reader reports between batches, and an entry is never split. If a sender's whole allowance came
+/// in one, a reader could be busy with it for so long that it passed for silent.
+const MAX_REQUESTS_PER_ENTRY: u16 = 128;
+const MAX_REQUEST_BYTES_PER_ENTRY: usize = MAX_UNREAD_BYTES as usize / 4;
+pub const PATIENCE: Duration = Duration::from_secs(1);
+/// A window is halved while its reader is this far behind, which is further than it gets when senders
+/// keep to their paces. It grows while the reader is less than half as far behind.
+const SLOW_LAG: Duration = Duration::from_millis(400);
+const MIN_WINDOW: u16 = 16;
+/// A sender's limit aims to use this much of its window, which leaves room for a burst.
+const SHARE_OF_WINDOW: f64 = 0.6;
+/// An envelope that has been read stays in its window until the next report.
+const UNTIL_REPORTED: Duration = Duration::from_millis(100);
+const LIMIT_LASTS: Duration = Duration::from_secs(2);
+/// An urgent submission may go this far beyond a window, which its sender's new work may keep full.
+const URGENT_HEADROOM: u16 = 16;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Request = 0,
+    Vote = 1,
+}
+
+/// One reader's unread envelopes of one kind.
+#[derive(Default)]
+struct Line {
+    /// Each with its sender and its bytes.
+    oldest_first: VecDeque<(Timestamp, MemberId, u32)>,
+    /// Never zero. Whatever is taken from it as a whole is sorted first.
+    by_sender: FxHashMap<MemberId, Share>,
+}
+
+#[derive(Default)]
+struct Share {
+    count: u16,
+    bytes: u32,
+}
+
+impl Share {
+    /// The bytes that an allowance covers shrink and grow with its count.
+    fn fills(&self, kind: Kind, allowance: u16) -> bool {
+        self.count >= allowance || self.bytes >= bytes_of(kind, allowance)
+    }
+
+    /// How many requests like these the allowance takes.
+    fn room(&self, allowance: u16) -> u32 {
+        let each = (self.bytes / u32::from(self.count)).max(1);
+        bytes_of(Kind::Request, allowance).div_ceil(each).min(allowance.into())
+    }
+}
+
+fn bytes_of(kind: Kind, allowance: u16) -> u32 {
+    MAX_UNREAD_BYTES / u32::from(MAX_UNREAD[kind as usize]) * u32::from(allowance)
+}
+
+/// One sender's pace for one reader, whose line is too short for its [`Gauge`] to see that it is full.
+struct SenderLimit {
+    per_s: u32,
+    until: Duration,
+}
+
+impl Line {
+    /// Returns how many went.
+    fn forget_through(&mut self, time: Timestamp) -> usize {
+        let before = self.oldest_first.len();
+        while let Some(&(_, sender, bytes)) =
+            self.oldest_first.front().filter(|(at, ..)| *at <= time)
+        {
+            self.oldest_first.pop_front();
+            match self.by_sender.entry(sender) {
+                Entry::Occupied(share) if share.get().count == 1 => _ = share.remove(),
+                Entry::Occupied(mut share) => {
+                    share.get_mut().count -= 1;
+                    share.get_mut().bytes -= bytes;
+                }
+                Entry::Vacant(_) => unreachable!("each envelope in line is counted"),
+            }
+        }
+        before - self.oldest_first.len()
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    lines: [Line; 2],
+    through: Timestamp,
+    gauge: Gauge,
+    /// For the senders whose allowance of requests is less than [`MAX_UNREAD`]. Its order is never used.
+    windows: FxHashMap<MemberId, u16>,
+}
+
+impl Reader {
+    fn allowance(&self, kind: Kind, sender: MemberId) -> u16 {
+        let window = self.windows.get(&sender).filter(|_| matches!(kind, Kind::Request));
+        window.copied().unwrap_or(MAX_UNREAD[kind as usize])
+    }
+
+    /// The reader has just reported, and its furthest replica is `lag` behind the head.
+    fn resize_windows(&mut self, lag: Duration) {
+        if lag >= SLOW_LAG {
+            for (sender, share) in &self.lines[Kind::Request as usize].by_sender {
+                let half = self.allowance(Kind::Request, *sender) / 2;
+                if share.fills(Kind::Request, half) {
+                    self.windows.insert(*sender, half.max(MIN_WINDOW));
+                }
+            }
+        } else if lag < SLOW_LAG / 2 {
+            self.windows.retain(|_, window| {
+                *window += *window / 4;
+                *window < MAX_UNREAD[Kind::Request as usize]
+            });
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Unread {
+    /// By member. Boxed, since a sender may name any member at all.
+    readers: Vec<Option<Box<Reader>>>,
+    swept_at: Timestamp,
+    /// By sender and reader.
+    limits: BTreeMap<(MemberId, MemberId), SenderLimit>,
+    /// By sender, how many and their weighted bytes. Never iterated.
+    requests_in_entry: FxHashMap<MemberId, (u16, usize)>,
+}
+
+/// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
+/// alone passes for a vote, and costs it no public-key operation. So does a member's report of overload
+/// to itself, which travels among its votes and must not hold them up.
+fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
+    let is_report = submission.class == Class::Finishes
+        && matches!(submission.parts[..], [(to, _)] if to == sender);
+    let kind =
+        if is_report || submission.is_for_mediator_alone() { Kind::Vote } else { Kind::Request };
+    (sender >= MemberId::FIRST_PARTICIPANT).then_some(kind)
+}
+
+/// How many envelopes it counts as. For votes, never more than if each had been sent by itself.
+fn units(kind: Kind, submission: &Submission) -> u16 {
+    match kind {
+        Kind::Request => 1,
+        Kind::Vote => (1 + submission.payload_bytes() / VOTE_UNIT_BYTES).min(MAX_VOTE_UNITS) as u16,
+    }
+}
+
+impl Unread {
+    fn reader(&mut self, member: MemberId) -> &mut Reader {
+        let index = usize::from(member.0);
+        if index >= self.readers.len() {
+            self.readers.resize_with(index + 1, || None);
+        }
+        self.readers[index].get_or_insert_default()
+    }
+
+    /// Of a member's replicas, the one that is furthest counts. `through` is at most `head`.
+    pub fn has_read(
+        &mut self,
+        now: Duration,
+        head: Timestamp,
+        member: MemberId,
+        through: Timestamp,
+    ) {
+        let reader = self.reader(member);
+        let behind = head.since(through.max(reader.through));
+        reader.resize_windows(behind);
+        let Reader { lines: [requests, votes], through: furthest, gauge, .. } = reader;
+        gauge.has_moved |= through > *furthest;
+        *furthest = through.max(*furthest);
+        votes.forget_through(through);
+        gauge.read += requests.forget_through(through);
+        let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, ..)| head.since(*at));
+        gauge.judge(now, (requests.oldest_first.len(), lag), || {
+            requests.by_sender.values().map(|share| usize::from(share.count)).collect()
+        });
+        self.set_limits(now, member, behind);
+    }
+
+    fn set_limits(&mut self, now: Duration, member: MemberId, lag: Duration) {
+        let lags = lag >= SLOW_LAG / 2;
+        self.limits.retain(|(_, reader), it| now < it.until && (lags || *reader != member));
+        let Some(reader) = self.readers[usize::from(member.0)].as_ref().filter(|_| lags) else {
+            return;
+        };
+        for (sender, share) in &reader.lines[Kind::Request as usize].by_sender {
+            let allowance = reader.allowance(Kind::Request, *sender);
+            let (room, had_limit) =
+                (share.room(allowance), self.limits.remove(&(*sender, member)).is_some());
+            if room as usize <= PACE_FROM_UNREAD
+                && (had_limit || share.fills(Kind::Request, allowance / 2))
+            {
+                let round_s = PATIENCE.min(lag + UNTIL_REPORTED).as_secs_f64();
+                let per_s = ((SHARE_OF_WINDOW * f64::from(room) / round_s) as u32).max(1);
+                let limit = SenderLimit { per_s, until: now + LIMIT_LASTS };
+                self.limits.insert((*sender, member), limit);
+            }
+        }
+    }
+
+    /// The readers for which `sender` has a limit of its own, each with that.
+    pub fn limits(&self, now: Duration, sender: MemberId) -> impl Iterator<Item = (MemberId, u32)> {
+        let limits = self.limits.range((sender, MemberId(0))..=(sender, MemberId(u16::MAX)));
+        limits.filter(move |(_, it)| now < it.until).map(|((_, reader), it)| (*reader, it.per_s))
+    }
+
+    pub fn credit(&mut self, time: Timestamp, sender: MemberId, member: MemberId) -> Credit {
+        let reader = self.reader(member);
+        let allowance = reader.allowance(Kind::Request, sender);
+        let line = &mut reader.lines[Kind::Request as usize];
+        line.forget_through(time.minus(PATIENCE));
+        let (count, bytes) = line.by_sender.get(&sender).map_or((0, 0), |it| (it.count, it.bytes));
+        Credit {
+            reader: member,
+            envelopes: allowance.saturating_sub(count),
+            bytes: bytes_of(Kind::Request, allowance).saturating_sub(bytes),
+        }
+    }
+
+    pub fn paces(&self, now: Duration) -> Vec<Pace> {
+        let paces = (0..=u16::MAX).zip(&self.readers).filter_map(|(member, reader)| {
+            let (per_s, is_swamped) = reader.as_ref()?.gauge.pace(now)?;
+            Some(Pace { reader: MemberId(member), per_s, is_swamped })
+        });
+        paces.collect()
+    }
+
+    pub fn begin_entry(&mut self) {
+        self.requests_in_entry.clear();
+    }
+
+    /// As [`Self::admit`], and only if its sender has not had its fill of the entry being made. If it
+    /// has, this names the sender itself.
+    pub fn admit_to_entry(
+        &mut self,
+        time: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        if let Some(Kind::Request) = kind(sender, submission) {
+            let (count, bytes) = self.requests_in_entry.entry(sender).or_default();
+            if *count == MAX_REQUESTS_PER_ENTRY || *bytes >= MAX_REQUEST_BYTES_PER_ENTRY {
+                return Err(sender);
+            }
+            *count += 1;
+            *bytes += submission.cost_per_byte() * submission.payload_bytes();
+        }
+        self.admit(time, sender, submission)
+    }
+
+    /// Counts the submission, or names a recipient that has no room for it.
+    fn admit(
+        &mut self,
+        time: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        let Some(kind) = kind(sender, submission) else { return Ok(()) };
+        let horizon = time.minus(PATIENCE);
+        if self.swept_at < horizon {
+            self.swept_at = time;
+            for line in self.readers.iter_mut().flatten().flat_map(|reader| &mut reader.lines) {
+                line.forget_through(horizon);
+                line.oldest_first.shrink_to(2 * line.oldest_first.len() + 8);
+            }
+        }
+        let units = units(kind, submission);
+        let headroom = if submission.class == Class::Urgent { URGENT_HEADROOM } else { 0 };
+        for (recipient, _) in &submission.parts {
+            let reader = self.reader(*recipient);
+            let allowance = reader.allowance(kind, sender) + headroom;
+            let line = &mut reader.lines[kind as usize];
+            line.forget_through(horizon);
+            if line.by_sender.get(&sender).is_some_and(|it| it.fills(kind, allowance)) {
+                return Err(*recipient);
+            }
+        }
+        for (recipient, part) in &submission.parts {
+            let bytes = submission.window_bytes(part).min(MAX_UNREAD_BYTES as usize) as u32;
+            let unit_bytes = bytes.div_ceil(units.into());
+            let Reader { lines, gauge, .. } = self.reader(*recipient);
+            let Line { oldest_first, by_sender } = &mut lines[kind as usize];
+            oldest_first.extend((0..units).map(|_| (time, sender, unit_bytes)));
+            let share = by_sender.entry(sender).or_default();
+            share.count += units;
+            share.bytes += unit_bytes * u32::from(units);
+            gauge.sent += usize::from(matches!(kind, Kind::Request));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_UNREAD: usize = 512;
+    const MAX_UNREAD_VOTES: usize = 4096;
+    const SENDER: MemberId = MemberId(2);
+    const START: Timestamp = Timestamp(5_000_000);
+
+    /// How many of two thousand get in, a microsecond apart.
+    fn admitted(unread: &mut Unread, from: Timestamp, sender: MemberId, to: &[u16]) -> usize {
+        let submission = Submission {
+            class: Class::Finishes,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: to.iter().map(|member| (MemberId(*member), Default::default())).collect(),
+        };
+        (0..2_000)
+            .filter(|n| unread.admit(Timestamp(from.0 + n), sender, &submission).is_ok())
+            .count()
+    }
+
+    #[test]
+    fn a_sender_goes_as_fast_as_its_slowest_recipient_and_holds_up_no_other() {
+        let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 2_000));
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
+        unread.has_read(Duration::ZERO, later, MemberId(1), later);
+        assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 0);
+        assert_eq!(admitted(&mut unread, later, MemberId(4), &[1, 3]), MAX_UNREAD);
+        unread.has_read(Duration::ZERO, later, MemberId(3), Timestamp(START.0 + 63));
+        assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 64);
+    }
+
+    #[test]
+    fn large_envelopes_and_their_copies_use_up_the_allowance_sooner() {
+        let (large, empty) = (bytes::Bytes::from(vec![0; 64 << 10]), bytes::Bytes::new());
+        for (common, part, recipients, fit) in
+            [(&empty, &large, 1..2, 32), (&empty, &large, 3..7, 32), (&large, &empty, 3..7, 8)]
+        {
+            let submission = Submission {
+                class: Class::Starts,
+                expires_at: Timestamp::MAX,
+                once: None,
+                common: common.clone(),
+                parts: recipients.clone().map(|it| (MemberId(it), part.clone())).collect(),
+            };
+            let mut unread = Unread::default();
+            for time in [START, Timestamp(START.0 + 1)] {
+                let admitted =
+                    (0..2_000).filter(|_| unread.admit(time, SENDER, &submission).is_ok());
+                assert_eq!(admitted.count(), fit);
+                for reader in recipients.clone() {
+                    unread.has_read(Duration::ZERO, time, MemberId(reader), time);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_sender_of_large_envelopes_gets_fewer_in_once_its_reader_lags() {
+        let large = Submission {
+            class: Class::Starts,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId(3), vec![0; 64 << 10].into())],
+        };
+        let mut unread = Unread::default();
+        let admitted = [START, START.plus(PATIENCE * 2)].map(|time| {
+            let count = (0..100).filter(|_| unread.admit(time, SENDER, &large).is_ok()).count();
+            (0..5).for_each(|_| {
+                unread.has_read(Duration::ZERO, time, MemberId(3), time.minus(SLOW_LAG))
+            });
+            count
+        });
+        assert_eq!(admitted, [32, 1]);
+    }
+
+    #[test]
+    fn a_silent_reader_slows_a_sender_but_does_not_stop_it() {
+        let mut unread = Unread::default();
+        assert_eq!(admitted(&mut unread, START, SENDER, &[3]), MAX_UNREAD);
+        assert_eq!(admitted(&mut unread, START.plus(PATIENCE / 2), SENDER, &[3]), 0);
+        assert_eq!(admitted(&mut unread, START.plus(PATIENCE * 2), SENDER, &[3]), MAX_UNREAD);
+    }
+
+    #[test]
+    fn honest_votes_and_verdicts_never_wait() {
+        let mut unread = Unread::default();
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1]), 2_000);
+        for _ in 0..=MAX_UNREAD_VOTES / 2_000 {
+            assert_eq!(admitted(&mut unread, START, MemberId::MEDIATOR, &[2, 3]), 2_000);
+        }
+    }
+
+    #[test]
+    fn full_envelopes_of_votes_use_up_the_allowance_sooner() {
+        let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 1));
+        let full = Submission {
+            class: Class::Finishes,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId::MEDIATOR, vec![0; 3_408].into())],
+        };
+        for time in [START, later] {
+            let admitted = (0..2_000).filter(|_| unread.admit(time, SENDER, &full).is_ok());
+            assert_eq!(admitted.count(), MAX_UNREAD_VOTES.div_ceil(MAX_VOTE_UNITS));
+            unread.has_read(Duration::ZERO, time, MemberId::MEDIATOR, time);
+        }
+    }
+
+    #[test]
+    fn a_flood_of_votes_goes_at_the_mediators_pace_and_holds_up_no_request() {
+        let mut unread = Unread::default();
+        let votes: usize = (0..5).map(|_| admitted(&mut unread, START, SENDER, &[1])).sum();
+        assert_eq!(votes, MAX_UNREAD_VOTES);
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
+        assert_eq!(admitted(&mut unread, START, MemberId(3), &[1]), 2_000);
+        let later = Timestamp(START.0 + 2_000);
+        unread.has_read(Duration::ZERO, later, MemberId::MEDIATOR, later);
+        assert_eq!(admitted(&mut unread, later, SENDER, &[1]), 2_000);
+    }
+}

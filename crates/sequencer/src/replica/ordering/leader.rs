@@ -1,0 +1,700 @@
+//! One term of leadership: taking submissions in, stamping them, and reporting back.
+//!
+//! **Invariant.** In any log, timestamps strictly increase, no submission is later than its expiry,
+//! none lacks its premise, and no tag is there twice in one window. It holds because a leader stamps
+//! nothing until it has applied its whole log, so that the committed history and its own proposals are all that can
+//! precede a new entry. A submission is reported settled only once the entry that took it, or
+//! passed it over, is committed: so is then whatever it lost to.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
+use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
+
+use crate::Retention;
+use crate::archive::PrunedThrough;
+use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
+use crate::quotas::{Charge, Quotas};
+use crate::replica::HEARTBEAT;
+use crate::replica::archiving::Backlog;
+use crate::replica::delivery::connections::{ConnectionId, Connections};
+use crate::replica::flow_control::delays::Delays;
+use crate::replica::flow_control::failure_detector::Roll;
+use crate::replica::flow_control::overloads::Overloads;
+use crate::replica::flow_control::shares::{Shares, Written};
+use crate::replica::flow_control::{PATIENCE, Unread};
+use crate::replica::history::History;
+use crate::replica::ordering::batching::Cadence;
+use crate::replica::ordering::dedup::OnceTags;
+use crate::replica::ordering::fair::{FairQueue, Waiting};
+use crate::replica::ordering::previews::Previews;
+use crate::replica::ordering::resends::Resends;
+
+/// What arrives while this many entries are uncommitted shares the next one.
+const EAGER_ENTRIES: usize = 3;
+/// Or those would leave with one submission each, and all that came next would wait for them.
+const EAGER_SPACING: Duration = Duration::from_millis(1);
+/// Between sites, those three leave together, and all else would wait a round trip for them. So more
+/// may follow, this far apart.
+const ENTRY_SPACING: Duration = Duration::from_millis(5);
+pub const MAX_ENTRIES_IN_FLIGHT: usize = 24;
+/// Over the time that a commit takes, this is the most that the log can carry: 18,000 trades a second
+/// while that stays under 50 ms.
+const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;
+const MAX_ENTRY_WEIGHT: usize = 512 << 10;
+const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
+/// A member whose new work has waited this long is told to send no more.
+const SHED_AFTER: Duration = Duration::from_millis(250);
+/// While less new work than this is waiting, a pause between two entries is no overload, however long.
+const SHORT_LINE: usize = 128;
+/// A member whose new work has waited this long is told to send no faster than it is taken.
+const HOLDING_AFTER: Duration = Duration::from_millis(25);
+/// A reader that has had no room for one submission for this long gives its sender credit from then on.
+const BLOCKED_AFTER: Duration = Duration::from_millis(100);
+/// A member that has just reported is awake, so that a status then costs it little. It gets one in
+/// answer once the last is this old.
+const ANSWER_AFTER: Duration = Duration::from_millis(100);
+/// For a member that has sent no new work, and has not been answered. It is longer than between a
+/// quiet member's reports, and under half of its patience.
+const QUIET_HEARTBEAT: Duration = Duration::from_millis(170);
+/// Bounds how often readers can make the leader tell everybody.
+const PACE_EVERY: Duration = Duration::from_millis(50);
+const REFUSING_FOR: Duration = Duration::from_secs(1);
+/// Long enough for a monitor to see the alarm that one submission has raised.
+const LAGGARD_NAMED_FOR: Duration = Duration::from_secs(30);
+/// A member that writes too much for the store is held at nearly every entry, so this alarm need not linger.
+const HELD_NAMED_FOR: Duration = Duration::from_secs(5);
+/// A mediator that is further behind than this has no use for previews.
+const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
+
+/// A member reports many times a second. If it falls quiet, it may still hear us and suspect nothing,
+/// so we hang up: it then either gets through on a new connection, or says that it cannot.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+
+/// The far end of a member's [`stream::Outbox`].
+struct Inlet {
+    member: MemberId,
+    outbox: u64,
+    settled: [u64; 3],
+    unsettled_weight: [usize; 3],
+    unreported_weight: usize,
+    has_unreported_starts: bool,
+    reported_at: Duration,
+    /// When the member last said how far it has read.
+    heard_at: Option<Duration>,
+    /// How far behind the head that was.
+    lag: Duration,
+    /// The last edition of the [`Roll`] that it was sent.
+    edition: u64,
+    /// The reader for which its first new work waits, and since when.
+    awaited: Option<(MemberId, Duration)>,
+    /// The readers for which it is told its credit.
+    laggards: BTreeSet<MemberId>,
+    /// It has been told that it is blocked since its last recall. So answers to those are as few as statuses.
+    may_recall: bool,
+}
+
+struct Proposal {
+    index: u64,
+    at: Duration,
+    weight: usize,
+    settles: Vec<(ConnectionId, Lane, usize)>,
+}
+
+pub struct Leader {
+    pub term: u64,
+    pub delays: Delays,
+    roll: Roll,
+    inlets: BTreeMap<ConnectionId, Inlet>,
+    /// Those whose reports are due an answer.
+    unanswered: BTreeSet<ConnectionId>,
+    queue: FairQueue,
+    unread: Unread,
+    paces: Vec<Pace>,
+    paced_at: Duration,
+    /// When a member was last told to hold new work back.
+    refused_at: Option<Duration>,
+    pub overloads: Overloads,
+    /// When a submission was last passed over because each member was behind, and the spare room full.
+    passed_over_for: BTreeMap<MemberId, Duration>,
+    /// When each member last had to wait for its share of the archive's backlog.
+    held_for_the_store: BTreeMap<MemberId, Duration>,
+    /// Until when each member's new work last waited for its quota, or `Duration::MAX` if it still does.
+    /// No wait before that is overload.
+    held_for_quota: BTreeMap<MemberId, Duration>,
+    cadence: Cadence,
+    in_flight: VecDeque<Proposal>,
+    tags_in_flight: OnceTags,
+    previews: Previews,
+    /// These four include what is in flight.
+    resends: Resends,
+    policy: Policy,
+    quotas: Quotas,
+    written: Written,
+    tip: Stamp,
+    retention: Retention,
+    open_segment_weight: usize,
+    open_segment_began_at: Option<Timestamp>,
+    /// See [`Status::archived_through`].
+    pub archived_through: Timestamp,
+    /// See [`Status::pruned_through`].
+    pub pruned_through: PrunedThrough,
+    idle_entry_at: Duration,
+    backlog: Backlog,
+    /// Changes to the registry that a resumed log had lost, and has yet to order again.
+    replay: VecDeque<Submission>,
+    /// The offset of the last of them that it has ordered.
+    replayed_at: Timestamp,
+}
+
+impl Leader {
+    /// `history` must have applied the whole of this leader's log, and `tip` is its head in a new epoch.
+    pub fn new(term: u64, tip: Stamp, history: &History, retention: Retention) -> Self {
+        Self {
+            term,
+            delays: Delays::default(),
+            roll: Roll::default(),
+            inlets: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
+            queue: FairQueue::default(),
+            unread: Unread::default(),
+            paces: Vec::new(),
+            paced_at: Duration::ZERO,
+            refused_at: None,
+            overloads: Overloads::default(),
+            passed_over_for: BTreeMap::new(),
+            held_for_the_store: BTreeMap::new(),
+            held_for_quota: BTreeMap::new(),
+            cadence: Cadence::default(),
+            in_flight: VecDeque::new(),
+            tags_in_flight: OnceTags::default(),
+            previews: Previews::default(),
+            resends: history.resends.clone(),
+            policy: history.policy.clone(),
+            quotas: history.quotas.clone(),
+            written: history.written.clone(),
+            tip,
+            retention,
+            open_segment_weight: history.open.weight(),
+            open_segment_began_at: history.open.began_at(),
+            archived_through: Timestamp::ZERO,
+            pruned_through: PrunedThrough::default(),
+            idle_entry_at: Duration::ZERO,
+            backlog: Backlog::Clear,
+            replay: VecDeque::new(),
+            replayed_at: Timestamp::ZERO,
+        }
+    }
+
+    /// See [`Request::Replay`](stream::wire::Request::Replay).
+    pub fn begin_with(&mut self, changes: &[Submission]) {
+        // No signature covers the tag or the expiry.
+        let plain =
+            |it: &Submission| Submission { once: None, expires_at: Timestamp::MAX, ..it.clone() };
+        self.replay = changes.iter().map(plain).collect();
+    }
+
+    /// Until those changes have shut out whom they should, no outbox may be welcomed.
+    pub fn is_replaying(&self, history: &History) -> bool {
+        !self.replay.is_empty() || history.offset() < self.replayed_at
+    }
+
+    fn replay_next(&mut self, draft: &mut Draft) {
+        let timestamp = draft.next_timestamp();
+        while !draft.is_ended()
+            && let Some(change) = self.replay.pop_front()
+        {
+            if change.class == Class::Registry
+                && self.policy.charter.admits_whole(&change, timestamp)
+            {
+                self.policy.amend(&change);
+                draft.push(
+                    Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: timestamp.0 },
+                    &change,
+                );
+                self.replayed_at = timestamp;
+            }
+        }
+    }
+
+    /// Whether what a member has read is all on this leader's log. A follower's reader may have read
+    /// entries of this epoch that `history` has yet to apply.
+    pub fn builds_on(&self, read: Position, history: &History) -> bool {
+        read.epoch == self.tip.position.epoch || history.contains(read)
+    }
+
+    /// An envelope of its own epoch is one that it has previewed itself, and so is on its log.
+    fn has_premise(&self, premise: Premise, history: &History) -> bool {
+        premise.epoch == self.tip.position.epoch || history.has_premise(premise)
+    }
+
+    pub fn welcome(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        outbox: u64,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        let Some(member) = connections.member(connection) else { return };
+        let (settled, unsettled_weight) = Default::default();
+        let inlet = Inlet {
+            member,
+            outbox,
+            settled,
+            unsettled_weight,
+            unreported_weight: 0,
+            has_unreported_starts: false,
+            reported_at: now,
+            heard_at: None,
+            lag: Duration::ZERO,
+            edition: 0,
+            awaited: None,
+            laggards: BTreeSet::new(),
+            may_recall: false,
+        };
+        self.inlets.insert(connection, inlet);
+        self.report(now, connection, time, connections);
+    }
+
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        self.inlets.contains_key(&connection)
+    }
+
+    /// What it had queued goes too. The member sends it again on its next connection.
+    pub fn forget(&mut self, connection: ConnectionId) {
+        if let Some(inlet) = self.inlets.remove(&connection) {
+            self.queue.remove(inlet.member, connection);
+            self.unanswered.remove(&connection);
+        }
+    }
+
+    pub fn resign(self, successor: Option<u8>, connections: &mut Connections) {
+        for connection in self.inlets.into_keys() {
+            match successor {
+                Some(successor) => connections.close_with(connection, Reply::Redirect(successor)),
+                None => connections.close(connection),
+            }
+        }
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        number: u64,
+        premise: Option<Premise>,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
+        let inlet = self.inlets.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
+        submission.check(inlet.member)?;
+        // Signatures are dear to check, so a forgery costs its sender the connection. A change that
+        // has been overtaken or has expired is no forgery, and is passed over in its turn.
+        let charter = &self.policy.charter;
+        if inlet.member == MemberId::GOVERNANCE
+            && Amendment::decode(&submission.common).is_none_or(|it| charter.is_followed_by(&it))
+            && !charter.admits_whole(&submission, Timestamp::ZERO)
+        {
+            return Err(Refusal::NotGovernance);
+        }
+        let unsettled_weight = &mut inlet.unsettled_weight[Lane::from(submission.class) as usize];
+        if *unsettled_weight >= WINDOW_WEIGHT {
+            return Err(Refusal::WindowExceeded);
+        }
+        *unsettled_weight += submission.weight();
+        let origin = Origin { sender: inlet.member, outbox: inlet.outbox, number };
+        self.queue.push(Waiting { connection, origin, since: now, premise, submission });
+        Ok(())
+    }
+
+    pub fn recall(
+        &mut self,
+        connection: ConnectionId,
+        connections: &mut Connections,
+    ) -> Result<(), Refusal> {
+        let inlet = self.inlets.get_mut(&connection).filter(|it| it.may_recall);
+        let inlet = inlet.ok_or(Refusal::OutOfTurn)?;
+        let recalled = self.queue.recall(inlet.member, connection);
+        let weight: usize = recalled.iter().map(|it| it.submission.weight()).sum();
+        inlet.unsettled_weight[Lane::Starts as usize] -= weight;
+        (inlet.awaited, inlet.may_recall) = (None, false);
+        connections.send(connection, Reply::Recalled(recalled.len() as u64));
+        Ok(())
+    }
+
+    pub fn has_read(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        head: Timestamp,
+        through: Timestamp,
+    ) {
+        let Some(inlet) = self.inlets.get_mut(&connection) else { return };
+        (inlet.heard_at, inlet.lag) = (Some(now), head.since(through));
+        self.unanswered.extend((now >= inlet.reported_at + ANSWER_AFTER).then_some(connection));
+        self.roll.hear(now, inlet.member, inlet.lag);
+        if !self.roll.is_present(inlet.member) {
+            self.overloads.prolong(now, head, inlet.member);
+        }
+        // A follower's reader may have read what this leader does not yet know to be committed.
+        let through = through.min(self.tip.position.offset);
+        self.unread.has_read(now, head.max(through), inlet.member, through);
+        self.queue.release(Some(inlet.member));
+    }
+
+    pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
+        self.backlog = backlog;
+        let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
+            || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
+        let was_full = self.in_flight.back().is_some_and(|it| it.weight >= MAX_ENTRY_WEIGHT);
+        let has_work = has_work && (was_full || self.cadence.is_entry_due(now));
+        let is_after =
+            |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
+        match self.in_flight.len() {
+            0 => has_work || now >= self.idle_entry_at,
+            1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
+            EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => {
+                let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
+                has_work && is_after(ENTRY_SPACING) && weight < MAX_WEIGHT_IN_FLIGHT
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether it has lately had members turn work away.
+    pub fn is_refusing(&self, now: Duration) -> bool {
+        self.refused_at.is_some_and(|at| now < at + REFUSING_FOR)
+    }
+
+    pub fn last_timestamp(&self) -> Timestamp {
+        self.tip.position.offset
+    }
+
+    /// The members for whose sake it has lately passed submissions over.
+    pub fn laggards(&self, now: Duration) -> Vec<MemberId> {
+        let recent = self.passed_over_for.iter().filter(|(_, at)| now < **at + LAGGARD_NAMED_FOR);
+        recent.map(|(member, _)| *member).collect()
+    }
+
+    /// The members that have lately filled their [shares](Shares).
+    pub fn held_for_the_store(&self, now: Duration) -> Vec<MemberId> {
+        let recent = self.held_for_the_store.iter().filter(|(_, at)| now < **at + HELD_NAMED_FOR);
+        recent.map(|(member, _)| *member).collect()
+    }
+
+    /// See [`Quotas::running_low`].
+    pub fn running_low(&self) -> Vec<MemberId> {
+        self.quotas.running_low(self.last_timestamp(), &self.policy)
+    }
+
+    /// The data of the entry at `index`, made of whatever is waiting.
+    pub fn stamp(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        index: u64,
+        history: &History,
+        shares: Option<Shares>,
+        connections: &mut Connections,
+    ) -> Vec<u8> {
+        // Time alone may have made room.
+        self.queue.release(None);
+        self.unread.begin_entry();
+        self.choose_previews(history, connections);
+        if self.tip.resumed.at <= self.archived_through {
+            self.tip.recorded_order_at = self.tip.resumed.at;
+        }
+        let (mut draft, mut settles, mut taken_weight) =
+            (Draft::new(self.tip, time), Vec::new(), 0);
+        if self.backlog < Backlog::Full
+            && let Some(mark) =
+                self.overloads.mark(now, self.last_timestamp(), draft.next_timestamp())
+        {
+            draft.push(Origin { sender: MemberId::SEQUENCER, outbox: 0, number: 0 }, &mark);
+        }
+        // The first entry of an epoch holds no submission of a member or of governance.
+        if self.tip.position.offset > history.offset()
+            || self.tip.epoch_count == history.head.epoch_count
+        {
+            self.replay_next(&mut draft);
+        }
+        let unclosed_weight =
+            history.open.weight() + self.in_flight.iter().map(|it| it.weight).sum::<usize>();
+        while self.backlog < Backlog::Full
+            && taken_weight < MAX_ENTRY_WEIGHT
+            && !draft.is_ended()
+            && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
+        {
+            let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
+            let Submission { class, expires_at, .. } = waiting.submission;
+            let (written, weight) =
+                ((&self.written, unclosed_weight + taken_weight), waiting.submission.weight());
+            let is_over = |shares: &Shares| !shares.allow(written, sender, class, weight);
+            let lacks_share = timestamp <= expires_at && shares.as_ref().is_some_and(is_over);
+            let awaited = if lacks_share {
+                self.held_for_the_store.insert(sender, now);
+                Some(MemberId::SEQUENCER)
+            } else {
+                self.find_room(timestamp, sender, &waiting.submission).err()
+            };
+            if class == Class::Starts {
+                self.note_wait(now, &waiting, awaited.filter(|_| !lacks_share));
+            }
+            // Nothing of its sender's could go in its place, so even an urgent one waits for the share.
+            if let Some(awaited) = awaited.filter(|it| lacks_share || may_wait_for(*it, &waiting)) {
+                self.queue.hold(waiting, awaited);
+                continue;
+            }
+            let Waiting { connection, origin, premise, submission, .. } = waiting;
+            settles.push((connection, class.into(), weight));
+            taken_weight += weight;
+            let tagged = submission.once.map(|tag| Tagged { timestamp, sender, tag });
+            let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
+            // An envelope for somebody who is no member would never be covered by a backup.
+            let is_deliverable = class == Class::Registry
+                || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
+            let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
+            let lacks_room = history.spare.refuses(room, sender, &submission, is_present);
+            if lacks_room && is_deliverable {
+                let laggards = history.spare.laggards(&submission, is_present);
+                self.passed_over_for.extend(laggards.map(|member| (member, now)));
+            }
+            if timestamp <= submission.expires_at
+                && awaited.is_none()
+                && is_deliverable
+                && premise.is_none_or(|it| self.has_premise(it, history))
+                && (sender != MemberId::GOVERNANCE
+                    || self.policy.charter.admits_whole(&submission, timestamp))
+                && !lacks_room
+                && !self.resends.is_repeat(origin, class)
+                && !tagged.is_some_and(is_second)
+            {
+                self.resends.insert(Reached { timestamp, origin, class });
+                tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
+                self.quotas.count(&charge(timestamp, sender, &submission), &self.policy);
+                self.written.add(sender, weight);
+                if class == Class::Registry {
+                    self.policy.amend(&submission);
+                }
+                draft.push(origin, &submission);
+                self.previews.push(timestamp, sender, &submission);
+            }
+        }
+        self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
+        self.idle_entry_at = now + IDLE_ENTRY_EVERY;
+        self.open_segment_weight += draft.weight;
+        let span = time.since(*self.open_segment_began_at.get_or_insert(time));
+        // A change to the registry is archived at once, so that no loss of disks can undo it.
+        let closes_segment = draft.is_ended()
+            || self.open_segment_weight >= self.retention.segment_bytes
+            || span >= Duration::from_millis(self.retention.segment_ms);
+        if closes_segment {
+            (self.open_segment_weight, self.open_segment_began_at) = (0, None);
+            self.resends.forget_idle(time);
+        }
+        let data;
+        (self.tip, data) = draft.finish(closes_segment);
+        self.cadence.note_entry(now, data.len());
+        self.previews.finish_entry(self.tip.position, connections);
+        data
+    }
+
+    /// The first of a member's new work has just been looked at. `awaited` is as [`Self::find_room`] gave it.
+    fn note_wait(&mut self, now: Duration, waiting: &Waiting, awaited: Option<MemberId>) {
+        let sender = waiting.origin.sender;
+        if awaited == Some(MemberId::SEQUENCER) {
+            self.held_for_quota.insert(sender, Duration::MAX);
+        } else if let Some(until) = self.held_for_quota.get_mut(&sender) {
+            *until = now.min(*until);
+        }
+        if let Some(inlet) = self.inlets.get_mut(&waiting.connection) {
+            // Nearly all of a member's work needs itself and the mediator, so none could pass.
+            let others = MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER;
+            let since = inlet.awaited.map_or(now, |(_, since)| since);
+            let reader = awaited.filter(|it| others.contains(it) && *it != sender);
+            inlet.awaited = reader.map(|reader| (reader, since));
+        }
+    }
+
+    /// A heavy log has none, since the leader's link is then dearer than a round.
+    fn choose_previews(&mut self, history: &History, connections: &Connections) {
+        let is_open =
+            self.tip.registry_count == history.head.registry_count && !self.cadence.is_heavy();
+        let keeps_up = |connection: &ConnectionId| {
+            self.inlets.get(connection).is_some_and(|inlet| inlet.lag < PREVIEW_WITHIN)
+                && connections.has_room(*connection)
+        };
+        let readers = connections.of(MemberId::MEDIATOR).filter(|it| is_open && keeps_up(it));
+        self.previews.begin_entry(self.tip.position.offset, readers);
+    }
+
+    /// Fails with the reader that the submission must wait for, or with the sequencer if it must wait
+    /// for its sender's quota. One that has expired needs no room, since it will be passed over.
+    fn find_room(
+        &mut self,
+        timestamp: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        if timestamp > submission.expires_at {
+            return Ok(());
+        }
+        if !self.quotas.allows(&charge(timestamp, sender, submission), &self.policy) {
+            return Err(MemberId::SEQUENCER);
+        }
+        self.unread.admit_to_entry(timestamp, sender, submission)
+    }
+
+    /// Only while still leading in this term: else other entries may have taken these indices.
+    pub fn settle(&mut self, now: Duration, history: &History, connections: &mut Connections) {
+        self.tags_in_flight.forget_through(history.offset());
+        let done = self.in_flight.partition_point(|entry| entry.index <= history.applied_index);
+        let mut due = Vec::new();
+        for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
+            let Some(inlet) = self.inlets.get_mut(&connection) else { continue };
+            inlet.settled[lane as usize] += 1;
+            inlet.has_unreported_starts |= lane == Lane::Starts;
+            inlet.unsettled_weight[lane as usize] -= weight;
+            // Nobody waits for a report until its window is nearly used, so most ride on heartbeats.
+            let was_due = inlet.unreported_weight >= WINDOW_WEIGHT / 4;
+            inlet.unreported_weight += weight;
+            if !was_due && inlet.unreported_weight >= WINDOW_WEIGHT / 4 {
+                due.push(connection);
+            }
+        }
+        due.into_iter().for_each(|it| self.report(now, it, history.offset(), connections));
+    }
+
+    pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
+        self.roll.call(now);
+        // A reader that has just been given a pace is news. The rest rides on heartbeats.
+        let mut has_news = false;
+        if now >= self.paced_at + PACE_EVERY {
+            let (old, new) = (std::mem::take(&mut self.paces), self.unread.paces(now));
+            let is_known = |pace: &Pace| old.binary_search_by_key(&pace.reader, |it| it.reader);
+            has_news = new.iter().any(|pace| is_known(pace).is_err());
+            (self.paces, self.paced_at) = (new, now);
+            let whole = (self.backlog != Backlog::Clear).then_some(MemberId::SEQUENCER);
+            for member in self.paces.iter().map(|pace| pace.reader).chain(whole) {
+                self.overloads.note(now, time..time, member);
+            }
+            self.overloads.review(now);
+        }
+        for (connection, inlet) in &self.inlets {
+            if inlet.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
+                connections.close(*connection);
+            }
+        }
+        let is_calm = self.paces.is_empty() && self.backlog == Backlog::Clear;
+        let due = self.inlets.iter().filter(|(_, inlet)| {
+            let is_quiet =
+                !inlet.has_unreported_starts && inlet.unsettled_weight[Lane::Starts as usize] == 0;
+            let every = if is_quiet && is_calm { QUIET_HEARTBEAT } else { HEARTBEAT };
+            has_news || now >= inlet.reported_at + every || inlet.edition < self.roll.edition()
+        });
+        for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            self.report(now, connection, time, connections);
+        }
+    }
+
+    /// Only while the log is moving.
+    pub fn answer_reports(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        while let Some(connection) = self.unanswered.pop_first() {
+            self.report(now, connection, time, connections);
+        }
+    }
+
+    fn report(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        self.unanswered.remove(&connection);
+        let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
+        let Some(inlet) = inlet else { return };
+        (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
+        self.overloads.add_reader(now, inlet.member);
+        let held_for_quota = self.held_for_quota.get(&inlet.member).copied().unwrap_or_default();
+        let waiting_since =
+            self.queue.oldest_starts(inlet.member).map(|it| it.since.max(held_for_quota));
+        let limited = BTreeMap::from_iter(self.unread.limits(now, inlet.member));
+        let lags = |reader| limited.contains_key(&reader) || !self.roll.is_present(reader);
+        let blocked_by =
+            inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
+        // The member is about to end that wait, so its work for other readers need not be turned away.
+        let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
+        let stamped_at = self.idle_entry_at.saturating_sub(IDLE_ENTRY_EVERY);
+        let has_quota = |member| self.held_for_quota.get(&member) != Some(&Duration::MAX);
+        let is_short = waiting_since.is_some() && self.queue.count_starts(has_quota) < SHORT_LINE;
+        let until = if is_short { stamped_at } else { now };
+        let has_waited =
+            |span| waiting_since.is_some_and(|since| until.saturating_sub(since) >= span + grace);
+        let mut paces = self.paces.clone();
+        for (&reader, &per_s) in &limited {
+            match paces.binary_search_by_key(&reader, |it| it.reader) {
+                Ok(index) => paces[index].per_s = paces[index].per_s.min(per_s),
+                Err(index) => paces.insert(index, Pace { reader, per_s, is_swamped: true }),
+            }
+        }
+        inlet.may_recall |= blocked_by.is_some();
+        inlet.laggards.extend(blocked_by.map(|(reader, _)| reader));
+        let mut credits = Vec::new();
+        inlet.laggards.retain(|reader| {
+            let credit = self.unread.credit(self.tip.position.offset, inlet.member, *reader);
+            let is_kept = lags(*reader) || credit.envelopes == 0 || credit.bytes == 0;
+            credits.extend(is_kept.then_some(credit));
+            is_kept
+        });
+        let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
+        if has_waited(SHED_AFTER) {
+            self.overloads.note(now, time..time, inlet.member);
+        }
+        let status = Status {
+            settled: inlet.settled,
+            time,
+            epoch: self.tip.position.epoch,
+            shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
+            is_holding: has_waited(HOLDING_AFTER),
+            paces,
+            credits,
+            is_blocked: blocked_by.is_some(),
+            usage,
+            lag: inlet.lag,
+            typical_delay: self.delays.median(),
+            archived_through: self.archived_through,
+            pruned_through: self.pruned_through.get(&inlet.member).copied().unwrap_or_default(),
+        };
+        if status.shedding || !status.paces.is_empty() {
+            self.refused_at = Some(now);
+        }
+        connections.send(connection, Reply::Status(status));
+        if let Some(attendance) = self.roll.attendance()
+            && inlet.edition < self.roll.edition()
+        {
+            inlet.edition = self.roll.edition();
+            connections.send(connection, Reply::Attendance(attendance.clone()));
+        }
+    }
+}
+
+/// An urgent submission waits only for what is its sender's own, or another member could hold up all
+/// that are behind it. One that names another is passed over instead, and its sender tells that one later.
+fn may_wait_for(awaited: MemberId, Waiting { origin, submission, .. }: &Waiting) -> bool {
+    submission.class != Class::Urgent
+        || awaited == origin.sender
+        || matches!(submission.parts[..], [(to, _)] if to == origin.sender)
+}
+
+fn charge(timestamp: Timestamp, sender: MemberId, submission: &Submission) -> Charge<'_, Bytes> {
+    let Submission { class, common, parts, .. } = submission;
+    Charge { timestamp, sender, class: *class, common, parts }
+}

@@ -1,0 +1,445 @@
+//! Where a member turns new work away, before it has cost anybody else anything.
+//!
+//! **Invariant.** What is said of one reader turns away only work for that reader. Each has a
+//! [`Gate`] of its own, and a submission that any gate stops is charged to none. All of this is
+//! advice from the leader, so a mistake costs a retry or a timeout, and never a wrong outcome.
+
+pub(crate) mod credits;
+pub(crate) mod late_calls;
+pub(crate) mod liveness;
+pub(crate) mod own_rate_limit;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::wire::Pace;
+use crate::{Attendance, MemberId, OnceTag, Submission, Timestamp};
+
+/// How far ahead of its pace a gate lets work run. Work that was turned away before is late already,
+/// so it gets only the room that the rest leaves. Otherwise, under a lasting overload, nearly all
+/// that got in would be retries, and nothing would be on time.
+const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
+const LEAD_OF_NEW_WORK: Duration = Duration::from_millis(200);
+const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
+/// Under overload, an instruction with less time left than this would be taken only to miss it.
+const TIME_TO_SETTLE: Duration = Duration::from_millis(1500);
+/// The longest time to retry is this fraction of how long the trouble has lasted. What has piled up
+/// then comes back about three times as fast as it first came, whenever the trouble ends.
+const RETRY_WITHIN_SHARE: f64 = 0.4;
+const SHORTEST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_AFTER_SILENCE: Duration = Duration::from_secs(3);
+/// Under a lasting overload the time grows with the cube of its age, up to this. Retries are work
+/// too, and ten for each trade would leave little for anything else.
+const LONGEST_AFTER_OVERLOAD: Duration = Duration::from_secs(16);
+/// A silence that has ended makes an overload seem this old at most. Its backlog does not last.
+const LONGEST_CARRIED_OVER: Duration = Duration::from_secs(2);
+/// While the time to retry is no longer than this, the node waits it out and its client is not told.
+const BRIEF: Duration = Duration::from_millis(600);
+/// But no call is held past this age.
+const LONGEST_HOLD: Duration = Duration::from_millis(1500);
+/// Governance may raise a quota at any time, so nobody is sent away for longer.
+const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
+/// A gate that has stopped nothing for this long has seen the end of an overload.
+const CALM_AFTER: Duration = Duration::from_secs(1);
+/// Twice this many refusals are remembered at most. One that is forgotten passes for new work.
+const REFUSALS_PER_GENERATION: usize = 1 << 16;
+
+/// What a submission is to the trade that it serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// A request, for which nothing has been sequenced yet.
+    New,
+    /// One side of a trade. It needs no vote, so it can wait in the log, and to stop it would waste
+    /// the other sides. It is stopped only where stopping requests has not been enough.
+    Preparing,
+    /// A request whose sides are all in the log.
+    Prepared,
+    /// An instruction or a coordination that waits. To take it is to promise its attempts, so it is
+    /// stopped like new work. It may wait for a silent member.
+    Waiting {
+        /// The same at every node that the trade passes. Gates stop the lowest ranks first, so they
+        /// stop the same trades, and not each a different side of every trade.
+        rank: u8,
+        settle_by: Timestamp,
+    },
+    /// An attempt that has been promised, and has been held back for so long. The oldest go first.
+    Promised(Duration),
+    /// What a promised attempt needs beforehand. No pace stops it, and it takes its room from new work.
+    Unpaced,
+}
+
+impl Work {
+    /// How far ahead of its pace a gate lets it run. With a `tag`, a request is ranked by that.
+    fn lead(self, tag: Option<OnceTag>, is_repeat: bool) -> Duration {
+        let ranked = |lead: Duration, rank: u8| lead * (128 + u32::from(rank)) / 256;
+        match self {
+            Self::Promised(held) => LEAD_OF_PREPARED_WORK + LEAD_OF_PREPARED_WORK.min(held / 4),
+            Self::Waiting { rank, .. } if is_repeat => ranked(LEAD_OF_REPEATS, rank),
+            _ if is_repeat => LEAD_OF_REPEATS,
+            Self::Waiting { rank, .. } => ranked(LEAD_OF_NEW_WORK, rank),
+            Self::New => ranked(LEAD_OF_NEW_WORK, tag.map_or(128, |tag| tag.0[15])),
+            Self::Preparing | Self::Unpaced => LEAD_OF_NEW_WORK,
+            Self::Prepared => LEAD_OF_PREPARED_WORK,
+        }
+    }
+
+    /// Whether its recipients must vote on it.
+    fn is_request(self) -> bool {
+        matches!(self, Self::New | Self::Prepared | Self::Promised(_))
+    }
+}
+
+/// Work that has yet to be made into a submission.
+pub struct Outline {
+    pub recipients: Vec<MemberId>,
+    /// The same each time that this work is offered.
+    pub mark: OnceTag,
+    pub work: Work,
+}
+
+/// Why the door is shut, and the longest that the caller should be told to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shut {
+    Silent(Duration),
+    Overloaded(Duration),
+    /// The member's own quota has no room for this long.
+    OverQuota(Duration),
+}
+
+/// A leaky bucket, and the line of those whom it has stopped.
+#[derive(Default)]
+struct Gate {
+    /// `None` while it stands open.
+    per_s: Option<f64>,
+    is_swamped: bool,
+    /// How many it has let through, and how many it has stopped, that its pace has yet to cover.
+    ahead: f64,
+    line: f64,
+    leaked_at: Duration,
+    /// The first and the last refusal of this overload.
+    overload: Option<(Duration, Duration)>,
+    /// It has stopped ranked work in this overload. So it ranks requests too, or the higher ranks
+    /// could shut them all out.
+    is_ranking: bool,
+    /// Work has been stopped or kept back here since the gate last stood open.
+    has_held_up: bool,
+}
+
+impl Gate {
+    fn leak(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.leaked_at, now));
+        let leaked = self.per_s.map_or(f64::INFINITY, |per_s| per_s * elapsed.as_secs_f64());
+        (self.ahead, self.line) = ((self.ahead - leaked).max(0.0), (self.line - leaked).max(0.0));
+        self.overload.take_if(|(_, last)| now >= *last + CALM_AFTER);
+        self.is_ranking &= self.overload.is_some();
+    }
+
+    fn set(&mut self, now: Duration, per_s: Option<u32>) {
+        self.leak(now);
+        self.per_s = per_s.map(|per_s| per_s.max(1).into());
+    }
+
+    fn may_stop(&self, work: Work) -> bool {
+        work != Work::Unpaced && (work != Work::Preparing || self.is_swamped)
+    }
+
+    fn has_room(&self, lead: Duration) -> bool {
+        self.per_s.is_none_or(|per_s| self.ahead < 1.0 + per_s * lead.as_secs_f64())
+    }
+
+    /// Returns about when those in line, this one included, could all have got through.
+    fn stop(&mut self, now: Duration) -> Duration {
+        let began = self.overload.map_or(now, |(began, _)| began);
+        (self.overload, self.has_held_up) = (Some((began, now)), true);
+        let lasted_s = now.saturating_sub(began).as_secs_f64();
+        let per_s = self.per_s.unwrap_or(1.0);
+        self.line = (self.line + 1.0).min(per_s * LONGEST_AFTER_OVERLOAD.as_secs_f64());
+        let longest_s = (lasted_s * RETRY_WITHIN_SHARE).max(lasted_s.powi(3) / 40.0);
+        Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_RETRY)
+    }
+}
+
+#[derive(Default)]
+pub struct Door {
+    /// As leaders have given it, on this connection or an earlier one.
+    attendance: Option<Attendance>,
+    /// When each member that is still silent was first found to be.
+    missed_since: BTreeMap<MemberId, Duration>,
+    gates: BTreeMap<MemberId, Gate>,
+    /// For when the leader is not taking this member's work as fast as it comes, whoever it is for.
+    own_gate: Gate,
+    /// The newer generation, and the older.
+    refused: [BTreeSet<OnceTag>; 2],
+    /// As the leader last gave it.
+    pub log_time: Timestamp,
+    /// Calls are queueing in front of the member's API.
+    pub is_saturated: bool,
+}
+
+impl Door {
+    /// Paces hold only under the leader that set them. Who is silent is kept, since losing a
+    /// connection is no sign that anybody is back.
+    pub fn forget_paces(&mut self, now: Duration) {
+        self.set_paces(now, &[]);
+        self.own_gate.set(now, None);
+    }
+
+    pub fn attendance(&self) -> Option<Attendance> {
+        self.attendance.clone()
+    }
+
+    pub fn paced(&self) -> Vec<MemberId> {
+        self.gates.iter().filter(|(_, gate)| gate.per_s.is_some()).map(|(it, _)| *it).collect()
+    }
+
+    /// A stall can show first as an overload and then as a silence, or the other way round. It is one
+    /// trouble with one backlog, so its age carries over. Otherwise all of that would be told to try
+    /// again at once, and would come in together.
+    pub fn set_attendance(&mut self, now: Duration, attendance: Attendance) {
+        for (member, since) in self.missed_since.extract_if(.., |it, _| attendance.has(*it)) {
+            let began = since.max(now.saturating_sub(LONGEST_CARRIED_OVER));
+            self.gates.entry(member).or_default().overload = Some((began, now));
+        }
+        let earlier = self.attendance.take();
+        self.attendance = attendance.after(earlier.clone());
+        if let (Some(earlier), Some(present)) = (earlier, &self.attendance) {
+            for member in earlier.missing_from(present) {
+                let overload = self.gates.get(&member).and_then(|gate| gate.overload);
+                self.missed_since.insert(member, overload.map_or(now, |(began, _)| began));
+            }
+        }
+    }
+
+    pub fn set_paces(&mut self, now: Duration, paces: &[Pace]) {
+        self.gates.values_mut().for_each(|gate| gate.set(now, None));
+        for pace in paces {
+            let gate = self.gates.entry(pace.reader).or_default();
+            (gate.per_s, gate.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
+            gate.leaked_at = now;
+        }
+        self.gates.values_mut().for_each(|gate| gate.has_held_up &= gate.per_s.is_some());
+        self.gates.retain(|_, gate| gate.per_s.is_some() || gate.overload.is_some());
+    }
+
+    /// Work that was taken has had to wait for this reader.
+    pub fn note_held_up(&mut self, reader: MemberId) {
+        self.gates.entry(reader).and_modify(|gate| gate.has_held_up |= gate.per_s.is_some());
+    }
+
+    /// Whether a reader's pace has stood in the way of any work.
+    pub fn has_held_up(&self) -> bool {
+        self.gates.values().any(|gate| gate.has_held_up)
+    }
+
+    pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {
+        self.own_gate.set(now, per_s);
+        // Or the sides of others' trades could use up all of this member's share of the log.
+        self.own_gate.is_swamped = true;
+    }
+
+    /// With `is_full`, the outbox would not take it anyway.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: Work,
+        is_full: bool,
+    ) -> Result<(), Shut> {
+        let recipients = submission.parts.iter().map(|(member, _)| *member);
+        let answer = self.hears(now, recipients.filter(|_| work.is_request())).and_then(|()| {
+            let is_recipient = |member| submission.parts.iter().any(|(it, _)| *it == member);
+            let gates = self.find_room(now, is_recipient, submission.once, work, is_full)?;
+            // What a gate may not stop takes room from new work, but not from its own trade's request.
+            let is_charged = |it: &&mut Gate| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
+            gates.into_iter().filter(is_charged).for_each(|gate| gate.ahead += 1.0);
+            Ok(())
+        });
+        match (submission.once, answer) {
+            (None, _) => {}
+            (Some(tag), Ok(())) => self.refused.iter_mut().for_each(|tags| _ = tags.remove(&tag)),
+            (Some(tag), Err(_)) => self.remember_refusal(tag),
+        }
+        answer
+    }
+
+    /// Whether a [glance](Self::glance) could stop anything.
+    pub fn is_pacing(&self) -> bool {
+        self.is_saturated
+            || self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
+    }
+
+    pub fn is_own_overloaded(&self) -> bool {
+        self.is_saturated || self.own_gate.per_s.is_some()
+    }
+
+    /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
+    /// charged nothing, and must still be admitted.
+    pub fn glance(&mut self, now: Duration, outline: &Outline) -> Result<(), Shut> {
+        let is_recipient = |member| outline.recipients.contains(&member);
+        let room = self.find_room(now, is_recipient, Some(outline.mark), outline.work, false);
+        room.map(drop).inspect_err(|_| self.remember_refusal(outline.mark))
+    }
+
+    fn remember_refusal(&mut self, tag: OnceTag) {
+        if self.refused[0].len() == REFUSALS_PER_GENERATION {
+            self.refused[1] = std::mem::take(&mut self.refused[0]);
+        }
+        self.refused[0].insert(tag);
+    }
+
+    /// Fails if one of `members` is silent.
+    pub fn hears(
+        &mut self,
+        now: Duration,
+        members: impl Iterator<Item = MemberId>,
+    ) -> Result<(), Shut> {
+        let Some(attendance) = &self.attendance else { return Ok(()) };
+        let silent = members.filter(|member| !attendance.has(*member));
+        let since = silent.map(|member| *self.missed_since.entry(member).or_insert(now)).min();
+        since.map_or(Ok(()), |since| {
+            let longest = now.saturating_sub(since).mul_f64(RETRY_WITHIN_SHARE);
+            Err(Shut::Silent(longest.clamp(SHORTEST_RETRY, LONGEST_AFTER_SILENCE)))
+        })
+    }
+
+    /// Returns the gates that the work must pass, if none of them stops it.
+    fn find_room(
+        &mut self,
+        now: Duration,
+        is_recipient: impl Fn(MemberId) -> bool,
+        tag: Option<OnceTag>,
+        work: Work,
+        is_full: bool,
+    ) -> Result<Vec<&mut Gate>, Shut> {
+        let is_repeat = tag.is_some_and(|tag| self.refused.iter().any(|it| it.contains(&tag)));
+        let is_late = matches!(work, Work::Waiting { settle_by, .. }
+            if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
+        if is_full || is_late && self.is_saturated {
+            return Err(Shut::Overloaded(self.own_gate.stop(now)));
+        }
+        let gates = self.gates.iter_mut().filter(|(reader, _)| is_recipient(**reader));
+        let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
+        gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
+        gates.iter_mut().for_each(|gate| gate.leak(now));
+        let shut = gates.iter_mut().filter(|gate| {
+            let lead = work.lead(tag.filter(|_| gate.is_ranking), is_repeat);
+            gate.may_stop(work) && (!gate.has_room(lead) || is_late && gate.per_s.is_some())
+        });
+        let waits = shut.map(|gate| {
+            gate.is_ranking |= matches!(work, Work::Waiting { .. });
+            gate.stop(now)
+        });
+        match waits.max() {
+            Some(longest) => Err(Shut::Overloaded(longest)),
+            None => Ok(gates),
+        }
+    }
+}
+
+impl Shut {
+    /// Whether the trouble is so young or so slight that the door will probably open soon.
+    pub fn is_brief(self) -> bool {
+        matches!(self, Self::Silent(longest) | Self::Overloaded(longest) if longest <= BRIEF)
+    }
+
+    /// How long the node should hold a call of this `age` before it asks at the door again, or `None`
+    /// if the client should be told. Asking again costs the node much less than a client's retry does.
+    pub fn hold_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
+        let wait = self.is_brief().then(|| self.retry_after(rng));
+        wait.filter(|wait| age + *wait <= LONGEST_HOLD)
+    }
+
+    /// A time to retry, spread out so that those who were stopped together do not come back together.
+    pub fn retry_after(self, rng: &mut impl rand::RngExt) -> Duration {
+        match self {
+            Self::Silent(longest) => rng.random_range(longest / 2..longest),
+            Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
+            Self::OverQuota(wait) => {
+                let spread = 2 * SHORTEST_RETRY;
+                wait.min(LONGEST_OVER_QUOTA - spread) + rng.random_range(Duration::ZERO..spread)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Class;
+
+    fn submission() -> Submission {
+        Submission {
+            class: Class::Starts,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId(2), Default::default())],
+        }
+    }
+
+    #[test]
+    fn the_time_to_retry_grows_while_an_overload_lasts_but_never_past_sixteen_seconds() {
+        let mut door = Door::default();
+        door.set_own_pace(Duration::ZERO, Some(10));
+        let refusals = (0..60_000).filter_map(|now_ms| {
+            door.admit(Duration::from_millis(now_ms), &submission(), Work::New, false).err()
+        });
+        let delays = Vec::from_iter(refusals.map(|shut| shut.retry_after(&mut rand::rng())));
+        let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
+        assert!((600..1000).contains(&longest(&delays[..2_000])));
+        assert!((15_000..16_000).contains(&longest(&delays)));
+    }
+
+    #[test]
+    fn nobody_who_is_over_a_quota_is_sent_away_for_more_than_ten_seconds() {
+        for wait in [9_900, 10_000, 3_600_000].map(Duration::from_millis) {
+            let delays = (0..1_000).map(|_| Shut::OverQuota(wait).retry_after(&mut rand::rng()));
+            assert!(delays.into_iter().all(|it| (9_800..=10_000).contains(&it.as_millis())));
+        }
+    }
+
+    #[test]
+    fn a_call_is_held_only_while_both_it_and_the_silence_are_young() {
+        let (mut door, ms) = (Door::default(), Duration::from_millis);
+        door.set_attendance(ms(0), Attendance::from_iter([MemberId(2), MemberId(3)]));
+        door.set_attendance(ms(1000), Attendance::from_iter([MemberId(3)]));
+        let mut is_held = |now_ms, age_ms| {
+            let shut = door.admit(ms(now_ms), &submission(), Work::New, false).unwrap_err();
+            shut.hold_for(ms(age_ms), &mut rand::rng()).is_some()
+        };
+        assert_eq!([is_held(2000, 0), is_held(2000, 1500), is_held(3000, 0)], [true, false, false]);
+    }
+
+    #[test]
+    fn neither_requests_nor_instructions_that_wait_shut_the_others_out() {
+        let (mut door, mut admitted) = (Door::default(), [0, 0]);
+        door.set_own_pace(Duration::ZERO, Some(100));
+        for now_ms in 0..10_000u64 {
+            let hash = now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let waiting = Work::Waiting { rank: (hash >> 56) as u8, settle_by: Timestamp::MAX };
+            let once =
+                Some(OnceTag(u128::from(hash).to_le_bytes().map(|it| it ^ (hash >> 56) as u8)));
+            let (kind, now) = (now_ms as usize % 2, Duration::from_millis(now_ms));
+            let answer = door.admit(
+                now,
+                &Submission { once, ..submission() },
+                [Work::New, waiting][kind],
+                false,
+            );
+            admitted[kind] += u32::from(answer.is_ok());
+        }
+        assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
+    }
+
+    #[test]
+    fn sides_of_others_trades_do_not_use_up_a_members_own_pace() {
+        let (mut door, mut admitted) = (Door::default(), [0, 0]);
+        door.set_own_pace(Duration::ZERO, Some(100));
+        for now_ms in (0..10_000).step_by(3) {
+            let kind = now_ms as usize % 2;
+            let (now, work) = (Duration::from_millis(now_ms), [Work::New, Work::Preparing][kind]);
+            admitted[kind] += u32::from(door.admit(now, &submission(), work, false).is_ok());
+        }
+        assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
+    }
+}
