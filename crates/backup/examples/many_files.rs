@@ -9,7 +9,7 @@ use std::time::Instant;
 use envelope::{SecretKeys, Seed};
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use harbourline_backup::{Advanced, Limits, Vault, Writer, record, restore};
+use harbourline_backup::{Advanced, BackupStore, Limits, Writer, record, restore};
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use rand::SeedableRng;
@@ -42,7 +42,7 @@ fn main() -> Outcome<()> {
     let files = std::env::args().nth(1).ok_or("say how many files")?.parse()?;
     let (store, objects) = (store_with(files)?, Arc::new(InMemory::new()));
     let keys = SecretKeys::derive(&Seed::random(&mut rand_chacha::ChaCha8Rng::seed_from_u64(0)));
-    let vault = Vault::new(objects.clone(), MemberId::FIRST_PARTICIPANT, 0, &keys);
+    let backup_store = BackupStore::new(objects.clone(), MemberId::FIRST_PARTICIPANT, 0, &keys);
     // As many files as 64 MiB would be.
     let limits = Limits { eager_bytes: 16 * FILE_BYTES as u64, ..Limits::default() };
     let (mut writer, mut times) = (Writer::new(limits), Vec::new());
@@ -50,14 +50,14 @@ fn main() -> Outcome<()> {
         let (mut changes, began) = (Changes::new(), Instant::now());
         record(&mut changes, Timestamp(offset));
         store.write(&changes)?;
-        while block_on(writer.advance(&vault, &store))? == Advanced::Partly {}
+        while block_on(writer.advance(&backup_store, &store))? == Advanced::Partly {}
         times.push(began.elapsed());
     }
     times.sort();
 
     let began = Instant::now();
     let restored =
-        block_on(restore(&vault, Timestamp::ZERO, limits, || Ok(MemoryDisk::default())))?;
+        block_on(restore(&backup_store, Timestamp::ZERO, limits, || Ok(MemoryDisk::default())))?;
     LsmStore::open(restored.backup.ok_or("no backup")?.0, lsm::Limits::default(), None)?;
     let restore_time = began.elapsed();
     let stored = block_on(objects.list(None).try_collect::<Vec<_>>())?;

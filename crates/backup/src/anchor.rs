@@ -24,7 +24,7 @@ use stream::Timestamp;
 use crate::catalog::{StoredRun, parts_of};
 use crate::names::{Name, PartName};
 use crate::parts::{Contents, Part};
-use crate::{BackupError, Damage, Vault, if_readable, retention};
+use crate::{BackupError, BackupStore, Damage, if_readable, retention};
 
 /// Of a backup that is to be the anchor, so that no backup waits long for the reading.
 const CANDIDATE_BYTES_AT_ONCE: u64 = 64 << 20;
@@ -108,7 +108,7 @@ impl Anchors {
     /// `tip` is the newest backup, and `scrubbed` has the runs that the writer looks after.
     pub async fn advance(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         archived_through: Timestamp,
         tip: Option<Name>,
         scrubbed: &[StoredRun],
@@ -126,7 +126,7 @@ impl Anchors {
         if !self.candidates.iter().any(is_within)
             && let Some(reached) = self.reached
         {
-            let catalog = if_readable(vault.open(&reached.name).await)?;
+            let catalog = if_readable(backup_store.open(&reached.name).await)?;
             if !matches!(catalog, Some(Err(Damage::Missing(_)))) {
                 self.candidates.push_front(reached);
             }
@@ -134,7 +134,7 @@ impl Anchors {
         }
         while let Some(place) = self.candidates.iter().rposition(is_within) {
             let name = self.candidates[place].name;
-            match self.read_on(vault, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
+            match self.read_on(backup_store, name, scrubbed, CANDIDATE_BYTES_AT_ONCE).await? {
                 Reading::Sound if self.reading.is_some() => {}
                 Reading::Sound => {
                     self.move_to(self.candidates[place]);
@@ -152,10 +152,10 @@ impl Anchors {
             }
             return Ok(());
         }
-        self.look_for_recorded(vault, archived_through).await?;
+        self.look_for_recorded(backup_store, archived_through).await?;
         // A damaged anchor stays, since the object may be put back, and the log no longer reaches an earlier one.
         if let Some(name) = self.present.map(|it| it.name).filter(|it| Some(*it) != tip) {
-            self.read_on(vault, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?;
+            self.read_on(backup_store, name, scrubbed, ANCHOR_BYTES_AT_ONCE).await?;
         }
         Ok(())
     }
@@ -164,14 +164,16 @@ impl Anchors {
     /// lies between the record and the archive's end, something else has deleted the anchor.
     async fn look_for_recorded(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         archived_through: Timestamp,
     ) -> Result<(), BackupError> {
         let recorded = self.inherited.as_ref().map_or(Timestamp::ZERO, |it| it.covered);
         if recorded <= self.present().unwrap_or(Timestamp::ZERO) || archived_through < recorded {
             return Ok(());
         }
-        if !has_catalog(vault, Some(vault.replica), recorded..=archived_through).await? {
+        if !has_catalog(backup_store, Some(backup_store.replica), recorded..=archived_through)
+            .await?
+        {
             self.damage = Some(Damage::AnchorMissing(recorded, archived_through));
         }
         Ok(())
@@ -181,7 +183,7 @@ impl Anchors {
     /// archive's end. No catalog need have recorded the anchor for which that was pruned, and it may be a twin's.
     pub async fn cover(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         offsets: RangeInclusive<Timestamp>,
     ) -> Result<bool, BackupError> {
         let (pruned, archived) = offsets.clone().into_inner();
@@ -189,7 +191,7 @@ impl Anchors {
         let is_covered = pruned == Timestamp::ZERO
             || offsets.is_empty()
             || has_own
-            || has_catalog(vault, None, offsets).await?;
+            || has_catalog(backup_store, None, offsets).await?;
         if !is_covered {
             self.damage.get_or_insert(Damage::AnchorMissing(pruned, archived));
         }
@@ -205,16 +207,16 @@ impl Anchors {
     /// Reads about this much more of the backup, and keeps whatever is wrong with it for the keeper.
     async fn read_on(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         name: Name,
         scrubbed: &[StoredRun],
         bytes: u64,
     ) -> Result<Reading, BackupError> {
-        match self.try_to_read_on(vault, name, scrubbed, bytes).await {
+        match self.try_to_read_on(backup_store, name, scrubbed, bytes).await {
             Ok(Ok(())) => Ok(Reading::Sound),
             Ok(Err(damage)) => {
                 // A share that is not mounted lacks every object.
-                vault.check().await?;
+                backup_store.check().await?;
                 self.damage = Some(damage);
                 Ok(Reading::Damaged)
             }
@@ -228,21 +230,21 @@ impl Anchors {
 
     async fn try_to_read_on(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         name: Name,
         scrubbed: &[StoredRun],
         mut bytes: u64,
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut due = match self.reading.take() {
             Some((read, due)) if read == name => due,
-            _ => match vault.get(&name, scrubbed).await? {
+            _ => match backup_store.get(&name, scrubbed).await? {
                 Ok(runs) => tables_only_in(&runs, scrubbed),
                 Err(damage) => return Ok(Err(damage)),
             },
         };
         while let Some((name, table)) = due.pop_if(|_| bytes > 0) {
             let part = Part { name, contents: Contents::Table(&table) };
-            if let Err(damage) = vault.get_any_copy(part).await? {
+            if let Err(damage) = backup_store.get_any_copy(part).await? {
                 return Ok(Err(damage));
             }
             bytes = bytes.saturating_sub(table.bytes());
@@ -296,16 +298,16 @@ impl Anchors {
 
 /// Whether this replica, or else any, has a catalog at one of these offsets.
 async fn has_catalog(
-    vault: &Vault,
+    backup_store: &BackupStore,
     replica: Option<u8>,
     offsets: RangeInclusive<Timestamp>,
 ) -> Result<bool, BackupError> {
     let counts =
         |it: &Name| offsets.contains(&it.offset) && replica.is_none_or(|own| own == it.replica);
-    let is_listed = vault.catalogs().await?.iter().any(counts);
+    let is_listed = backup_store.catalogs().await?.iter().any(counts);
     if !is_listed {
         // A share that is not mounted lacks every object.
-        vault.check().await?;
+        backup_store.check().await?;
     }
     Ok(is_listed)
 }

@@ -53,7 +53,7 @@ pub enum Damage {
 
 /// Members may share an object store: each keeps to its own folder.
 #[derive(Clone)]
-pub struct Vault {
+pub struct BackupStore {
     pub(crate) objects: Arc<dyn ObjectStore>,
     pub(crate) member: MemberId,
     pub(crate) replica: u8,
@@ -82,7 +82,7 @@ pub struct Vault {
     pub(crate) protocol: Protocol,
 }
 
-impl Vault {
+impl BackupStore {
     /// Every replica of a member must have a number of its own. It reads the others' backups too.
     /// `keys` are the first that the member ever had.
     pub fn new(
@@ -451,7 +451,7 @@ impl Vault {
     }
 }
 
-/// Names the backup that the store with this `label` made last, for [`Vault::having_made`].
+/// Names the backup that the store with this `label` made last, for [`BackupStore::having_made`].
 pub fn record_of_last_backup(label: &[u8]) -> Option<String> {
     progress::last_made(label).map(Name::to_path)
 }

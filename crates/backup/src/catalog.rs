@@ -14,7 +14,7 @@ use stream::Timestamp;
 
 use crate::names::{Hash, Name, Nonce, PartName};
 use crate::parts::{Contents, Part};
-use crate::{BackupError, Damage, Vault};
+use crate::{BackupError, BackupStore, Damage};
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {
@@ -70,8 +70,8 @@ impl Locations {
         Self { replica, listed: listed.iter().map(|it| (it.hash, *it)).collect() }
     }
 
-    pub fn of<'a>(&self, vault: &Vault, table: &'a Table) -> Part<'a> {
-        let hash = vault.hash_of(table);
+    pub fn of<'a>(&self, backup_store: &BackupStore, table: &'a Table) -> Part<'a> {
+        let hash = backup_store.hash_of(table);
         let name = self.listed.get(&hash).copied();
         let name = name.unwrap_or_else(|| crate::legacy::v4::part_name(self.replica, hash));
         Part { name, contents: Contents::Table(table) }
@@ -92,8 +92,13 @@ pub struct StoredRun {
 
 impl StoredRun {
     /// `locations` are those that the `list` gives.
-    pub fn new(vault: &Vault, run: Run, list: PartList, locations: &Locations) -> Self {
-        let names = run.files().map(|table| locations.of(vault, table).name).collect();
+    pub fn new(
+        backup_store: &BackupStore,
+        run: Run,
+        list: PartList,
+        locations: &Locations,
+    ) -> Self {
+        let names = run.files().map(|table| locations.of(backup_store, table).name).collect();
         Self { run, list, names }
     }
 
@@ -120,7 +125,7 @@ pub fn parts_of<'a>(
     runs.into_iter().flat_map(StoredRun::parts)
 }
 
-impl Vault {
+impl BackupStore {
     /// The runs of a catalog. It fetches the pages and indexes of those that are not `known`. The outer
     /// error says nothing about the catalog: the object store may only be away.
     pub(crate) async fn get(

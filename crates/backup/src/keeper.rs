@@ -16,7 +16,7 @@ use stream::{Abandoned, Promise, Timestamp};
 use crate::anchor::{Anchors, Backup, Inherited};
 use crate::names::{Listing, Name};
 use crate::retention_pin::Twins;
-use crate::{Advanced, BackupError, Damage, Limits, Vault, Writer, progress};
+use crate::{Advanced, BackupError, BackupStore, Damage, Limits, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.
 pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
@@ -102,7 +102,7 @@ impl Keeper {
         (self.exposed_turns >= TURNS_BEFORE_THE_ALARM).then_some(damage)
     }
 
-    /// The node has read to the head of the log, and the vault of each later turn has the keys that this took.
+    /// The node has read to the head of the log, and the backup store of each later turn has the keys that this took.
     pub fn note_caught_up(&mut self) {
         self.writer.exemptions.has_all_keys = true;
     }
@@ -123,12 +123,12 @@ impl Keeper {
         self.anchors.as_mut()?.unreadable.take()
     }
 
-    /// `vault` is an error while the object store cannot even be opened. `now` never goes back.
+    /// `backup_store` is an error while the object store cannot even be opened. `now` never goes back.
     /// A backup of the store as it is now needs the log after `ceiling`, so no more is promised.
     pub async fn take_turn(
         &mut self,
         now: Duration,
-        vault: Result<&Vault, String>,
+        backup_store: Result<&BackupStore, String>,
         store: &LsmStore,
         ceiling: Timestamp,
     ) -> Result<Turn, StoreError> {
@@ -136,31 +136,33 @@ impl Keeper {
         let is_midway = self.is_midway();
         let ceiling = self.ceiling.take().unwrap_or(ceiling);
         let failing = |why| format!("backups are not being taken ({why})");
-        let why = match vault {
+        let why = match backup_store {
             Err(why) => {
                 self.twins = Twins::default();
                 why
             }
-            Ok(vault) => match self.try_turn(now, vault, store, ceiling, is_midway).await {
-                Ok(turn) => return Ok(turn),
-                Err(BackupError::Store(error)) => return Err(error),
-                Err(error @ (BackupError::Objects(_) | BackupError::Unreadable(_))) => {
-                    self.has_failed = true;
-                    match self.fall_back(now, vault, store).await {
-                        Ok(Some((through, promise))) => {
-                            let why = failing(error.to_string());
-                            return Ok(Turn::Refused { through, promise, why });
+            Ok(backup_store) => {
+                match self.try_turn(now, backup_store, store, ceiling, is_midway).await {
+                    Ok(turn) => return Ok(turn),
+                    Err(BackupError::Store(error)) => return Err(error),
+                    Err(error @ (BackupError::Objects(_) | BackupError::Unreadable(_))) => {
+                        self.has_failed = true;
+                        match self.fall_back(now, backup_store, store).await {
+                            Ok(Some((through, promise))) => {
+                                let why = failing(error.to_string());
+                                return Ok(Turn::Refused { through, promise, why });
+                            }
+                            Err(BackupError::Store(error)) => return Err(error),
+                            Ok(None) | Err(_) => error.to_string(),
                         }
-                        Err(BackupError::Store(error)) => return Err(error),
-                        Ok(None) | Err(_) => error.to_string(),
+                    }
+                    Err(BackupError::Version(mismatch)) => {
+                        self.twins = Twins::default();
+                        mismatch.raise_alarm();
+                        mismatch.to_string()
                     }
                 }
-                Err(BackupError::Version(mismatch)) => {
-                    self.twins = Twins::default();
-                    mismatch.raise_alarm();
-                    mismatch.to_string()
-                }
-            },
+            }
         };
         self.has_failed = true;
         self.writer.wait(store)?;
@@ -171,15 +173,15 @@ impl Keeper {
     async fn fall_back(
         &mut self,
         now: Duration,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
     ) -> Result<Option<(Timestamp, Promise)>, BackupError> {
         if !std::mem::take(&mut self.writer.is_uploading) {
             return Ok(None);
         }
-        let held = self.look_for_holds(now, vault).await?;
-        let last = self.writer.fall_back(vault, store, self.archived_through).await;
-        let last = last.inspect_err(|error| self.writer.note_failure(vault, error))?;
+        let held = self.look_for_holds(now, backup_store).await?;
+        let last = self.writer.fall_back(backup_store, store, self.archived_through).await;
+        let last = last.inspect_err(|error| self.writer.note_failure(backup_store, error))?;
         Ok(last.map(|(tip, ceiling)| (tip.offset, self.promise(tip, ceiling, held))))
     }
 
@@ -195,42 +197,43 @@ impl Keeper {
     async fn try_turn(
         &mut self,
         now: Duration,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         ceiling: Timestamp,
         is_midway: bool,
     ) -> Result<Turn, BackupError> {
         // The writer tidies after a failure, and must know whether a twin needs the old backups.
         if self.has_failed {
-            self.look_for_holds(now, vault).await?;
+            self.look_for_holds(now, backup_store).await?;
             self.has_failed = false;
         }
         let anchors = match &mut self.anchors {
-            Some(anchors) if self.abandoned == vault.abandoned => anchors,
-            outdated => outdated.insert(Anchors::among(own_backups(vault, store).await?)),
+            Some(anchors) if self.abandoned == backup_store.abandoned => anchors,
+            outdated => outdated.insert(Anchors::among(own_backups(backup_store, store).await?)),
         };
-        self.abandoned.clone_from(&vault.abandoned);
+        self.abandoned.clone_from(&backup_store.abandoned);
         if !is_midway {
-            let (tip, scrubbed) = (progress::tip(store)?, self.writer.runs_in_use(vault, store));
+            let (tip, scrubbed) =
+                (progress::tip(store)?, self.writer.runs_in_use(backup_store, store));
             anchors.rule_out(&self.writer.exemptions.doomed);
-            anchors.advance(vault, self.archived_through, tip, &scrubbed).await?;
+            anchors.advance(backup_store, self.archived_through, tip, &scrubbed).await?;
             let is_covered =
-                anchors.cover(vault, self.pruned_through..=self.archived_through).await?;
+                anchors.cover(backup_store, self.pruned_through..=self.archived_through).await?;
             self.exposed_turns = if is_covered { 0 } else { self.exposed_turns.saturating_add(1) };
         }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.exemptions.anchor = anchors.present();
         self.writer.exemptions.inherited = anchors.inherited();
         (self.writer.ceiling, self.writer.anchor) = (ceiling, anchors.covered());
-        match self.writer.advance(vault, store).await? {
+        match self.writer.advance(backup_store, store).await? {
             Advanced::Partly => {
                 self.ceiling = Some(ceiling);
                 Ok(Turn::Again)
             }
             Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
-                let held = self.look_for_holds(now, vault).await?;
-                let tip = progress::tip(store)?.filter(|it| it.replica == vault.replica);
+                let held = self.look_for_holds(now, backup_store).await?;
+                let tip = progress::tip(store)?.filter(|it| it.replica == backup_store.replica);
                 let promise = tip.map(|tip| self.promise(tip, ceiling, held)).unwrap_or_default();
                 Ok(Turn::BackedUp { through, promise })
             }
@@ -241,13 +244,13 @@ impl Keeper {
     async fn look_for_holds(
         &mut self,
         now: Duration,
-        vault: &Vault,
+        backup_store: &BackupStore,
     ) -> Result<Option<Timestamp>, BackupError> {
         // If this fails, twins cannot renew their holds either, so their ages begin again.
         let mut twins = std::mem::take(&mut self.twins);
-        let held = twins.earliest_hold(vault, now, self.lapse, self.has_failed).await?;
+        let held = twins.earliest_hold(backup_store, now, self.lapse, self.has_failed).await?;
         // An empty mount point has no holds either.
-        vault.check_label().await?;
+        backup_store.check_label().await?;
         self.twins = twins;
         self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
         Ok(held)
@@ -256,26 +259,30 @@ impl Keeper {
 
 /// The replica's backups, up to the one that `store` was last at. Later ones may hold a
 /// history that has been given up, or have been passed over by a restore.
-async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Inherited, BackupError> {
+async fn own_backups(
+    backup_store: &BackupStore,
+    store: &LsmStore,
+) -> Result<Inherited, BackupError> {
     let tip = progress::tip(store)?;
     let last = match tip {
         Some(tip) => tip.offset,
         None => progress::reach(&store.synced())?,
     };
-    vault.check().await?;
-    let Listing { catalogs, abandoned, .. } = vault.list_without_parts().await?;
+    backup_store.check().await?;
+    let Listing { catalogs, abandoned, .. } = backup_store.list_without_parts().await?;
     let names = catalogs.into_iter().map(|(name, _)| name);
     let newest = tip.filter(|tip| {
         let mut all = names.clone().chain(abandoned);
         !all.any(|it| it.replica == tip.replica && it.rank() > tip.rank())
     });
-    let own = names.filter(|it| it.replica == vault.replica && it.offset <= last);
-    let read = |name: Name| async move { vault.needs(&name).await.map(|needs| (name, needs)) };
+    let own = names.filter(|it| it.replica == backup_store.replica && it.offset <= last);
+    let read =
+        |name: Name| async move { backup_store.needs(&name).await.map(|needs| (name, needs)) };
     let read: Vec<_> = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
-    let certain = read.iter().filter(|(name, _)| !vault.doubts(name));
+    let certain = read.iter().filter(|(name, _)| !backup_store.doubts(name));
     let covered = certain.map(|(_, needs)| needs.anchor).max().unwrap_or(Timestamp::ZERO);
     let backups = read.into_iter().map(|(name, it)| Backup { name, covers: it.ceiling }).collect();
     // An empty mount point has no backups either.
-    vault.check_label().await?;
+    backup_store.check_label().await?;
     Ok(Inherited { through: last, backups, covered, newest })
 }

@@ -48,7 +48,7 @@ mod uploads;
 mod writer;
 
 pub use abandoned::AbandonedHistories;
-pub use backup_store::{Damage, Vault, record_of_last_backup, voucher_for_last_backup};
+pub use backup_store::{BackupStore, Damage, record_of_last_backup, voucher_for_last_backup};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use parts::Inline;
 pub use periods::Periods;

@@ -12,7 +12,7 @@ use store::lsm::{Remote, Table, TableRange};
 
 use crate::legacy::v4;
 use crate::names::{Hash, Listing, PartName};
-use crate::{BackupError, Damage, Vault, progress};
+use crate::{BackupError, BackupStore, Damage, progress};
 
 const RANGES_AT_ONCE: usize = 32;
 const PAGE_BYTES: usize = 4096;
@@ -48,7 +48,7 @@ fn sealed_bytes(bytes: u64) -> u64 {
     bytes.saturating_add(bytes.div_ceil(PAGE_BYTES as u64) * SymmetricKey::OVERHEAD_BYTES as u64)
 }
 
-impl Vault {
+impl BackupStore {
     /// The hash in the name of each part that holds this table.
     pub(crate) fn hash_of(&self, table: &Table) -> Hash {
         self.keyed(&table.hash())
@@ -141,7 +141,7 @@ impl Vault {
         outcome
     }
 
-    /// What a [`Remote`] returns, for a store that is being restored from this vault.
+    /// What a [`Remote`] returns, for a store that is being restored from this backup store.
     pub async fn fetch(
         &self,
         origin: &[u8],
@@ -220,7 +220,7 @@ impl Vault {
 }
 
 /// For an object store that needs no runtime, such as one in memory.
-pub struct Inline(pub Vault);
+pub struct Inline(pub BackupStore);
 
 impl Remote for Inline {
     fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::{BackupError, Vault};
+use crate::{BackupError, BackupStore};
 
 const PERIODS: &str = "periods";
 
@@ -32,22 +32,28 @@ impl Periods {
 
     /// Publishes the replica's own period, and learns its twins'. A twin's still counts once its
     /// object has gone, since the store may have been replaced while that twin was down.
-    pub async fn exchange(&mut self, vault: &Vault, own: u32) -> Result<(), BackupError> {
-        vault.check().await?;
-        let paths = vault.paths_in(PERIODS).await?;
-        vault.check_label().await?;
-        let path_of = |seconds| vault.folder(PERIODS).join(format!("{}-{seconds}", vault.replica));
+    pub async fn exchange(
+        &mut self,
+        backup_store: &BackupStore,
+        own: u32,
+    ) -> Result<(), BackupError> {
+        backup_store.check().await?;
+        let paths = backup_store.paths_in(PERIODS).await?;
+        backup_store.check_label().await?;
+        let path_of = |seconds| {
+            backup_store.folder(PERIODS).join(format!("{}-{seconds}", backup_store.replica))
+        };
         if !paths.contains(&path_of(own)) {
-            vault.check_version().await?;
-            vault.touch(&path_of(own)).await?;
+            backup_store.check_version().await?;
+            backup_store.touch(&path_of(own)).await?;
         }
-        let mut listed = BTreeMap::from([(vault.replica, own)]);
+        let mut listed = BTreeMap::from([(backup_store.replica, own)]);
         for (replica, seconds) in paths.iter().filter_map(parse) {
-            if replica != vault.replica {
+            if replica != backup_store.replica {
                 let longest = listed.entry(replica).or_default();
                 *longest = seconds.max(*longest);
             } else if seconds != own {
-                vault.remove(&path_of(seconds)).await?;
+                backup_store.remove(&path_of(seconds)).await?;
             }
         }
         self.0.extend(listed);

@@ -51,7 +51,7 @@ pub fn label(tip: Name) -> Vec<u8> {
     encode_label(tip, None)
 }
 
-/// The label of a store whose replica has made or [adopted](crate::Vault::label_for) the backup `tip`, and those `earlier`.
+/// The label of a store whose replica has made or [adopted](crate::BackupStore::label_for) the backup `tip`, and those `earlier`.
 pub fn label_as_made(tip: Name, earlier: &[Name]) -> Vec<u8> {
     encode_label(tip, Some(earlier))
 }

@@ -13,7 +13,7 @@ use stream::Timestamp;
 
 use crate::catalog::{StoredRun, parts_of};
 use crate::names::{Listing, Name, PartName};
-use crate::{BackupError, Damage, Limits, Vault, if_readable};
+use crate::{BackupError, BackupStore, Damage, Limits, if_readable};
 
 /// This many stay unless they take more than the newest does, or the store has shrunk since.
 const LEAST_KEPT: usize = 6;
@@ -80,7 +80,7 @@ pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
 /// it would go unread.
 /// One that is pinned stays however it is damaged, since an operator may put the object back.
 pub async fn tidy(
-    vault: &Vault,
+    backup_store: &BackupStore,
     listing: &Listing,
     tip: Name,
     runs: &[StoredRun],
@@ -104,7 +104,10 @@ pub async fn tidy(
     // But whoever can write to the store can plant a name, so one that does not open is treated as any damaged catalog is.
     for (newer, _) in others.iter().take_while(|(it, _)| it.rank() > tip.rank()) {
         if !*has_all_keys
-            || !matches!(if_readable(vault.open(newer).await)?, Some(Err(Damage::Altered(_))))
+            || !matches!(
+                if_readable(backup_store.open(newer).await)?,
+                Some(Err(Damage::Altered(_)))
+            )
         {
             return Ok(());
         }
@@ -125,7 +128,7 @@ pub async fn tidy(
         let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
         let released = inherited_parts.as_mut().filter(|_| Some(name.offset) < inherited_from);
         let is_read = !is_full || is_pinned || released.is_some();
-        let older = if is_read { if_readable(vault.get(name, &kept).await)? } else { None };
+        let older = if is_read { if_readable(backup_store.get(name, &kept).await)? } else { None };
         if let (Some(parts), Some(Ok(older))) = (released, &older) {
             for part in parts_of(older) {
                 parts.remove(&part.name);
@@ -157,7 +160,7 @@ pub async fn tidy(
                 continue;
             }
         }
-        if let Err(error) = vault.remove(&vault.path(name.to_path())).await {
+        if let Err(error) = backup_store.remove(&backup_store.path(name.to_path())).await {
             doomed.extend((!doomed.contains(name)).then_some(*name));
             return Err(error.into());
         }
@@ -171,25 +174,25 @@ pub async fn tidy(
     // Nothing mends a table that only older backups have, so any copy of it may be the one that they rest on.
     let only_older = wanted.iter().filter(|it| !in_use.contains(&it.hash));
     wanted.extend(Vec::from_iter(only_older.flat_map(|it| listing.copies_of(*it))));
-    remove_leftovers(vault, listing, exemptions).await?;
-    Ok(remove_parts(vault, listing, &wanted).await?)
+    remove_leftovers(backup_store, listing, exemptions).await?;
+    Ok(remove_parts(backup_store, listing, &wanted).await?)
 }
 
 /// Deletes the replica's catalogs of abandoned histories, and its vouchers for catalogs that have gone.
 /// Those for a pinned one stay, since an operator may put it back.
 pub async fn remove_leftovers(
-    vault: &Vault,
+    backup_store: &BackupStore,
     listing: &Listing,
     exemptions: &Exemptions,
 ) -> Result<(), Error> {
-    let own = listing.catalogs.iter().filter(|(name, _)| name.replica == vault.replica);
+    let own = listing.catalogs.iter().filter(|(name, _)| name.replica == backup_store.replica);
     let offsets = BTreeSet::from_iter(own.map(|(name, _)| name.offset));
-    let abandoned = listing.abandoned.iter().filter(|it| it.replica == vault.replica);
-    let vouchers = listing.vouchers.iter().filter(|it| it.replica == vault.replica);
+    let abandoned = listing.abandoned.iter().filter(|it| it.replica == backup_store.replica);
+    let vouchers = listing.vouchers.iter().filter(|it| it.replica == backup_store.replica);
     let is_void = |offset| !offsets.contains(&offset) && !exemptions.is_pinned(offset);
     let void = vouchers.filter(|it| is_void(it.offset)).map(|it| it.to_path());
     for name in Vec::from_iter(abandoned.map(|it| it.to_path()).chain(void)) {
-        vault.remove(&vault.path(name)).await?;
+        backup_store.remove(&backup_store.path(name)).await?;
     }
     Ok(())
 }
@@ -197,37 +200,39 @@ pub async fn remove_leftovers(
 /// Deletes those of the `candidates` whose contents no catalog of the replica's has. It deletes nothing unless
 /// it can read them all.
 pub async fn remove_orphans(
-    vault: &Vault,
+    backup_store: &BackupStore,
     listing: &Listing,
     mut candidates: Vec<PartName>,
 ) -> Result<(), BackupError> {
     let names = listing.catalogs.iter().map(|it| it.0).chain(listing.abandoned.iter().copied());
     let mut known = Vec::new();
-    for name in names.filter(|it| it.replica == vault.replica) {
+    for name in names.filter(|it| it.replica == backup_store.replica) {
         if candidates.is_empty() {
             break;
         }
-        let Some(Ok(runs)) = if_readable(vault.get(&name, &known).await)? else { return Ok(()) };
+        let Some(Ok(runs)) = if_readable(backup_store.get(&name, &known).await)? else {
+            return Ok(());
+        };
         let named = BTreeSet::from_iter(parts_of(without(&runs, &known)).map(|it| it.name.hash));
         candidates.retain(|it| !named.contains(&it.hash));
         known = runs;
     }
     for orphan in candidates {
-        vault.remove(&vault.path(orphan.to_path())).await?;
+        backup_store.remove(&backup_store.path(orphan.to_path())).await?;
     }
     Ok(())
 }
 
 /// Deletes the replica's parts, but for those that are `wanted`.
 pub async fn remove_parts(
-    vault: &Vault,
+    backup_store: &BackupStore,
     listing: &Listing,
     wanted: &BTreeSet<PartName>,
 ) -> Result<(), Error> {
     for part in
-        listing.parts.keys().filter(|it| it.replica == vault.replica && !wanted.contains(it))
+        listing.parts.keys().filter(|it| it.replica == backup_store.replica && !wanted.contains(it))
     {
-        vault.remove(&vault.path(part.to_path())).await?;
+        backup_store.remove(&backup_store.path(part.to_path())).await?;
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use object_store::path::Path;
 use store::LsmStore;
 use stream::Timestamp;
 
-use crate::{BackupError, Vault};
+use crate::{BackupError, BackupStore};
 
 const HOLDS: &str = "holds";
 
@@ -63,15 +63,17 @@ impl Need {
 
 /// `holds/REPLICA-RENEWAL-OFFSET`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Hold {
+struct RetentionPin {
     replica: u8,
     renewal: u64,
     offset: Timestamp,
 }
 
-impl Hold {
-    fn path(self, vault: &Vault) -> Path {
-        vault.folder(HOLDS).join(format!("{}-{}-{}", self.replica, self.renewal, self.offset.0))
+impl RetentionPin {
+    fn path(self, backup_store: &BackupStore) -> Path {
+        backup_store
+            .folder(HOLDS)
+            .join(format!("{}-{}-{}", self.replica, self.renewal, self.offset.0))
     }
 
     fn parse(path: &Path) -> Option<Self> {
@@ -84,9 +86,9 @@ impl Hold {
     }
 
     /// Each replica's, oldest first.
-    async fn list(vault: &Vault) -> Result<BTreeMap<u8, Vec<Self>>, Error> {
+    async fn list(backup_store: &BackupStore) -> Result<BTreeMap<u8, Vec<Self>>, Error> {
         let mut holds = BTreeMap::<u8, Vec<Self>>::new();
-        for hold in vault.paths_in(HOLDS).await?.iter().filter_map(Self::parse) {
+        for hold in backup_store.paths_in(HOLDS).await?.iter().filter_map(Self::parse) {
             holds.entry(hold.replica).or_default().push(hold);
         }
         holds.values_mut().for_each(|holds| holds.sort_unstable());
@@ -103,7 +105,11 @@ pub struct Holder {
 
 impl Holder {
     /// While nothing is needed, it costs no request.
-    pub async fn renew(&mut self, vault: &Vault, need: Need) -> Result<(), BackupError> {
+    pub async fn renew(
+        &mut self,
+        backup_store: &BackupStore,
+        need: Need,
+    ) -> Result<(), BackupError> {
         let offset = match need {
             Need::Unknown => return Ok(()),
             Need::Nothing if self.is_released => return Ok(()),
@@ -112,19 +118,27 @@ impl Holder {
             Need::LogAfter(position) => Some(position),
         };
         self.is_released = false;
-        vault.check_label().await?;
-        let mut old = Hold::list(vault).await?.remove(&vault.replica).unwrap_or_default();
+        backup_store.check_label().await?;
+        let mut old = RetentionPin::list(backup_store)
+            .await?
+            .remove(&backup_store.replica)
+            .unwrap_or_default();
         if let Some(offset) = offset {
             if old.is_empty() {
                 // This fails on backups of another version, beside which nothing may be written.
-                vault.list().await?;
+                backup_store.list().await?;
             }
             // The last one stays, since a listing that is under way could miss both it and the new one.
             let renewal = old.pop().map_or(0, |last| last.renewal.wrapping_add(1));
-            vault.touch(&Hold { replica: vault.replica, renewal, offset }.path(vault)).await?;
+            backup_store
+                .touch(
+                    &RetentionPin { replica: backup_store.replica, renewal, offset }
+                        .path(backup_store),
+                )
+                .await?;
         }
         for hold in old {
-            vault.remove(&hold.path(vault)).await?;
+            backup_store.remove(&hold.path(backup_store)).await?;
         }
         self.is_released = offset.is_none();
         Ok(())
@@ -135,7 +149,7 @@ impl Holder {
 #[derive(Default)]
 pub(crate) struct Twins {
     /// Each twin's latest, with how long the twin has had to renew it.
-    holds: BTreeMap<u8, (Hold, Duration)>,
+    holds: BTreeMap<u8, (RetentionPin, Duration)>,
     looked_at: Duration,
 }
 
@@ -144,7 +158,7 @@ impl Twins {
     /// that the object store has failed a request since the last look.
     pub async fn earliest_hold(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         now: Duration,
         lapse: Duration,
         has_failed: bool,
@@ -153,12 +167,14 @@ impl Twins {
         let mut elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
         if has_failed && !before.is_empty() && !elapsed.is_zero() {
             elapsed = elapsed.min(MOST_AGEING_IN_A_FAILURE);
-            if !takes_holds(vault).await? {
+            if !takes_holds(backup_store).await? {
                 elapsed /= SLOWER_AGEING_WHEN_FULL;
             }
         }
-        for (replica, holds) in Hold::list(vault).await? {
-            let Some(&latest) = holds.last().filter(|_| replica != vault.replica) else { continue };
+        for (replica, holds) in RetentionPin::list(backup_store).await? {
+            let Some(&latest) = holds.last().filter(|_| replica != backup_store.replica) else {
+                continue;
+            };
             let unchanged = before.get(&replica).filter(|(hold, _)| *hold == latest);
             let age = unchanged.map_or(Duration::ZERO, |(_, age)| *age + elapsed);
             if age < lapse {
@@ -166,7 +182,7 @@ impl Twins {
                 continue;
             }
             for hold in holds {
-                vault.remove(&hold.path(vault)).await?;
+                backup_store.remove(&hold.path(backup_store)).await?;
             }
         }
         Ok(self.holds.values().map(|(hold, _)| hold.offset).min())
@@ -174,9 +190,9 @@ impl Twins {
 }
 
 /// Whether a twin could renew its hold at present.
-async fn takes_holds(vault: &Vault) -> Result<bool, Error> {
-    vault.check_label().await?;
-    let probe = vault.folder(HOLDS).join(format!("probe-{}", vault.replica));
-    let is_taken = vault.touch(&probe).await.is_ok();
-    vault.remove(&probe).await.map(|()| is_taken)
+async fn takes_holds(backup_store: &BackupStore) -> Result<bool, Error> {
+    backup_store.check_label().await?;
+    let probe = backup_store.folder(HOLDS).join(format!("probe-{}", backup_store.replica));
+    let is_taken = backup_store.touch(&probe).await.is_ok();
+    backup_store.remove(&probe).await.map(|()| is_taken)
 }

@@ -12,7 +12,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use stream::Timestamp;
 
-use crate::{BackupError, Vault, names};
+use crate::{BackupError, BackupStore, names};
 
 const FOLDER: &str = "retractions";
 const READS_AT_ONCE: usize = 16;
@@ -26,7 +26,7 @@ pub struct RetractionCopies {
 
 type Objects = Vec<(Timestamp, Path)>;
 
-impl Vault {
+impl BackupStore {
     pub async fn read_retractions(&self) -> Result<RetractionCopies, BackupError> {
         self.check_version().await?;
         let (starts, copies) = self.list_retractions().await?;

@@ -11,7 +11,7 @@ use store::StoreError;
 
 use crate::names::{Hash, Listing, PartName};
 use crate::parts::{Contents, Part};
-use crate::{BackupError, Damage, Vault, if_readable};
+use crate::{BackupError, BackupStore, Damage, if_readable};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -78,22 +78,22 @@ impl Uploads {
     /// Returns a sound part with these contents, which it uploads from `file` if there is none.
     pub async fn store<File: AsRef<[u8]>>(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         (hash, contents): (Hash, Contents<'_>),
         file: impl FnOnce() -> Result<File, StoreError>,
     ) -> Result<Result<PartName, Damage>, BackupError> {
-        let read_back = |name| vault.get_part(Part { name, contents });
+        let read_back = |name| backup_store.get_part(Part { name, contents });
         let (name, is_stored) = match self.by_hash.get(&hash).copied() {
             Some((name, State::Found)) => match if_readable(read_back(name).await)? {
                 Some(Ok(_)) => (name, true),
-                _ => (vault.new_part(hash), false),
+                _ => (backup_store.new_part(hash), false),
             },
             Some((name, state)) => (name, state == State::Sound),
-            None => (vault.new_part(hash), false),
+            None => (backup_store.new_part(hash), false),
         };
         if !is_stored {
             self.by_hash.insert(hash, (name, State::Begun));
-            vault.put_part(name, file()?.as_ref()).await?;
+            backup_store.put_part(name, file()?.as_ref()).await?;
             // No backup is given up for one that has not been read back.
             if let Err(damage) = read_back(name).await? {
                 return Ok(Err(damage));

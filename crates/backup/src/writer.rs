@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, Locations, Needs, PartList, StoredRun, parts_of};
 use crate::names::{Hash, Listing, Name, PartName, Voucher};
 use crate::parts::Contents;
 use crate::uploads::Uploads;
-use crate::{BackupError, Damage, Vault, if_readable, progress, restore, retention};
+use crate::{BackupError, BackupStore, Damage, if_readable, progress, restore, retention};
 
 /// Beyond this many of its own catalogs, a writer forgets those that have been deleted.
 const MOST_REMEMBERED: usize = 1024;
@@ -142,18 +142,18 @@ impl Writer {
     /// restored is completed first. Its owner may go on writing meanwhile.
     pub async fn advance(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
     ) -> Result<Advanced, BackupError> {
         if self.under_way.is_none() && !std::mem::take(&mut self.is_restoring) {
             store.sync()?;
         }
-        let advanced = self.try_to_advance(vault, store).await;
+        let advanced = self.try_to_advance(backup_store, store).await;
         match &advanced {
-            Ok(Advanced::Found(damage)) => self.note(vault, damage),
+            Ok(Advanced::Found(damage)) => self.note(backup_store, damage),
             Ok(_) => {}
             Err(error) => {
-                self.note_failure(vault, error);
+                self.note_failure(backup_store, error);
                 self.forget();
             }
         }
@@ -162,11 +162,15 @@ impl Writer {
     }
 
     /// Those of the last backup, or if it has yet to read that, those of the store.
-    pub(crate) fn runs_in_use(&self, vault: &Vault, store: &LsmStore) -> Vec<StoredRun> {
+    pub(crate) fn runs_in_use(
+        &self,
+        backup_store: &BackupStore,
+        store: &LsmStore,
+    ) -> Vec<StoredRun> {
         let unlisted = |run: &Arc<Run>| {
             let (list, locations) =
-                (PartList::Inline(Vec::new()), Locations::new(vault.replica, &[]));
-            StoredRun::new(vault, Run::clone(run), list, &locations)
+                (PartList::Inline(Vec::new()), Locations::new(backup_store.replica, &[]));
+            StoredRun::new(backup_store, Run::clone(run), list, &locations)
         };
         let local = || store.synced().runs().iter().map(unlisted).collect();
         self.catalog.clone().unwrap_or_else(local)
@@ -176,83 +180,88 @@ impl Writer {
     /// as sure of the last backup as a turn without changes would. Returns its name and its ceiling.
     pub(crate) async fn fall_back(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         archived_through: Timestamp,
     ) -> Result<Option<(Name, Timestamp)>, BackupError> {
-        self.remove_orphans(vault, store).await?;
+        self.remove_orphans(backup_store, store).await?;
         let Some(tip) = progress::tip(store)? else { return Ok(None) };
-        if tip.replica != vault.replica {
-            self.give_way_to(vault, store, tip, archived_through).await?;
+        if tip.replica != backup_store.replica {
+            self.give_way_to(backup_store, store, tip, archived_through).await?;
             return Ok(None);
         }
-        let mut checked = self.look(vault, store, Some(tip)).await?;
+        let mut checked = self.look(backup_store, store, Some(tip)).await?;
         let is_sound = self.catalog.as_ref().is_some_and(|runs| self.can_restore(runs));
         let stands = is_sound
-            && tip.key_epoch == vault.key_epoch
+            && tip.key_epoch == backup_store.key_epoch
             && progress::tip(store)?.is_some()
-            && !self.lacks_voucher(vault, store, tip).await?;
+            && !self.lacks_voucher(backup_store, store, tip).await?;
         if checked.is_ok() && stands {
-            checked = self.scrub(vault, store, tip).await?;
+            checked = self.scrub(backup_store, store, tip).await?;
         }
         if let Err(damage) = checked {
-            self.note(vault, &damage);
+            self.note(backup_store, &damage);
             return Ok(None);
         }
-        Ok(if stands { Some((tip, vault.needs(&tip).await?.ceiling)) } else { None })
+        Ok(if stands { Some((tip, backup_store.needs(&tip).await?.ceiling)) } else { None })
     }
 
     /// An earlier writer may have ended between its uploads and their catalog. Those parts cannot be used,
     /// and hold the room that their tables need.
-    async fn remove_orphans(&self, vault: &Vault, store: &LsmStore) -> Result<(), BackupError> {
-        vault.check().await?;
-        let (listing, local) = (vault.list().await?, hashes_in(vault, &store.synced()));
-        vault.check_label().await?;
-        let own = listing.parts.keys().filter(|it| it.replica == vault.replica);
+    async fn remove_orphans(
+        &self,
+        backup_store: &BackupStore,
+        store: &LsmStore,
+    ) -> Result<(), BackupError> {
+        backup_store.check().await?;
+        let (listing, local) =
+            (backup_store.list().await?, hashes_in(backup_store, &store.synced()));
+        backup_store.check_label().await?;
+        let own = listing.parts.keys().filter(|it| it.replica == backup_store.replica);
         let unused = own.filter(|it| local.contains(&it.hash) && !self.uploads.knows(**it));
-        retention::remove_orphans(vault, &listing, unused.copied().collect()).await
+        retention::remove_orphans(backup_store, &listing, unused.copied().collect()).await
     }
 
     /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it
     /// deletes those from before the restore, for whose sake the twin has stopped keeping the log.
     async fn give_way_to(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         origin: Name,
         archived_through: Timestamp,
     ) -> Result<(), BackupError> {
-        vault.check().await?;
-        let listing = vault.list().await?;
+        backup_store.check().await?;
+        let listing = backup_store.list().await?;
         let of = |replica| {
             listing.catalogs.iter().map(|it| it.0).filter(move |it| it.replica == replica)
         };
         // One that is beyond the archive would be given up if the sequencers lost their disks.
         let lasting = of(origin.replica).filter(|it| it.offset <= archived_through);
-        let lasting = lasting.filter(|it| *it == origin || !vault.doubts(it));
+        let lasting = lasting.filter(|it| *it == origin || !backup_store.doubts(it));
         let replaced_through = lasting.map(|it| it.rank().min(origin.rank())).max();
         let is_needless = |it: Name| Some(it.rank()) <= replaced_through;
-        if self.keeps_old_backups || !of(vault.replica).all(is_needless) {
+        if self.keeps_old_backups || !of(backup_store.replica).all(is_needless) {
             return Ok(());
         }
-        let wanted = self.uploads.keep_only(&hashes_in(vault, &store.synced()));
-        for name in of(vault.replica) {
-            vault.remove(&vault.path(name.to_path())).await?;
+        let wanted = self.uploads.keep_only(&hashes_in(backup_store, &store.synced()));
+        for name in of(backup_store.replica) {
+            backup_store.remove(&backup_store.path(name.to_path())).await?;
         }
-        retention::remove_leftovers(vault, &listing, &self.exemptions).await?;
-        Ok(retention::remove_parts(vault, &listing, &wanted).await?)
+        retention::remove_leftovers(backup_store, &listing, &self.exemptions).await?;
+        Ok(retention::remove_parts(backup_store, &listing, &wanted).await?)
     }
 
     /// The next backup then stores the part again, or does without it.
-    fn note(&mut self, vault: &Vault, damage: &Damage) {
+    fn note(&mut self, backup_store: &BackupStore, damage: &Damage) {
         let (Damage::Missing(path) | Damage::Altered(path)) = damage else { return };
-        self.doubt(vault.part_at(path));
+        self.doubt(backup_store.part_at(path));
     }
 
     /// No backup is promised on a part that cannot be read, so the next one stores that table again.
-    pub(crate) fn note_failure(&mut self, vault: &Vault, error: &BackupError) {
+    pub(crate) fn note_failure(&mut self, backup_store: &BackupStore, error: &BackupError) {
         if let BackupError::Unreadable(unreadable) = error {
-            self.doubt(vault.part_at(unreadable.path.as_ref()));
+            self.doubt(backup_store.part_at(unreadable.path.as_ref()));
         }
     }
 
@@ -277,18 +286,18 @@ impl Writer {
 
     async fn try_to_advance(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
     ) -> Result<Advanced, BackupError> {
         let tip = progress::tip(store)?;
         if let Some(origin) = tip.filter(|_| !store.is_whole()) {
-            let fetched = restore::download(vault, store, origin, self.limits).await?;
-            vault.or_store_damaged(fetched).await?;
+            let fetched = restore::download(backup_store, store, origin, self.limits).await?;
+            backup_store.or_store_damaged(fetched).await?;
             self.is_restoring = !store.is_whole();
             return Ok(Advanced::Partly);
         }
         // A twin may delete its backups at any time, so nothing is built on one of those.
-        let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
+        let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == backup_store.replica);
         let mut tip = own(tip);
         // One that the store was restored from, and has not adopted, may have been a forgery.
         if self.own_catalogs.is_empty() {
@@ -297,12 +306,12 @@ impl Writer {
         }
         let mut attempt = self.under_way.take();
         if attempt.is_none() {
-            if let Err(damage) = self.look(vault, store, tip).await? {
+            if let Err(damage) = self.look(backup_store, store, tip).await? {
                 return Ok(Advanced::Found(damage));
             }
             tip = own(progress::tip(store)?);
-            // The store may by now be past a rotation that this vault lacks, so the next one stores it.
-            self.under_way = self.plan(vault, store.synced(), tip)?;
+            // The store may by now be past a rotation that this backup store lacks, so the next one stores it.
+            self.under_way = self.plan(backup_store, store.synced(), tip)?;
             if self.under_way.is_some() {
                 return Ok(Advanced::Partly);
             }
@@ -310,17 +319,17 @@ impl Writer {
         if let Some(Attempt { view, due }) = &mut attempt {
             self.is_uploading = true;
             if let Some(table) = due.pop() {
-                let contents = (vault.hash_of(&table), Contents::Table(&table));
+                let contents = (backup_store.hash_of(&table), Contents::Table(&table));
                 if let Err(damage) =
-                    self.uploads.store(vault, contents, || view.file(&table)).await?
+                    self.uploads.store(backup_store, contents, || view.file(&table)).await?
                 {
-                    vault.check().await?;
+                    backup_store.check().await?;
                     return Ok(Advanced::Found(damage));
                 }
                 self.under_way = attempt;
                 return Ok(Advanced::Partly);
             }
-            match self.store_catalog(vault, store, view, tip).await? {
+            match self.store_catalog(backup_store, store, view, tip).await? {
                 Ok(stored) => tip = Some(stored),
                 Err(damage) => {
                     self.forget();
@@ -331,23 +340,23 @@ impl Writer {
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
         self.is_uploading = true;
         if progress::last_made(&store.label()) == Some(tip) {
-            self.vouch(vault, tip).await?;
+            self.vouch(backup_store, tip).await?;
         }
-        self.vouch_for_earlier(vault).await?;
+        self.vouch_for_earlier(backup_store).await?;
         self.is_uploading = false;
-        let scrubbed = self.scrub(vault, store, tip).await?;
+        let scrubbed = self.scrub(backup_store, store, tip).await?;
         if scrubbed.is_err() {
             // Whatever took one object may have taken others.
-            self.take_stock(vault, &vault.list().await?);
+            self.take_stock(backup_store, &backup_store.list().await?);
         }
         Ok(scrubbed.map_or_else(Advanced::Found, |()| Advanced::BackedUp(tip.offset)))
     }
 
     /// Lets the backup be restored after a rotation that this replica does not live to read.
-    async fn vouch(&mut self, vault: &Vault, tip: Name) -> Result<(), BackupError> {
-        let vouchers = vault.vouchers_for(&tip);
+    async fn vouch(&mut self, backup_store: &BackupStore, tip: Name) -> Result<(), BackupError> {
+        let vouchers = backup_store.vouchers_for(&tip);
         for voucher in vouchers.iter().filter(|it| !self.vouchers.contains(it)) {
-            vault.touch(&vault.path(voucher.to_path())).await?;
+            backup_store.touch(&backup_store.path(voucher.to_path())).await?;
         }
         (self.vouchers, self.vouched) = (vouchers, Some(tip));
         Ok(())
@@ -356,30 +365,32 @@ impl Writer {
     /// Whether it has made this backup as a seed was added, and has had no room for the voucher since.
     async fn lacks_voucher(
         &self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         tip: Name,
     ) -> Result<bool, BackupError> {
         let is_open = self.vouched != Some(tip) && progress::last_made(&store.label()) == Some(tip);
-        let due = if is_open { vault.vouchers_for(&tip) } else { Vec::new() };
+        let due = if is_open { backup_store.vouchers_for(&tip) } else { Vec::new() };
         if due.is_empty() {
             return Ok(false);
         }
-        let stored = vault.list_without_parts().await?.vouchers;
+        let stored = backup_store.list_without_parts().await?.vouchers;
         Ok(due.iter().any(|it| !stored.contains(it)))
     }
 
     /// Lets its backups from before a rotation be restored after it. It needs one if the history that has
     /// the later ones is abandoned, and the rotation is made again.
-    async fn vouch_for_earlier(&mut self, vault: &Vault) -> Result<(), BackupError> {
-        let is_due = |it: &(Name, u32)| it.1 < vault.key_epoch;
+    async fn vouch_for_earlier(&mut self, backup_store: &BackupStore) -> Result<(), BackupError> {
+        let is_due = |it: &(Name, u32)| it.1 < backup_store.key_epoch;
         if self.own_catalogs.len() > MOST_REMEMBERED || self.own_catalogs.iter().any(is_due) {
-            let listed = vault.catalogs().await?;
+            let listed = backup_store.catalogs().await?;
             self.own_catalogs.retain(|it| listed.contains(&it.0));
         }
         for own in self.own_catalogs.iter_mut().filter(|it| is_due(it)) {
-            vault.touch(&vault.path(vault.voucher_for(&own.0).to_path())).await?;
-            own.1 = vault.key_epoch;
+            backup_store
+                .touch(&backup_store.path(backup_store.voucher_for(&own.0).to_path()))
+                .await?;
+            own.1 = backup_store.key_epoch;
         }
         Ok(())
     }
@@ -387,22 +398,22 @@ impl Writer {
     /// Makes sure of the last backup before the next is built on it, and deletes what that has replaced.
     async fn look(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         tip: Option<Name>,
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut lost_through = Timestamp::ZERO;
         if let Some(tip) = tip {
-            match if_readable(vault.read(&vault.path(tip.to_path()), None).await)? {
+            match if_readable(backup_store.read(&backup_store.path(tip.to_path()), None).await)? {
                 Some(Ok(_)) => {}
                 Some(Err(_missing)) => (self.catalog, lost_through) = (None, tip.offset),
                 None => self.catalog = None,
             }
         }
         // A backup that is gone may betray an older copy of the store.
-        vault.check_against(lost_through, progress::reach(&store.synced())?).await?;
+        backup_store.check_against(lost_through, progress::reach(&store.synced())?).await?;
         if self.catalog.is_none()
-            && let Err(damage) = self.survey(vault, store, tip).await?
+            && let Err(damage) = self.survey(backup_store, store, tip).await?
         {
             return Ok(Err(damage));
         }
@@ -415,21 +426,22 @@ impl Writer {
             || self.exemptions.have_lapsed()
             || retention::has_shrunk(bytes + given_up, bytes, self.limits);
         if is_due && !self.keeps_old_backups && self.can_restore(runs) {
-            let (local, listing) = (store.synced(), vault.list().await?);
-            let is_there = |part| vault.find(&listing, self.uploads.best_copy(part));
+            let (local, listing) = (store.synced(), backup_store.list().await?);
+            let is_there = |part| backup_store.find(&listing, self.uploads.best_copy(part));
             let found = parts_of(runs).try_for_each(is_there);
             if let Err(damage) = found {
-                self.take_stock(vault, &listing);
-                vault.check().await?;
+                self.take_stock(backup_store, &listing);
+                backup_store.check().await?;
                 return Ok(Err(damage));
             }
-            let mut wanted = hashes_in(vault, &local);
+            let mut wanted = hashes_in(backup_store, &local);
             wanted.extend(parts_of(runs).map(|it| it.name.hash));
             let mut wanted = self.uploads.keep_only(&wanted);
             wanted.extend(parts_of(runs).map(|it| it.name));
             self.own_catalogs.retain(|own| listing.catalogs.iter().any(|it| it.0 == own.0));
             let exemptions = &mut self.exemptions;
-            retention::tidy(vault, &listing, tip, runs, wanted, exemptions, self.limits).await?;
+            retention::tidy(backup_store, &listing, tip, runs, wanted, exemptions, self.limits)
+                .await?;
             self.untidied = (0, 0);
         }
         Ok(Ok(()))
@@ -437,24 +449,24 @@ impl Writer {
 
     async fn survey(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         tip: Option<Name>,
     ) -> Result<Result<(), Damage>, BackupError> {
         // Also before a first backup, which must not be stored beside one of another version.
-        let listing = vault.list().await?;
-        self.take_stock(vault, &listing);
+        let listing = backup_store.list().await?;
+        self.take_stock(backup_store, &listing);
         let mut own = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
-        own.retain(|it| it.replica == vault.replica);
+        own.retain(|it| it.replica == backup_store.replica);
         let read = match tip {
-            Some(tip) => read_tip(vault, store, tip, &[]).await?,
+            Some(tip) => read_tip(backup_store, store, tip, &[]).await?,
             None => Ok(Vec::new()),
         };
         // An old disk may name a backup whose parts have been found damaged since.
         let is_newest =
             read.is_ok() && tip.is_some_and(|tip| own.iter().all(|it| it.rank() <= tip.rank()));
         if !is_newest {
-            self.inherit_from_newest(vault, &listing, own.clone()).await?;
+            self.inherit_from_newest(backup_store, &listing, own.clone()).await?;
         }
         let (runs, mut found) = match read {
             Ok(runs) => (runs, Ok(())),
@@ -464,7 +476,7 @@ impl Writer {
         };
         for part in parts_of(&runs) {
             let part = self.uploads.best_copy(part);
-            let is_there = vault.find(&listing, part);
+            let is_there = backup_store.find(&listing, part);
             if is_there.is_ok() && is_newest {
                 self.uploads.inherit(part.name, true);
             }
@@ -477,14 +489,15 @@ impl Writer {
     /// Takes note of the parts of the newest of these catalogs that opens, so that their tables need no upload.
     async fn inherit_from_newest(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         listing: &Listing,
         mut names: Vec<Name>,
     ) -> Result<(), BackupError> {
         names.sort_by_key(Name::rank);
         for name in names.iter().rev().take(MOST_TRIED_AS_NEWEST) {
-            if let Some(Ok(runs)) = if_readable(vault.get(name, &[]).await)? {
-                let listed = parts_of(&runs).filter(|part| vault.find(listing, *part).is_ok());
+            if let Some(Ok(runs)) = if_readable(backup_store.get(name, &[]).await)? {
+                let listed =
+                    parts_of(&runs).filter(|part| backup_store.find(listing, *part).is_ok());
                 listed.for_each(|part| self.uploads.inherit(part.name, false));
                 break;
             }
@@ -493,18 +506,18 @@ impl Writer {
     }
 
     /// No part is sound that the listing lacks, or that the last backup needs at another size.
-    fn take_stock(&mut self, vault: &Vault, listing: &Listing) {
+    fn take_stock(&mut self, backup_store: &BackupStore, listing: &Listing) {
         self.sound_runs.clear();
         self.uploads.forget_unlisted(listing);
         for part in parts_of(self.catalog.iter().flatten()) {
             let part = self.uploads.best_copy(part);
-            if matches!(vault.find(listing, part), Err(Damage::Altered(_))) {
+            if matches!(backup_store.find(listing, part), Err(Damage::Altered(_))) {
                 self.uploads.doubt(part.name);
             }
         }
         // An upload would only write the same name again.
-        if !vault.has_unique_names() {
-            let same = listing.parts.keys().filter(|it| **it == vault.new_part(it.hash));
+        if !backup_store.has_unique_names() {
+            let same = listing.parts.keys().filter(|it| **it == backup_store.new_part(it.hash));
             same.for_each(|name| self.uploads.inherit(*name, false));
         }
     }
@@ -512,7 +525,7 @@ impl Writer {
     /// `None` if no backup is due.
     fn plan(
         &self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         view: View,
         tip: Option<Name>,
     ) -> Result<Option<Attempt>, StoreError> {
@@ -520,16 +533,17 @@ impl Writer {
         let local_bytes = view.runs().iter().map(|run| run.bytes()).sum();
         let is_due = progress::last_change(&view)? > tip.map_or(Timestamp::ZERO, |tip| tip.offset)
             // A catalog under the new keys vouches for the parts under the old.
-            || tip.is_some_and(|tip| tip.key_epoch < vault.key_epoch)
+            || tip.is_some_and(|tip| tip.key_epoch < backup_store.key_epoch)
             || !catalog.iter().all(|run| self.is_sound(run))
             || retention::has_shrunk(retention::bytes(catalog), local_bytes, self.limits);
         if !is_due {
             return Ok(None);
         }
         let (mut due, mut merged) = (Vec::new(), Vec::new());
-        for run in view.runs().iter().rev().filter(|run| !self.is_stored(vault, run)) {
-            let unstored = run.files().filter(|it| self.uploads.sound(vault.hash_of(it)).is_none());
-            match self.stand_in(vault, run) {
+        for run in view.runs().iter().rev().filter(|run| !self.is_stored(backup_store, run)) {
+            let unstored =
+                run.files().filter(|it| self.uploads.sound(backup_store.hash_of(it)).is_none());
+            match self.stand_in(backup_store, run) {
                 None => due.extend(unstored.cloned()),
                 Some(old) => {
                     let is_worth_storing = old.len() >= MANY_RUNS
@@ -551,17 +565,19 @@ impl Writer {
     }
 
     /// The runs of the last backup that hold the same writes as `run`, if they are sound.
-    fn stand_in(&self, vault: &Vault, run: &Run) -> Option<&[StoredRun]> {
+    fn stand_in(&self, backup_store: &BackupStore, run: &Run) -> Option<&[StoredRun]> {
         let catalog = self.catalog.as_deref()?;
         let first = catalog.iter().position(|old| old.run.from == run.from)?;
         let last = catalog.iter().position(|old| old.run.to == run.to)?;
-        catalog.get(first..=last).filter(|old| old.iter().all(|it| self.is_stored(vault, &it.run)))
+        catalog
+            .get(first..=last)
+            .filter(|old| old.iter().all(|it| self.is_stored(backup_store, &it.run)))
     }
 
     /// Whether each of its files has a sound part.
-    fn is_stored(&self, vault: &Vault, run: &Run) -> bool {
+    fn is_stored(&self, backup_store: &BackupStore, run: &Run) -> bool {
         self.sound_runs.contains(&run.head())
-            || run.files().all(|table| self.uploads.sound(vault.hash_of(table)).is_some())
+            || run.files().all(|table| self.uploads.sound(backup_store.hash_of(table)).is_some())
     }
 
     /// Whether the very parts that a run of the last backup names are sound.
@@ -579,48 +595,50 @@ impl Writer {
     /// Lists the parts of a run that [is stored](Self::is_stored), in an index if it is long.
     async fn list_parts(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         run: Run,
     ) -> Result<Result<StoredRun, Damage>, BackupError> {
         let (head, mut before) = (run.head(), self.catalog.iter().flatten());
         if let Some(same) = before.find(|it| it.run.head() == head && self.is_sound(it)) {
             return Ok(Ok(same.clone()));
         }
-        let part_of = |table| self.uploads.sound(vault.hash_of(table)).expect("the run is stored");
+        let part_of =
+            |table| self.uploads.sound(backup_store.hash_of(table)).expect("the run is stored");
         let names = Vec::from_iter(run.files().map(part_of).filter(|it| it.suffix.is_some()));
-        let locations = Locations::new(vault.replica, &names);
+        let locations = Locations::new(backup_store.replica, &names);
         // An index without a suffix would pass for a part of format 4, which has none.
-        let list = if names.len() <= MOST_LISTED_INLINE || !vault.has_unique_names() {
+        let list = if names.len() <= MOST_LISTED_INLINE || !backup_store.has_unique_names() {
             PartList::Inline(names)
         } else {
             let index = postcard::to_stdvec(&names).expect("a name is plain data");
             let bytes = index.len() as u64;
-            let contents = (vault.hash_of_index(&index), Contents::Index { bytes });
-            match self.uploads.store(vault, contents, || Ok(index)).await? {
+            let contents = (backup_store.hash_of_index(&index), Contents::Index { bytes });
+            match self.uploads.store(backup_store, contents, || Ok(index)).await? {
                 Ok(name) => PartList::Index { name, bytes },
-                Err(damage) => return Ok(vault.check().await.map(|_| Err(damage))?),
+                Err(damage) => return Ok(backup_store.check().await.map(|_| Err(damage))?),
             }
         };
-        Ok(Ok(StoredRun::new(vault, run, list, &locations)))
+        Ok(Ok(StoredRun::new(backup_store, run, list, &locations)))
     }
 
     async fn store_catalog(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         view: &View,
         last: Option<Name>,
     ) -> Result<Result<Name, Damage>, BackupError> {
         let mut runs = Vec::new();
         for run in view.runs() {
-            let stored = if self.is_stored(vault, run) {
+            let stored = if self.is_stored(backup_store, run) {
                 vec![Run::clone(run)]
             } else {
-                let old = self.stand_in(vault, run).expect("the plan has stored all the others");
+                let old =
+                    self.stand_in(backup_store, run).expect("the plan has stored all the others");
                 old.iter().map(|it| it.run.clone()).collect()
             };
             for run in stored {
-                match self.list_parts(vault, run).await? {
+                match self.list_parts(backup_store, run).await? {
                     Ok(stored) => runs.push(stored),
                     Err(damage) => return Ok(Err(damage)),
                 }
@@ -639,7 +657,7 @@ impl Writer {
         // A node that has just started has none yet, but needs no more of the log than the backup that
         // its store was last at, which may be a twin's.
         let ceiling = match progress::tip(store)?.filter(|_| self.ceiling == Timestamp::ZERO) {
-            Some(origin) => vault.needs(&origin).await?.ceiling,
+            Some(origin) => backup_store.needs(&origin).await?.ceiling,
             None => self.ceiling,
         };
         let offset = progress::reach(view)?;
@@ -649,9 +667,9 @@ impl Writer {
             needs: Needs { ceiling: ceiling.min(offset), anchor: self.anchor },
             runs: runs.iter().map(StoredRun::entry).collect(),
             earlier: earlier[outdated.saturating_sub(NAMED_BEFORE_THE_ANCHOR)..].to_vec(),
-            nonce: vault.nonce(),
+            nonce: backup_store.nonce(),
         };
-        let tip = match vault.put(offset, &catalog, needed).await? {
+        let tip = match backup_store.put(offset, &catalog, needed).await? {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };
@@ -668,12 +686,12 @@ impl Writer {
     /// Reads back the catalog and the next of its parts, so that rot is met while the disk can mend it.
     async fn scrub(
         &mut self,
-        vault: &Vault,
+        backup_store: &BackupStore,
         store: &LsmStore,
         tip: Name,
     ) -> Result<Result<(), Damage>, BackupError> {
         let runs = self.catalog.clone().unwrap_or_default();
-        if let Err(damage) = read_tip(vault, store, tip, &runs).await? {
+        if let Err(damage) = read_tip(backup_store, store, tip, &runs).await? {
             return Ok(Err(damage));
         }
         let count = parts_of(&runs).count();
@@ -681,11 +699,11 @@ impl Writer {
             self.checked = if self.checked < count { self.checked + 1 } else { 1 };
             let part = parts_of(&runs).nth(self.checked - 1).expect("it is among those counted");
             let part = self.uploads.best_copy(part);
-            if let Err(damage) = vault.get_part(part).await? {
-                vault.check().await?;
-                self.note(vault, &damage);
+            if let Err(damage) = backup_store.get_part(part).await? {
+                backup_store.check().await?;
+                self.note(backup_store, &damage);
                 if matches!(damage, Damage::Altered(_)) {
-                    discard_altered(vault, &store.synced(), part.name).await?;
+                    discard_altered(backup_store, &store.synced(), part.name).await?;
                 }
                 return Ok(Err(damage));
             }
@@ -696,15 +714,15 @@ impl Writer {
 
 /// The runs of the store's last backup. If they cannot be had, the next backup is made without it.
 async fn read_tip(
-    vault: &Vault,
+    backup_store: &BackupStore,
     store: &LsmStore,
     tip: Name,
     known: &[StoredRun],
 ) -> Result<Result<Vec<StoredRun>, Damage>, BackupError> {
-    let runs = vault.get(&tip, known).await;
+    let runs = backup_store.get(&tip, known).await;
     if matches!(runs, Ok(Err(_)) | Err(BackupError::Unreadable(_))) {
         // A share that has just gone away is no reason to give up a backup.
-        vault.check().await?;
+        backup_store.check().await?;
         progress::give_up_tip(store)?;
     }
     runs
@@ -714,19 +732,27 @@ async fn read_tip(
 ///
 /// Where the copy would have the same name, the deletion could land after it. The part is then written
 /// over, unless the disk no longer has the table, or the object store answers and yet does not take it.
-async fn discard_altered(vault: &Vault, view: &View, name: PartName) -> Result<(), BackupError> {
+async fn discard_altered(
+    backup_store: &BackupStore,
+    view: &View,
+    name: PartName,
+) -> Result<(), BackupError> {
     let mut local = view.runs().iter().flat_map(|run| run.files());
-    if !vault.has_unique_names()
-        && let Some(table) = local.find(|it| vault.hash_of(it) == name.hash)
+    if !backup_store.has_unique_names()
+        && let Some(table) = local.find(|it| backup_store.hash_of(it) == name.hash)
     {
-        if vault.put_part(name, &view.file(table)?).await.is_ok() {
+        if backup_store.put_part(name, &view.file(table)?).await.is_ok() {
             return Ok(());
         }
-        vault.check().await?;
+        backup_store.check().await?;
     }
-    Ok(vault.remove(&vault.path(name.to_path())).await?)
+    Ok(backup_store.remove(&backup_store.path(name.to_path())).await?)
 }
 
-fn hashes_in(vault: &Vault, view: &View) -> BTreeSet<Hash> {
-    view.runs().iter().flat_map(|run| run.files()).map(|table| vault.hash_of(table)).collect()
+fn hashes_in(backup_store: &BackupStore, view: &View) -> BTreeSet<Hash> {
+    view.runs()
+        .iter()
+        .flat_map(|run| run.files())
+        .map(|table| backup_store.hash_of(table))
+        .collect()
 }

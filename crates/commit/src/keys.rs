@@ -2,7 +2,7 @@
 
 use envelope::{Keychain, PublicKeys, SecretKeys};
 use serde::{Deserialize, Serialize};
-use stream::{MAX_PASSES, Pass, PassHash};
+use stream::{MAX_PASSES, RotationHash, RotationSecret};
 
 use crate::Lost;
 
@@ -10,7 +10,7 @@ use crate::Lost;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Announcement {
-    pub pass: PassHash,
+    pub pass: RotationHash,
     pub keys: PublicKeys,
 }
 
@@ -27,10 +27,10 @@ pub fn with_stand_ins(keys: Keychain, lost: &[Lost]) -> Keychain {
 }
 
 /// A node that has yet to read the log does not know which is wanted, so it shows them all.
-pub fn passes(keys: &Keychain) -> Vec<Pass> {
+pub fn passes(keys: &Keychain) -> Vec<RotationSecret> {
     keys.iter().skip(1).rev().take(MAX_PASSES).map(pass).collect()
 }
 
-fn pass(keys: &SecretKeys) -> Pass {
-    Pass(keys.own_key("harbourline pass").fingerprint(&[]))
+fn pass(keys: &SecretKeys) -> RotationSecret {
+    RotationSecret(keys.own_key("harbourline pass").fingerprint(&[]))
 }

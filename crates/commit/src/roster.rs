@@ -15,7 +15,8 @@ use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use stream::{
-    Amendment, Charter, Council, Delivery, MemberId, PassHashes, Pins, Policy, Terms, Timestamp,
+    Amendment, Charter, Council, Delivery, MemberId, MemberPolicy, Pins, Policy, RotationHashes,
+    Timestamp,
 };
 
 use crate::codec::decode;
@@ -60,11 +61,11 @@ pub struct Roster {
     pub retired: Vec<Retired>,
     /// In the order in which they were given up. Each is among the retired too.
     pub lost: Vec<Lost>,
-    pub passes: PassHashes,
+    pub passes: RotationHashes,
     /// The addresses of the replicas that are not where the ledger was founded.
     pub moved_sequencers: BTreeMap<u8, String>,
     /// Of the members whose terms are not the default.
-    pub terms: BTreeMap<MemberId, Terms>,
+    pub terms: BTreeMap<MemberId, MemberPolicy>,
     pub certificates: Pins,
     /// It moves on with every change to the registry, also one that is only to the directory.
     pub charter: Charter,
@@ -80,9 +81,9 @@ pub struct RosterDelta {
     /// to sign, so it cannot name the time itself.
     overlap: Duration,
     lost: Vec<Lost>,
-    passes: PassHashes,
+    passes: RotationHashes,
     moved_sequencers: BTreeMap<u8, String>,
-    terms: BTreeMap<MemberId, Terms>,
+    terms: BTreeMap<MemberId, MemberPolicy>,
     certificates: Pins,
 }
 
@@ -162,7 +163,7 @@ impl Roster {
         self.retired.iter().rev().take_while(move |it| it.last_edition >= edition)
     }
 
-    pub fn terms_of(&self, member: MemberId) -> Terms {
+    pub fn terms_of(&self, member: MemberId) -> MemberPolicy {
         self.terms.get(&member).copied().unwrap_or_default()
     }
 

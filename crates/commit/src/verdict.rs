@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use envelope::{Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Submission, Timestamp};
+use stream::{Class, DedupKey, Delivery, MemberId, Submission, Timestamp};
 use tree::Hash;
 
 use crate::codec::{Malformed, decode, encode, pad_into, require};
@@ -71,9 +71,9 @@ impl SealedVerdict {
     /// It expires at the deadline, so no verdict can exist for a request that has timed out.
     pub fn submission(self, recipients: &[MemberId], deadline: Timestamp) -> Submission {
         Submission {
-            class: Class::Finishes,
+            class: Class::Completion,
             expires_at: deadline,
-            once: Some(OnceTag(u128::from(self.requested_at.0).to_le_bytes())),
+            once: Some(DedupKey(u128::from(self.requested_at.0).to_le_bytes())),
             common: encode(&Message::Verdict(self)).into(),
             parts: recipients.iter().map(|member| (*member, Bytes::new())).collect(),
         }

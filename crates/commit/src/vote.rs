@@ -75,7 +75,7 @@ impl Vote {
             }
             let part = voter.encrypt_for(MemberId::MEDIATOR, PURPOSE, &plaintext)?;
             envelopes.push(Submission {
-                class: Class::Finishes,
+                class: Class::Completion,
                 expires_at,
                 once: None,
                 common: encode(&Message::Vote).into(),

@@ -27,17 +27,18 @@ pub mod api_messages {
         let mut rng = stage.rng.clone();
         let begun = [
             read::<v1::SubmitRequest, Trade>(input)
-                .map(|it| stage.ask(&host, |desk| desk.submit(&it, Offset::MAX, &mut rng))),
+                .map(|it| stage.ask(&host, |snapshot| snapshot.submit(&it, Offset::MAX, &mut rng))),
             read::<v1::InstructRequest, Instruction>(input)
-                .map(|it| stage.ask(&host, |desk| desk.instruct(it, Offset::MAX))),
+                .map(|it| stage.ask(&host, |snapshot| snapshot.instruct(it, Offset::MAX))),
             read::<v1::CoordinateRequest, Coordination>(input)
-                .map(|it| stage.ask(&host, |desk| desk.coordinate(it, Offset::MAX))),
+                .map(|it| stage.ask(&host, |snapshot| snapshot.coordinate(it, Offset::MAX))),
             (Sealed::decode(input).ok())
-                .map(|it| stage.ask(&host, |desk| desk.submit_sealed(&host, it))),
+                .map(|it| stage.ask(&host, |snapshot| snapshot.submit_sealed(&host, it))),
         ];
         let is_call = begun.iter().any(Option::is_some);
-        for mut errand in begun.into_iter().flatten().flatten() {
-            let progress = stage.ask(&host, |desk| desk.advance(&mut errand, &mut rng));
+        for mut trade_command in begun.into_iter().flatten().flatten() {
+            let progress =
+                stage.ask(&host, |snapshot| snapshot.advance(&mut trade_command, &mut rng));
             progress.ok().and_then(|it| stage.send(member("a"), it.send?));
             assert_eq!(stage.halted("a"), None);
         }
@@ -45,10 +46,10 @@ pub mod api_messages {
         let grant = Vec::from_iter(read::<v1::Mandate, Mandate>(input));
         let revoke = Vec::from_iter(read::<v1::Revocation, Revocation>(input));
         let change = stage.mandate_change("a", revoke.clone(), grant.clone());
-        let _ = stage.ask(&host, |desk| desk.change_mandates(&change));
+        let _ = stage.ask(&host, |snapshot| snapshot.change_mandates(&change));
         let _ = read::<v1::Problem, Problem>(input);
         let receipt = read::<v1::Receipt, Receipt>(input);
-        let keys = stage.ask(&host, |desk| desk.public_keys()).expect("it answers");
+        let keys = stage.ask(&host, |snapshot| snapshot.public_keys()).expect("it answers");
         is_call
             | receipt.map(|it| it.verify(&keys)).is_some()
             | read::<v1::PublicKeys, ConsortiumKeys>(input).is_some_and(|it| !it.eras.is_empty())
@@ -77,10 +78,12 @@ pub mod api_messages {
         };
         let update = stage.updates("a", Offset::ZERO).remove(2);
         let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
-        let proof = stage.ask(&a, |desk| Ok((desk.receipt(&a, &key)?, desk.public_keys()?)));
+        let proof =
+            stage.ask(&a, |snapshot| Ok((snapshot.receipt(&a, &key)?, snapshot.public_keys()?)));
         let (receipt, keys) = proof.expect("the trade has committed");
         let state = TradeState::Decided(update);
-        let mandate = stage.ask(&a, |desk| desk.mandates(&a, None)).expect("it answers").remove(0);
+        let mandate =
+            stage.ask(&a, |snapshot| snapshot.mandates(&a, None)).expect("it answers").remove(0);
         let registry = v1::GetRegistryResponse::new(&stage.registry, stage.now(), member("a"));
         let draft = stage.hostile().draft(&simulator::stage::trade("a/t1", text), Offset::MAX);
         let sealed = draft

@@ -14,7 +14,7 @@ pub mod store_rows {
 
     use commit::codec::{decode, encode};
     use ledger::Offset;
-    use participant::{Desk, DeskError, Holdings, Participant};
+    use participant::{CallError, Holdings, LedgerSnapshot, Participant};
     use simulator::stage::{key, keys, member, party, trade};
     use stream::MemberId;
 
@@ -38,18 +38,19 @@ pub mod store_rows {
         let governance = keys(MemberId::GOVERNANCE).public();
         let opened = Participant::open(member("a"), keys(member("a")), governance, store.clone());
         let snapshot = store.snapshot();
-        opened.is_ok_and(|node| Desk::new(&*snapshot, node.context()).and_then(ask).is_ok())
+        opened
+            .is_ok_and(|node| LedgerSnapshot::new(&*snapshot, node.context()).and_then(ask).is_ok())
     }
 
-    fn ask(desk: Desk) -> Result<(), DeskError> {
+    fn ask(snapshot: LedgerSnapshot) -> Result<(), CallError> {
         let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
-        for at in [Offset::ZERO, desk.offset()] {
-            desk.balances(&holdings, at)?;
-            desk.contracts(&holdings, at, None, 100)?;
+        for at in [Offset::ZERO, snapshot.offset()] {
+            snapshot.balances(&holdings, at)?;
+            snapshot.contracts(&holdings, at, None, 100)?;
         }
-        desk.updates(&holdings.party, Offset::ZERO)?;
-        desk.mandates(&holdings.party, None)?;
-        desk.status(&holdings.party, &key("a/t1"), None).map(drop)
+        snapshot.updates(&holdings.party, Offset::ZERO)?;
+        snapshot.mandates(&holdings.party, None)?;
+        snapshot.status(&holdings.party, &key("a/t1"), None).map(drop)
     }
 
     pub fn samples() -> Vec<Vec<u8>> {
@@ -62,7 +63,7 @@ pub mod store_rows {
 pub mod backups {
     use std::sync::Arc;
 
-    use backup::{Advanced, Limits, Vault, Writer};
+    use backup::{Advanced, BackupStore, Limits, Writer};
     use base::version::Version;
     use commit::codec::encode;
     use futures::TryStreamExt;
@@ -83,8 +84,8 @@ pub mod backups {
         static BACKUP: (InMemory, Vec<u8>) = block_on(back_up()).expect("memory does not fail");
     }
 
-    fn vault(objects: &Arc<InMemory>) -> Vault {
-        Vault::new(objects.clone(), member("a"), 0, &keys(member("a"))).drawing_from(|| 0)
+    fn backup_store(objects: &Arc<InMemory>) -> BackupStore {
+        BackupStore::new(objects.clone(), member("a"), 0, &keys(member("a"))).drawing_from(|| 0)
     }
 
     fn context() -> Vec<u8> {
@@ -99,7 +100,7 @@ pub mod backups {
         backup::record(&mut changes, Timestamp(1));
         store.write(&changes).ok()?;
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
-        while writer.advance(&vault(&objects), &store).await.ok()? == Advanced::Partly {}
+        while writer.advance(&backup_store(&objects), &store).await.ok()? == Advanced::Partly {}
         let path = objects.list(None).try_next().await.ok()??.location;
         let catalog = objects.get(&path).await.ok()?.bytes().await.ok()?;
         objects.delete(&path).await.ok()?;
@@ -115,8 +116,9 @@ pub mod backups {
             let path = Path::from(format!("{}/{name}", member("a")));
             block_on(objects.put(&path, ciphertext.clone().into())).expect("it is memory");
         }
-        let (vault, empty) = (vault(&objects), || Ok(MemoryDisk::default()));
-        let restored = block_on(backup::restore(&vault, Timestamp::ZERO, Limits::default(), empty));
+        let (backup_store, empty) = (backup_store(&objects), || Ok(MemoryDisk::default()));
+        let restored =
+            block_on(backup::restore(&backup_store, Timestamp::ZERO, Limits::default(), empty));
         restored.expect("memory does not fail").backup.is_some_and(|(disk, _)| {
             let store = LsmStore::open(disk, lsm::Limits::default(), None);
             store.is_ok_and(|it| it.snapshot().scan(vec![]..vec![u8::MAX]).all(|row| row.is_ok()))

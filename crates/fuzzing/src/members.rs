@@ -43,7 +43,7 @@ fn drafts() -> impl Iterator<Item = Draft> {
 fn send(stage: &mut Stage, common: Vec<u8>, parts: Vec<(MemberId, Vec<u8>)>) -> Option<Offset> {
     let mut parts = Vec::from_iter(parts.into_iter().map(|(to, part)| (to, part.into())));
     parts.sort();
-    let (class, expires_at, common) = (Class::Starts, Offset::MAX, common.into());
+    let (class, expires_at, common) = (Class::NewWork, Offset::MAX, common.into());
     stage.send(member("mallory"), Submission { class, expires_at, once: None, common, parts })
 }
 
@@ -252,7 +252,7 @@ pub mod notices {
         if notices.iter().any(|it| matches!(it, Notice::Mandates { .. })) {
             let to_all =
                 NODES.iter().flat_map(|to| notices.iter().map(|it| (member(to), it.clone())));
-            let (once, mallory) = (stream::OnceTag([0; 16]), stage.keyring(member("mallory")));
+            let (once, mallory) = (stream::DedupKey([0; 16]), stage.keyring(member("mallory")));
             let change = Notice::submission(to_all, once, Offset::MAX, &mallory).expect("members");
             stage.send(mallory.me(), change.with_copies_for(mallory.me()));
         }

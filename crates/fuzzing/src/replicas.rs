@@ -63,8 +63,8 @@ pub mod requests {
         let submit = |number, class| Request::Submit { number, submission: submission(class, 1) };
         let writing = [
             Request::OpenOutbox { outbox: u64::MAX },
-            submit(1, Class::Starts),
-            submit(u64::MAX, Class::Finishes),
+            submit(1, Class::NewWork),
+            submit(u64::MAX, Class::Completion),
             Request::BackedUp(Timestamp::MAX.into()),
             Request::HasRead(Timestamp::MAX),
         ];
@@ -95,7 +95,7 @@ pub mod replies {
         let replies = unframe::<Reply>(input);
         for (turn, reply) in (0..).zip(&replies) {
             let now = Duration::from_millis(100) * turn;
-            let _ = outbox.send(submission(Class::Starts, 1));
+            let _ = outbox.send(submission(Class::NewWork, 1));
             let _ = (outbox.dial(now), subscription.dial(now));
             while outbox.next_request().is_some() {}
             outbox.receive(now, reply.clone());

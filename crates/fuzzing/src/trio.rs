@@ -11,7 +11,7 @@ use sequencer::{
     archive,
 };
 use stream::wire::{Reply, Request};
-use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
+use stream::{Class, DedupKey, MemberId, Submission, Timestamp};
 
 pub const MEMBER: MemberId = MemberId(7);
 
@@ -43,7 +43,7 @@ pub fn submission(class: Class, number: u8) -> Submission {
     Submission {
         class,
         expires_at: Timestamp::MAX,
-        once: Some(OnceTag([number; 16])),
+        once: Some(DedupKey([number; 16])),
         common: "common".into(),
         parts: vec![(MemberId::MEDIATOR, "tree".into()), (MEMBER, "view".into())],
     }
@@ -132,7 +132,7 @@ impl Trio {
         );
         trio.ask(1, Request::OpenOutbox { outbox: 1 });
         for number in 1..12 {
-            let submission = submission(Class::Starts, number);
+            let submission = submission(Class::NewWork, number);
             trio.ask(1, Request::Submit { number: number.into(), submission });
         }
         trio

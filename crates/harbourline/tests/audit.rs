@@ -124,7 +124,7 @@ async fn leak_as(cluster: &Cluster, node: &str, in_clear: &'static str, encrypte
             let to_mediator = (MemberId::MEDIATOR, vote.expect("a mediator").into());
             let bare = [MemberId::MEDIATOR, config.member].map(|member| (member, in_clear.into()));
             for parts in [vec![to_mediator], bare.to_vec()] {
-                let (class, common) = (Class::Finishes, encode(&Message::Vote).into());
+                let (class, common) = (Class::Completion, encode(&Message::Vote).into());
                 let submission =
                     Submission { class, expires_at: Timestamp::MAX, once: None, common, parts };
                 eventually("it is taken", async || sender.send(submission.clone()).ok()).await;

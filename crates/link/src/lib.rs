@@ -24,8 +24,9 @@ pub use self::seed_file::{passes_in, read_keys, read_lost_keys, reread_keys};
 use shell::Addresses;
 use stream::wire::{MAX_REPLY_BYTES, Promise, Reply, Request};
 use stream::{
-    Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass, Premise,
-    Preview, Route, Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
+    AdmissionError, AdmissionRequest, Batch, Busy, Delivery, Event, Limp, Liveness, MemberId,
+    Outbox, Premise, Preview, RotationSecret, Route, Start, StreamError, Submission, Subscription,
+    Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -53,7 +54,7 @@ struct Link {
     route: Route,
     home: u8,
     tls: Tls,
-    passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
+    passes: Box<dyn Fn() -> Vec<RotationSecret> + Send + Sync>,
     started: Instant,
     outbox: Mutex<Outbox>,
     /// Asks for a turn of the [`Driver`], unless it is in one.
@@ -78,7 +79,7 @@ pub fn connect_near(
     sequencers: Vec<String>,
     home: Option<u8>,
     tls: &TlsFiles,
-    passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
+    passes: impl Fn() -> Vec<RotationSecret> + Send + Sync + 'static,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
     let (sender, driver) = open(sequencers, home, tls, passes, start)?;
@@ -116,7 +117,7 @@ pub fn open(
     sequencers: Vec<String>,
     home: Option<u8>,
     tls: &TlsFiles,
-    passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
+    passes: impl Fn() -> Vec<RotationSecret> + Send + Sync + 'static,
     start: Start,
 ) -> Result<(Sender, Driver), NodeError> {
     let tls = Tls::load(tls)?;
@@ -287,27 +288,30 @@ impl Sender {
     }
 
     /// Who is keeping up, once a leader has said so.
-    pub fn attendance(&self) -> Option<Attendance> {
-        self.link.outbox().door().attendance()
+    pub fn liveness(&self) -> Option<Liveness> {
+        self.link.outbox().admission().liveness()
     }
 
     /// The readers that the leader has given a pace, because they are overloaded.
     pub fn paced(&self) -> Vec<MemberId> {
-        self.link.outbox().door().paced()
+        self.link.outbox().admission().paced()
     }
 
     /// See [`Outbox::is_sending`].
-    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+    pub fn is_sending(&self, tag: stream::DedupKey) -> bool {
         self.link.outbox().is_sending(tag)
     }
 
     /// See [`Outbox::hears`].
-    pub fn hears(&self, members: &[MemberId]) -> Result<(), Shut> {
+    pub fn hears(&self, members: &[MemberId]) -> Result<(), AdmissionError> {
         self.link.outbox().hears(self.link.now(), members)
     }
 
     /// See [`Outbox::glance`].
-    pub fn glance(&self, outline: impl FnOnce() -> Option<Outline>) -> Result<(), Shut> {
+    pub fn glance(
+        &self,
+        outline: impl FnOnce() -> Option<AdmissionRequest>,
+    ) -> Result<(), AdmissionError> {
         self.link.outbox().glance(self.link.now(), outline)
     }
 
@@ -322,7 +326,7 @@ impl Sender {
     }
 
     /// See [`Outbox::admit`].
-    pub fn admit(&self, submission: &Submission, work: Work) -> Result<(), Shut> {
+    pub fn admit(&self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
         self.link.outbox().admit(self.link.now(), submission, work)
     }
 }

@@ -9,7 +9,7 @@ use envelope::{Keychain, PublicKeys};
 use parking_lot::Mutex;
 use shell::TlsFiles;
 use shell::secret::Secret;
-use stream::{Event, Pass, Start, Timestamp};
+use stream::{Event, RotationSecret, Start, Timestamp};
 
 const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -62,7 +62,7 @@ pub async fn read_lost_keys(
 }
 
 /// For a node's link. It reads the file afresh, since keys are added to it while the node runs.
-pub fn passes_in(seed_file: &Path) -> impl Fn() -> Vec<Pass> + use<> {
+pub fn passes_in(seed_file: &Path) -> impl Fn() -> Vec<RotationSecret> + use<> {
     let last_read = Mutex::new(read_keys(seed_file).map(|keys| passes(&keys)).unwrap_or_default());
     let seed_file = seed_file.to_owned();
     move || {

@@ -63,7 +63,7 @@ impl Vitals {
         METRICS.early.inc_by(counts.early);
         METRICS.timeouts.inc_by(counts.timeouts);
 
-        let (attendance, paced) = (link.attendance(), link.paced());
+        let (liveness, paced) = (link.liveness(), link.paced());
         health.silent.clear();
         for (id, member) in core.roster().members.iter().filter(|it| *it.0 != MemberId::MEDIATOR) {
             let missed = counts.missed_votes.get(id).copied().unwrap_or(0);
@@ -71,9 +71,9 @@ impl Vitals {
             METRICS.overloaded.of(&member.name).set(paced.contains(id).into());
             let silent = METRICS.silent.of(&member.name);
             // Without a leader nobody knows, and an alert must not end for that.
-            if let Some(attendance) = &attendance {
-                silent.set((!attendance.has(*id)).into());
-                health.silent.extend((!attendance.has(*id)).then(|| member.name.clone()));
+            if let Some(liveness) = &liveness {
+                silent.set((!liveness.has(*id)).into());
+                health.silent.extend((!liveness.has(*id)).then(|| member.name.clone()));
             }
         }
     }

@@ -79,8 +79,8 @@ pub enum Weakening {
     AnySignature,
     /// On any confirmer's word that an id is taken, all but the host forget the request.
     TrustDuplicate,
-    /// Requests carry no once tag.
-    NoOnceTag,
+    /// Requests carry no dedup key.
+    NoDedupKey,
     /// A host lets a request live longer than the once window beyond what it has read.
     LongExpiry,
     /// A host sends an id that it has already met.
@@ -207,7 +207,7 @@ impl Commit {
         }
         let same_id =
             |it| matches!(it, Entry::Request(it) if self.request(it).vouched.id() == tree.id());
-        if state.once_window().any(same_id) && !self.lacks(Weakening::NoOnceTag) {
+        if state.once_window().any(same_id) && !self.lacks(Weakening::NoDedupKey) {
             return false;
         }
         // The further back the host was, the less it had met: take the furthest that is unexpired.

@@ -98,7 +98,7 @@ fn a_restart_that_forgets_open_requests_splits_a_trade() {
 
 #[test]
 fn one_outcome_needs_the_tag_the_short_expiry_and_the_hosts_memory() {
-    for weakening in [NoOnceTag, LongExpiry, SendsKnownId] {
+    for weakening in [NoDedupKey, LongExpiry, SendsKnownId] {
         breaks(ONE_OUTCOME, &[weakening], RETRIES);
     }
 }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
+use backup::{BackupStore, HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn};
 use base::version::Protocol;
 use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
@@ -67,17 +67,22 @@ pub fn limits() -> Limits {
 }
 
 /// The error says why the object store cannot be used at present.
-pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
+pub async fn open_backup_store(config: &Config, keys: &Keychain) -> Result<BackupStore, String> {
     let BackupConfig { store, replica, ledger, .. } = &config.backup;
     let objects = store.open_in_background().await.map_err(|error| error.message)?;
-    let vault = Vault::new(objects, config.member, *replica, keys.first()).guarded(ledger);
-    let vault = if config.backup.records_last_backup { vault } else { vault.without_record() };
+    let backup_store =
+        BackupStore::new(objects, config.member, *replica, keys.first()).guarded(ledger);
+    let backup_store = if config.backup.records_last_backup {
+        backup_store
+    } else {
+        backup_store.without_record()
+    };
     let trusted = config.backup.vouch_for.clone();
-    Ok(vault.vouching_for(move |name| trusted.as_deref() == Some(name)))
+    Ok(backup_store.vouching_for(move |name| trusted.as_deref() == Some(name)))
 }
 
-pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
-    vault
+pub fn with_keys(backup_store: BackupStore, keyring: &Keyring) -> BackupStore {
+    backup_store
         .with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
         .under(keyring.protocol())
 }
@@ -114,26 +119,26 @@ impl SeedFile {
 }
 
 /// For the objects whose names say it all, which need none of the announced keys.
-pub async fn open_with_seed_file(config: &Config) -> Option<Vault> {
-    open_vault(config, &link::read_keys(&config.seed).ok()?).await.ok()
+pub async fn open_with_seed_file(config: &Config) -> Option<BackupStore> {
+    open_backup_store(config, &link::read_keys(&config.seed).ok()?).await.ok()
 }
 
 /// Renews the replica's hold for as long as it needs one. It is a task of its own, since a restore
 /// or a replay can keep the other threads busy for longer than a hold lasts.
 pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
-    let (mut vault, mut is_released) = (None, false);
+    let (mut backup_store, mut is_released) = (None, false);
     loop {
         let change = shared.need_has_changed.notified();
         match is_released {
             true => change.await,
             false => _ = tokio::time::timeout(RENEW_EVERY, change).await,
         }
-        if vault.is_none() {
-            vault = open_with_seed_file(config).await;
+        if backup_store.is_none() {
+            backup_store = open_with_seed_file(config).await;
         }
         // The restore and the backups report an object store that is away.
-        if let Some(vault) = &vault {
-            let renewed = shared.renew_hold(vault).await;
+        if let Some(backup_store) = &backup_store {
+            let renewed = shared.renew_hold(backup_store).await;
             let renewed =
                 renewed.inspect_err(|error| tracing::debug!(%error, "cannot renew the hold"));
             is_released = matches!(renewed, Ok(Need::Nothing));
@@ -190,7 +195,7 @@ async fn back_up(
         DiskReports { serving, every: interval.min(MAX_UNREPORTED), due_at: Instant::now() };
     let (mut keeper, started) = (Keeper::new(limits(), HOLD_LAPSES_AFTER), Instant::now());
     // Opened when it first can be, so that a node can start while its object store is away.
-    let mut vault = Err(String::new());
+    let mut backup_store = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut spread = interval.mul_f64(rand::random());
     let (mut decided_through, mut recorded) = (Timestamp::ZERO, String::new());
@@ -213,14 +218,14 @@ async fn back_up(
             }
         }
         let step = async {
-            if vault.is_err() {
-                vault = open_vault(config, keyring.keychain()).await;
+            if backup_store.is_err() {
+                backup_store = open_backup_store(config, keyring.keychain()).await;
             }
             let (seed_file, announced) = (seed_file.clone(), keyring.clone());
             let next_keys = move || seed_file.unannounced(&announced);
-            vault = (vault.clone())
+            backup_store = (backup_store.clone())
                 .map(|it| with_keys(it, &keyring).with_next_keys(next_keys).without(&abandoned));
-            let opened = vault.as_ref().map_err(Clone::clone);
+            let opened = backup_store.as_ref().map_err(Clone::clone);
             keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through).await
         };
         let watched = async {

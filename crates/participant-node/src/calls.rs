@@ -5,8 +5,8 @@ use std::sync::Arc;
 use access::Account;
 use api::ReadAt;
 use ledger::{Code, Offset, Problem};
-use participant::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier};
-use stream::{MemberId, OnceTag, Shut, Submission, Work};
+use participant::{CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, ReadBarrier};
+use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
 
 use crate::metrics::count_stop;
 use crate::shared::{Shared, not_ready};
@@ -20,20 +20,20 @@ struct Metered<'a> {
 impl Node for Metered<'_> {
     fn ask<T>(
         &mut self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         self.shared.ask(question)
     }
 
-    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
         self.shared.admit(submission, work).inspect_err(count_stop)
     }
 
-    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError> {
         self.shared.hears(members).inspect_err(count_stop)
     }
 
-    fn is_sending(&mut self, tag: OnceTag) -> bool {
+    fn is_sending(&mut self, tag: DedupKey) -> bool {
         self.shared.is_sending(tag)
     }
 
@@ -109,7 +109,7 @@ impl Shared {
         self: &Arc<Self>,
         account: &Account,
         at: ReadAt,
-        read: impl FnOnce(&Desk, Offset) -> Result<T, DeskError> + Send + 'static,
+        read: impl FnOnce(&LedgerSnapshot, Offset) -> Result<T, CallError> + Send + 'static,
     ) -> Result<(Offset, T), Problem> {
         let earliest = match at {
             ReadAt::Latest => Offset::ZERO,
@@ -118,9 +118,9 @@ impl Shared {
         self.reach(earliest).await?;
         let (shared, turn) = (self.clone(), account.turn_to_read().await);
         let reading = tokio::task::spawn_blocking(move || {
-            let answer = shared.ask_at_length(|desk| {
-                let at = if at == ReadAt::Exactly(earliest) { earliest } else { desk.offset() };
-                Ok((at, read(desk, at)?))
+            let answer = shared.ask_at_length(|snapshot| {
+                let at = if at == ReadAt::Exactly(earliest) { earliest } else { snapshot.offset() };
+                Ok((at, read(snapshot, at)?))
             });
             (answer, turn)
         });

@@ -1,6 +1,6 @@
 //! The coordinations without a settle-by time that this replica is seeing through.
 //!
-//! Such a coordination is not in the log while it waits for its sides, so the desk cannot compare a repeat
+//! Such a coordination is not in the log while it waits for its sides, so the ledger snapshot cannot compare a repeat
 //! with it. A repeat with an earlier expiry would be refused in time, and the first call could still commit.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,15 +9,15 @@ use std::sync::Arc;
 use ledger::{Coordination, Deadline, Party, TradeKey};
 use parking_lot::Mutex;
 
-type Terms = (TradeKey, BTreeSet<Party>);
+type MemberPolicy = (TradeKey, BTreeSet<Party>);
 
 #[derive(Clone, Default)]
-pub struct OpenCoordinations(Arc<Mutex<BTreeMap<Terms, Vec<Deadline>>>>);
+pub struct OpenCoordinations(Arc<Mutex<BTreeMap<MemberPolicy, Vec<Deadline>>>>);
 
 /// One call's entry, which goes when this is dropped.
 pub struct OpenCoordination {
     all: OpenCoordinations,
-    terms: Terms,
+    terms: MemberPolicy,
     deadline: Deadline,
 }
 

@@ -13,7 +13,7 @@ use link::Driver;
 use participant::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
 use shell::Alarm;
 use store::Store;
-use stream::{Batch, Delivery, Event, Shut, Start, StreamError};
+use stream::{AdmissionError, Batch, Delivery, Event, Start, StreamError};
 use tokio::runtime::{Builder, Handle};
 
 use crate::Config;
@@ -296,7 +296,7 @@ fn apply(
     core.on_congestion(serving.link.congestion());
     core.follow_up(&mut rand::rng(), |submission, work| {
         serving.link.admit(&submission, work)?;
-        serving.send(submission).map_err(|busy| Shut::Overloaded(busy.retry_after))
+        serving.send(submission).map_err(|busy| AdmissionError::Overloaded(busy.retry_after))
     })?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);

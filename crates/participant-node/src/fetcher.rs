@@ -14,7 +14,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
 use crate::Config;
-use crate::backups::open_vault;
+use crate::backups::open_backup_store;
 use crate::threads::named;
 
 /// A client's read holds up other clients, so it gives up after this. The core waits on.
@@ -88,14 +88,15 @@ fn start(config: Config, keys: Keychain) -> std::io::Result<UnboundedSender<Requ
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     named("fetcher").spawn(move || {
         runtime.block_on(async {
-            let mut vault = Err(String::new());
+            let mut backup_store = Err(String::new());
             while let Some((origin, ranges, reply)) = requests.recv().await {
-                if vault.is_err() {
-                    let opened = open_vault(&config, &keys).await;
-                    vault = opened.map(|vault| vault.with_keys(&keys, keys.first(), 0));
+                if backup_store.is_err() {
+                    let opened = open_backup_store(&config, &keys).await;
+                    backup_store =
+                        opened.map(|backup_store| backup_store.with_keys(&keys, keys.first(), 0));
                 }
-                let vault = vault.clone().map_err(StoreError::NotRestored);
-                let fetched = async move { vault?.fetch(&origin, &ranges).await };
+                let backup_store = backup_store.clone().map_err(StoreError::NotRestored);
+                let fetched = async move { backup_store?.fetch(&origin, &ranges).await };
                 tokio::spawn(async move { reply.send(fetched.await) });
             }
         });

@@ -9,7 +9,7 @@ use participant::snapshot::submissions::admission::code_of;
 use shell::Alarm;
 use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;
-use stream::{MemberId, Shut};
+use stream::{AdmissionError, MemberId};
 
 use crate::shared::Shared;
 
@@ -74,7 +74,7 @@ pub fn refused(problem: Problem) -> Problem {
 }
 
 /// Counts a call that admission control has stopped. Its client is not told if the node then holds it.
-pub fn count_stop(shut: &Shut) {
+pub fn count_stop(shut: &AdmissionError) {
     METRICS.stopped.of(code_of(*shut).as_str()).inc();
 }
 
@@ -97,7 +97,7 @@ impl Vitals {
         }
         self.due_at = offset.plus(VITALS_EVERY);
         let now = link.log_time().max(offset);
-        let is_silent = link.attendance().map(|it| !it.has(MemberId::MEDIATOR));
+        let is_silent = link.liveness().map(|it| !it.has(MemberId::MEDIATOR));
         self.mediators_silent_since =
             (is_silent == Some(true)).then(|| self.mediators_silent_since.unwrap_or(now));
         let alarm = self.mediators_silent_since.filter(|since| now.since(*since) >= ALARM_AFTER);

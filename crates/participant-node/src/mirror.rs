@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use backup::Vault;
+use backup::BackupStore;
 use commit::codec::{decode, encode};
 use ledger::Offset;
 use participant::Retraction;
@@ -16,7 +16,7 @@ use store::StoreError;
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
-use crate::backups::{open_vault, with_keys};
+use crate::backups::{open_backup_store, with_keys};
 use crate::retractions::Journal;
 use crate::shared::Serving;
 
@@ -129,21 +129,21 @@ impl Mirror {
     /// Ends if it has to compare the journal with the object store again.
     async fn mirror(&self, config: &Config, serving: &Serving) -> Result<(), Failure> {
         let keyring = || serving.state.context().keyring;
-        let opened = open_vault(config, keyring().keychain()).await?;
-        let vault = || with_keys(opened.clone(), &keyring());
-        self.catch_up(&vault(), config).await?;
+        let opened = open_backup_store(config, keyring().keychain()).await?;
+        let backup_store = || with_keys(opened.clone(), &keyring());
+        self.catch_up(&backup_store(), config).await?;
         let mut prune_at = Some(Instant::now() + PRUNE_EVERY);
         while !self.progress.borrow().has_overflowed {
             let queued = Vec::from_iter(self.progress.borrow().queue.iter().map(|it| it.0.clone()));
             if !queued.is_empty() {
-                put(&vault(), &queued).await?;
+                put(&backup_store(), &queued).await?;
                 self.progress.send_modify(|it| drop(it.queue.drain(..queued.len())));
                 prune_at.get_or_insert(Instant::now() + PRUNE_EVERY);
             }
             if prune_at.is_some_and(|at| at <= Instant::now()) {
                 let accounted_through = self.progress.borrow().accounted_through;
                 let through = serving.link.archived_through().min(accounted_through);
-                let Some(left) = vault().prune_retractions(through).await? else { break };
+                let Some(left) = backup_store().prune_retractions(through).await? else { break };
                 prune_at = (left > 0).then(|| Instant::now() + PRUNE_EVERY);
             }
             let _ = tokio::time::timeout(PRUNE_EVERY, self.has_work.notified()).await;
@@ -152,8 +152,8 @@ impl Mirror {
     }
 
     /// Reads what the object store has, and gives it what it lacks of the journal.
-    async fn catch_up(&self, vault: &Vault, config: &Config) -> Result<(), Failure> {
-        let stored = vault.read_retractions().await?;
+    async fn catch_up(&self, backup_store: &BackupStore, config: &Config) -> Result<(), Failure> {
+        let stored = backup_store.read_retractions().await?;
         let copies = stored.copies.iter().filter_map(|it| decode::<Vec<Retraction>>(it).ok());
         let (start, retractions) = (stored.whole_after, BTreeSet::from_iter(copies.flatten()));
         self.found.get_or_init(|| Found { whole_after: start, retractions: retractions.clone() });
@@ -165,11 +165,11 @@ impl Mirror {
         let (whole_after, journalled) = reading.await??;
         let lacked = journalled.difference(&retractions);
         let lacked = lacked.filter(|it| start.is_none_or(|start| it.at > start));
-        put(vault, &Vec::from_iter(lacked.cloned())).await?;
+        put(backup_store, &Vec::from_iter(lacked.cloned())).await?;
         if start.is_none() {
             // Its position will not do: between that and the head may lie a history that it cannot read again.
             let head = *self.first_head.get().expect("a batch follows a head");
-            vault.start_retractions_after(whole_after.min(head)).await?;
+            backup_store.start_retractions_after(whole_after.min(head)).await?;
         }
         self.progress.send_modify(|it| {
             it.queue.drain(..covered);
@@ -179,10 +179,10 @@ impl Mirror {
     }
 }
 
-async fn put(vault: &Vault, retractions: &[Retraction]) -> Result<(), Failure> {
+async fn put(backup_store: &BackupStore, retractions: &[Retraction]) -> Result<(), Failure> {
     for copy in retractions.chunks(MAX_PER_COPY) {
         let latest = copy.iter().map(|it| it.at).max().unwrap_or_default();
-        vault.put_retractions(latest, &encode(&copy)).await?;
+        backup_store.put_retractions(latest, &encode(&copy)).await?;
     }
     Ok(())
 }

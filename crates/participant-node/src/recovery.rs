@@ -21,7 +21,7 @@ use store::{Folder, LsmStore, StoreError, lsm};
 use stream::{Abandoned, EpochHistory, Event, Position, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
-use crate::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_vault, with_keys};
+use crate::backups::{LAST_BACKUP_FILE, VOUCHERS_FILE, limits, open_backup_store, with_keys};
 use crate::fetcher::Fetcher;
 use crate::reader::Stop;
 use crate::shared::Shared;
@@ -146,7 +146,8 @@ async fn restore(
         BackupError::Version(mismatch) => mismatch.into(),
         BackupError::Store(error) => bad_disk(error),
     };
-    let vault = open_vault(config, keys).await.map_err(away)?.without(findings.abandoned.ranges());
+    let backup_store =
+        open_backup_store(config, keys).await.map_err(away)?.without(findings.abandoned.ranges());
     let restoring = config.data_dir.join(RESTORING_DIRECTORY);
     let empty_disk = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));
@@ -156,44 +157,47 @@ async fn restore(
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
     let limits = if findings.distrusts_backups { limits().thorough() } else { limits() };
-    vault.check_version().await.map_err(failed)?;
-    shared.renew_hold(&vault).await.map_err(failed)?;
+    backup_store.check_version().await.map_err(failed)?;
+    shared.renew_hold(&backup_store).await.map_err(failed)?;
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
     let has_last_resort = at_least > Offset::ZERO && !findings.abandoned.ranges().is_empty();
-    let Restored { backup, damage } =
-        if vault.has_backups().await.map_err(failed)? || has_last_resort {
-            let (keyring, listed) = announced_keys(config, keys, shared).await?;
-            let vault = with_keys(vault, &keyring);
-            let kept = |name| match fs::read(config.seed.with_file_name(name)) {
-                Ok(bytes) => Ok(input::decode_lossy(&bytes).into_owned()),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
-                Err(error) => Err(Stop::Wait(format!("its file {name} to be readable ({error})"))),
-            };
-            let vault =
-                vault.with_vouchers(&kept(VOUCHERS_FILE)?).having_made(&kept(LAST_BACKUP_FILE)?);
-            let mut found =
-                backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?;
-            // As a last resort, it asks the log about the backups that it has passed over.
-            let abandoned = &mut findings.abandoned;
-            while found.backup.is_none() && has_last_resort {
-                let vault = vault.clone().without(&[abandoned.certain(), &listed].concat());
-                let doubted = backup::restore_earliest(&vault, at_least, limits, empty_disk).await;
-                let Restored { backup, damage } = doubted.map_err(failed)?;
-                found.damage.extend(damage);
-                let Some((disk, offset)) = backup else { break };
-                let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
-                match is_on_the_log(config, position.map_err(bad_disk)?).await? {
-                    true => found.backup = Some((disk, offset)),
-                    false => abandoned.rule_out(Abandoned::between(
-                        Offset(offset.0 - 1),
-                        Offset(offset.0.saturating_add(1)),
-                    )),
-                }
-            }
-            found
-        } else {
-            Restored { backup: None, damage: Vec::new() }
+    let Restored { backup, damage } = if backup_store.has_backups().await.map_err(failed)?
+        || has_last_resort
+    {
+        let (keyring, listed) = announced_keys(config, keys, shared).await?;
+        let backup_store = with_keys(backup_store, &keyring);
+        let kept = |name| match fs::read(config.seed.with_file_name(name)) {
+            Ok(bytes) => Ok(input::decode_lossy(&bytes).into_owned()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+            Err(error) => Err(Stop::Wait(format!("its file {name} to be readable ({error})"))),
         };
+        let backup_store =
+            backup_store.with_vouchers(&kept(VOUCHERS_FILE)?).having_made(&kept(LAST_BACKUP_FILE)?);
+        let mut found =
+            backup::restore(&backup_store, at_least, limits, empty_disk).await.map_err(failed)?;
+        // As a last resort, it asks the log about the backups that it has passed over.
+        let abandoned = &mut findings.abandoned;
+        while found.backup.is_none() && has_last_resort {
+            let backup_store =
+                backup_store.clone().without(&[abandoned.certain(), &listed].concat());
+            let doubted =
+                backup::restore_earliest(&backup_store, at_least, limits, empty_disk).await;
+            let Restored { backup, damage } = doubted.map_err(failed)?;
+            found.damage.extend(damage);
+            let Some((disk, offset)) = backup else { break };
+            let position = position_on(disk.clone(), Fetcher::new(config, keys, stop));
+            match is_on_the_log(config, position.map_err(bad_disk)?).await? {
+                true => found.backup = Some((disk, offset)),
+                false => abandoned.rule_out(Abandoned::between(
+                    Offset(offset.0 - 1),
+                    Offset(offset.0.saturating_add(1)),
+                )),
+            }
+        }
+        found
+    } else {
+        Restored { backup: None, damage: Vec::new() }
+    };
     for damage in &damage {
         tracing::error!(%damage, "passing over a backup");
     }

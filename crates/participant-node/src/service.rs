@@ -1,7 +1,7 @@
 //! The gRPC methods.
 //!
 //! Each is answered by the function of the same name in one of the modules here, which checks what
-//! the token allows, parses the request, and takes it to the desk.
+//! the token allows, parses the request, and takes it to the ledger snapshot.
 
 mod consortium;
 mod history;

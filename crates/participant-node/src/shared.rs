@@ -3,12 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use backup::{BackupError, Holder, Need, Periods, Vault};
+use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
 use participant::snapshot::submissions::admission;
-use participant::{Context, Desk, DeskError, HandIn, State};
+use participant::{CallError, Context, LedgerSnapshot, State, SubmitCommand};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
 use stream::Submission;
@@ -116,7 +116,7 @@ impl Shared {
     /// Call it before a client is told of a revocation or a cancellation that the store has.
     pub async fn keep_retractions(&self) -> Result<(), Problem> {
         let unavailable = || Problem::new(Code::Unavailable, "The node is opening its store again");
-        let offset = self.ask(|desk| Ok(desk.offset())).map_err(|_| unavailable())?;
+        let offset = self.ask(|snapshot| Ok(snapshot.offset())).map_err(|_| unavailable())?;
         let serving = self.serving.read().clone().ok_or_else(unavailable)?;
         let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
         kept.await.ok_or_else(unavailable)
@@ -138,8 +138,8 @@ impl Shared {
     /// For a call that gives none.
     pub fn default_expiry(&self) -> Result<Offset, Problem> {
         let (serving, now) = (self.serving()?, self.now());
-        let read = self.ask(|desk| Ok(desk.offset()))?;
-        HandIn::default_expiry(read.max(serving.link.log_time()), now)
+        let read = self.ask(|snapshot| Ok(snapshot.offset()))?;
+        SubmitCommand::default_expiry(read.max(serving.link.log_time()), now)
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {
@@ -167,10 +167,10 @@ impl Shared {
     }
 
     /// Returns the need that the hold now reflects.
-    pub async fn renew_hold(&self, vault: &Vault) -> Result<Need, BackupError> {
+    pub async fn renew_hold(&self, backup_store: &BackupStore) -> Result<Need, BackupError> {
         let mut holder = self.holder.lock().await;
         let need = *self.need.lock();
-        holder.renew(vault, need).await.map(|()| need)
+        holder.renew(backup_store, need).await.map(|()| need)
     }
 
     pub fn set_need(&self, need: Need) {
@@ -191,21 +191,23 @@ impl Shared {
         self.serving.read().is_some()
     }
 
-    /// Asks a desk that reflects everything the node has read so far.
+    /// Asks a ledger snapshot that reflects everything the node has read so far.
     pub fn ask<T>(
         &self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         let serving = self.serving()?;
         let (snapshot, context) = serving.state.view();
-        let desk = Desk::new(&*snapshot, &context);
-        match desk.and_then(|desk| question(&desk.with_horizon(serving.sweeper.own_horizon()))) {
+        let snapshot = LedgerSnapshot::new(&*snapshot, &context);
+        match snapshot
+            .and_then(|snapshot| question(&snapshot.with_horizon(serving.sweeper.own_horizon())))
+        {
             Ok(answer) => Ok(answer),
-            Err(DeskError::Problem(problem)) => Err(problem),
-            Err(DeskError::Store(StoreError::NotRestored(why))) => {
+            Err(CallError::Problem(problem)) => Err(problem),
+            Err(CallError::Store(StoreError::NotRestored(why))) => {
                 Err(not_ready(&format!("the part of its backup that this call needs ({why})")))
             }
-            Err(DeskError::Store(error)) => {
+            Err(CallError::Store(error)) => {
                 serving.fail(error);
                 Err(not_ready("its store"))
             }
@@ -215,7 +217,7 @@ impl Shared {
     /// As [`Self::ask`], for a question that scans. It may wait for the disk.
     pub fn ask_at_length<T>(
         &self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         let serving = self.serving()?;
         if let Err(error) = serving.state.flush() {
@@ -226,9 +228,9 @@ impl Shared {
 
     pub fn comparisons(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
         let serving = self.serving()?;
-        self.ask(|desk| {
-            desk.check_hosts(party)?;
-            Ok(serving.reconciliation.comparisons(party, desk.context()))
+        self.ask(|snapshot| {
+            snapshot.check_hosts(party)?;
+            Ok(serving.reconciliation.comparisons(party, snapshot.context()))
         })
     }
 
@@ -245,14 +247,18 @@ impl Shared {
     }
 
     /// A node that is not serving says so when it is asked to [send](Self::send).
-    pub fn admit(&self, submission: &Submission, work: stream::Work) -> Result<(), stream::Shut> {
+    pub fn admit(
+        &self,
+        submission: &Submission,
+        work: stream::Work,
+    ) -> Result<(), stream::AdmissionError> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
     }
 
-    /// Turns a call away before any work is done on it, if the door would do so afterwards.
+    /// Turns a call away before any work is done on it, if admission control would do so afterwards.
     pub fn glance(
         &self,
-        outline: impl FnOnce(&Context) -> Option<stream::Outline>,
+        outline: impl FnOnce(&Context) -> Option<stream::AdmissionRequest>,
     ) -> Result<(), Problem> {
         let serving = self.serving()?;
         let context = serving.state.context();
@@ -262,11 +268,11 @@ impl Shared {
         }
     }
 
-    pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::Shut> {
+    pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::AdmissionError> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
 
-    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+    pub fn is_sending(&self, tag: stream::DedupKey) -> bool {
         self.serving.read().as_ref().is_some_and(|serving| serving.link.is_sending(tag))
     }
 

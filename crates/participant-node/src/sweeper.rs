@@ -33,15 +33,15 @@ const COMPARE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Tells the replica's twins how much history it keeps, and learns how much they do.
 pub async fn keep_comparing_periods(config: &Config, shared: &Shared) -> Infallible {
-    let (mut vault, mut periods) = (None, Periods::default());
+    let (mut backup_store, mut periods) = (None, Periods::default());
     loop {
-        if vault.is_none() {
-            vault = open_with_seed_file(config).await;
+        if backup_store.is_none() {
+            backup_store = open_with_seed_file(config).await;
         }
         let mut pause = COMPARE_AGAIN_AFTER;
         // The restore and the backups report an object store that is away.
-        if let Some(vault) = &vault
-            && periods.exchange(vault, config.history_seconds.get()).await.is_ok()
+        if let Some(backup_store) = &backup_store
+            && periods.exchange(backup_store, config.history_seconds.get()).await.is_ok()
         {
             shared.periods.send_if_modified(|told| told.replace(periods.clone()) != *told);
             pause = COMPARE_EVERY.min(config.history() / 4);

@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
-use stream::{MemberId, OnceTag, Shut, Submission, Work};
+use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
 
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::mandates::ChangeMandates;
-pub use self::submit::{HandIn, HandedIn};
-use crate::{Desk, DeskError, Topic};
+pub use self::submit::{SubmitCommand, SubmitResult};
+use crate::{CallError, LedgerSnapshot, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
@@ -38,20 +38,20 @@ const MAX_GAP: Duration = Duration::from_secs(2);
 
 /// What a command needs of the node at which it runs.
 pub trait Node {
-    /// Asks a desk that reflects everything the node has read so far.
+    /// Asks a ledger snapshot that reflects everything the node has read so far.
     fn ask<T>(
         &mut self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem>;
 
     /// Whether admission control lets this submission go out now.
-    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut>;
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError>;
 
     /// Whether none of these members is silent.
-    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut>;
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError>;
 
     /// Whether the node has sent something with this tag that may yet be sequenced after what it sends next.
-    fn is_sending(&mut self, tag: OnceTag) -> bool;
+    fn is_sending(&mut self, tag: DedupKey) -> bool;
 
     /// After an error, the submission has not gone out.
     fn send(&mut self, submission: Submission) -> Result<(), Problem>;
@@ -171,19 +171,22 @@ mod tests {
     struct Stuck;
 
     impl Node for Stuck {
-        fn ask<T>(&mut self, _: impl FnOnce(&Desk) -> Result<T, DeskError>) -> Result<T, Problem> {
+        fn ask<T>(
+            &mut self,
+            _: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
+        ) -> Result<T, Problem> {
             unreachable!()
         }
 
-        fn admit(&mut self, _: &Submission, _: Work) -> Result<(), Shut> {
+        fn admit(&mut self, _: &Submission, _: Work) -> Result<(), AdmissionError> {
             unreachable!()
         }
 
-        fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
+        fn hears(&mut self, _: &[MemberId]) -> Result<(), AdmissionError> {
             unreachable!()
         }
 
-        fn is_sending(&mut self, _: OnceTag) -> bool {
+        fn is_sending(&mut self, _: DedupKey) -> bool {
             unreachable!()
         }
 

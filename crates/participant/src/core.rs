@@ -2,7 +2,7 @@
 //!
 //! **Time** is the sequencer's, and nothing else. A request is *in flight* from its timestamp until
 //! the first authentic verdict on it, or until its deadline if none has come by then. A contract is
-//! *live* from the commit that creates it until the commit that consumes it. A flight *reserves*
+//! *live* from the commit that creates it until the commit that consumes it. A pending request *reserves*
 //! the amounts and lots that it would take, until it ends or this node rejects it.
 //!
 //! **Invariant:** the stored state and every vote are a function of the stream up to the stored
@@ -38,7 +38,8 @@ use rand::CryptoRng;
 use seal::Excerpt;
 use store::{Store, StoreError, Transaction};
 use stream::{
-    Abandoned, Batch, Congestion, EpochHistory, MemberId, Position, Shut, Submission, Work,
+    Abandoned, AdmissionError, Batch, Congestion, EpochHistory, MemberId, Position, Submission,
+    Work,
 };
 
 use self::instruction::expiries::Expiries;
@@ -47,7 +48,7 @@ use self::recovery::key_claims::FateSearch;
 pub(crate) use self::recovery::key_claims::KeyFate;
 pub(crate) use self::recovery::lost_history::Accounts;
 pub use self::recovery::lost_history::TWINS_PATIENCE;
-use self::recovery::missing_legs::Hold;
+use self::recovery::missing_legs::LegRecovery;
 pub use self::recovery::retractions::Retraction;
 use self::recovery::retractions::{Repetitions, WriteAhead};
 use self::recovery::retransmit::{Question, Retransmitter};
@@ -57,12 +58,12 @@ use self::step::Step;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 pub(crate) use self::trade::needs::Resource;
-use self::trade::pending_requests::Flights;
-pub use self::trade::pending_requests::{Flight, LocalTrade};
+use self::trade::pending_requests::PendingRequests;
+pub use self::trade::pending_requests::{LocalTrade, PendingRequest};
 use self::trade::queues::Queues;
-use crate::scheduler::Diary;
+use crate::scheduler::Scheduler;
 pub(crate) use crate::state::cache::Cache;
-use crate::state::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, read_roster};
+use crate::state::schema::{DIRECTORY, LAST_THEFT, Names, PENDING_REQUESTS, POSITION, read_roster};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
 /// Longer than between the empty batches that a quiet member gets.
@@ -135,11 +136,11 @@ pub struct Participant {
     position: Position,
     /// The log has sent these, and the next batch stores them.
     new_epochs: Option<EpochHistory>,
-    flights: Flights,
+    pending_requests: PendingRequests,
     queues: Queues,
     cache: Cache,
     expiries: Expiries,
-    diary: Diary,
+    scheduler: Scheduler,
     reminders: Reminders,
     last_theft: Option<Offset>,
     /// The head of the log when the link last connected.
@@ -150,7 +151,7 @@ pub struct Participant {
     /// For the next batch.
     ahead: Option<Arc<Results>>,
     /// While there is one, batches are only searched, and the position stays.
-    hold: Option<Hold>,
+    hold: Option<LegRecovery>,
     /// What holds have found, by the offset of the commit, until that has been applied.
     recovered: BTreeMap<Offset, Option<Excerpt>>,
     given_up: Vec<GivenUp>,
@@ -195,15 +196,15 @@ impl Participant {
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
         let names = Names::read(&*db)?;
-        let (mut flights, mut cache) = (Flights::default(), Cache::default());
+        let (mut pending_requests, mut cache) = (PendingRequests::default(), Cache::default());
         let oldest = trade::pending_requests::oldest_possible(&*db, position.offset)?;
-        for row in FLIGHTS.resume(&*db, &(), Some(&oldest)) {
-            flights.insert(row?.1.into());
+        for row in PENDING_REQUESTS.resume(&*db, &(), Some(&oldest)) {
+            pending_requests.insert(row?.1.into());
         }
-        let queues = trade::reserve::queue_up(&flights, &*db, &mut cache)?;
+        let queues = trade::reserve::queue_up(&pending_requests, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
-        let (expiries, diary) =
-            (instruction::expiries::load(&*db, position.offset)?, Diary::load(&*db)?);
+        let (expiries, scheduler) =
+            (instruction::expiries::load(&*db, position.offset)?, Scheduler::load(&*db)?);
         let mut key_fates = recovery::key_claims::filed_fates(&*db)?;
         key_fates.retain(|it| position.offset < it.decided_at);
         drop(db);
@@ -219,11 +220,11 @@ impl Participant {
             },
             position,
             new_epochs: None,
-            flights,
+            pending_requests,
             queues,
             cache,
             expiries,
-            diary,
+            scheduler,
             reminders: Reminders::default(),
             last_theft,
             head: None,
@@ -293,7 +294,7 @@ impl Participant {
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
-        self.flights.mark_all_unsent();
+        self.pending_requests.mark_all_unsent();
     }
 
     pub fn on_epochs(&mut self, epochs: EpochHistory) {
@@ -326,7 +327,7 @@ impl Participant {
     pub fn is_repeating(&self) -> bool {
         self.repetitions.are_pending()
             || self
-                .flights
+                .pending_requests
                 .iter()
                 .next()
                 .is_some_and(|it| it.requested_at <= self.repetitions.fence)
@@ -335,16 +336,16 @@ impl Participant {
     /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
     pub fn waits_for_time(&self) -> bool {
         let soon = self.position.offset.plus(SOON);
-        self.flights.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
+        self.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
             || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
-            || self.diary.is_due(soon)
+            || self.scheduler.is_due(soon)
             || self.is_pruning()
             || self.repetitions.are_pending()
             || self.is_reading_ahead()
     }
 
     pub fn in_flight(&self) -> usize {
-        self.flights.count()
+        self.pending_requests.count()
     }
 
     /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
@@ -407,7 +408,8 @@ impl Participant {
         for question in questions {
             effects.notices.extend(self.answer(question, batch.through.offset)?);
         }
-        if let Some(Hold { gap, survey, context, .. }) = self.hold.take_if(|it| it.is_over()) {
+        if let Some(LegRecovery { gap, survey, context, .. }) = self.hold.take_if(|it| it.is_over())
+        {
             self.given_up.extend(survey.into_given_up(context.directory));
             self.recovered.insert(gap.committed_at, gap.found);
             (self.head, effects.rewinds) = (None, true);
@@ -461,11 +463,11 @@ impl Participant {
             db: Transaction::new(self.state.snapshot()),
             flushed: self.state.flushed(),
             context: &mut self.context,
-            flights: &mut self.flights,
+            pending_requests: &mut self.pending_requests,
             queues: &mut self.queues,
             cache: &mut self.cache,
             expiries: &mut self.expiries,
-            diary: &mut self.diary,
+            scheduler: &mut self.scheduler,
             reminders: &mut self.reminders,
             ahead,
             own_votes,
@@ -480,7 +482,7 @@ impl Participant {
         };
         step.read_batch(batch, &self.governance)?;
         if let Some(gap) = step.gap {
-            let hold = Hold::new(gap, step.db, self.context.clone());
+            let hold = LegRecovery::new(gap, step.db, self.context.clone());
             return self.begin(hold).map(|()| Effects::default());
         }
         // Backups tell a change by its later offset.
@@ -493,7 +495,7 @@ impl Participant {
         }
         let (changes, mut effects) = step.finish(batch);
         journal(&effects.retractions)?;
-        let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
+        let undecided = self.pending_requests.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(
             changes,
             &self.context,
@@ -512,7 +514,7 @@ impl Participant {
     }
 
     /// Forgets what the unfinished step has done in memory.
-    fn begin(&mut self, hold: Hold) -> Result<(), Fault> {
+    fn begin(&mut self, hold: LegRecovery) -> Result<(), Fault> {
         let (me, keys) = (self.context.me(), self.context.keyring.keychain().clone());
         let fresh = Self::load(me, keys, self.governance, self.state.clone())?;
         let old = std::mem::replace(self, fresh);
@@ -530,7 +532,7 @@ impl Participant {
     ) -> Result<Option<Submission>, StoreError> {
         let now = now.max(self.head.unwrap_or_default());
         match &self.hold {
-            Some(Hold { gap, db, context, .. }) => {
+            Some(LegRecovery { gap, db, context, .. }) => {
                 self.retransmitter.answer(question, db, Some(gap), context, now)
             }
             None => self.retransmitter.answer(
@@ -545,7 +547,7 @@ impl Participant {
 
     /// Who cannot keep up, as the link now knows it. Tell it before each [`Self::follow_up`].
     pub fn on_congestion(&mut self, congestion: Congestion) {
-        self.diary.on_congestion(congestion, &self.context, self.position.offset);
+        self.scheduler.on_congestion(congestion, &self.context, self.position.offset);
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
@@ -553,22 +555,22 @@ impl Participant {
     pub fn follow_up<R: CryptoRng>(
         &mut self,
         rng: &mut R,
-        mut send: impl FnMut(Submission, Work) -> Result<(), Shut>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), Fault> {
         let now = self.position.offset;
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
-        if self.has_caught_up && self.diary.reporter.is_due() {
-            self.diary.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
+        if self.has_caught_up && self.scheduler.reporter.is_due() {
+            self.scheduler.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
         }
         let is_current = !self.is_reading_ahead() && self.head.is_some_and(|head| head <= now);
         if is_current && self.reminders.is_due(now) {
             let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
         }
-        if is_current && self.diary.is_due(now) {
-            self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
+        if is_current && self.scheduler.is_due(now) {
+            self.scheduler.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
-        let backlog = self.diary.backlog(now);
+        let backlog = self.scheduler.backlog(now);
         if std::mem::replace(&mut self.context.backlog, backlog) != backlog {
             self.state.set_context(&self.context);
         }
@@ -584,10 +586,11 @@ impl Participant {
         }
         self.has_caught_up = true;
         let fence = self.repetitions.fence;
-        let may_go = |it: &&Flight| it.requested_at > fence || !it.stance.has_approved();
-        let votes = self.flights.take_unsent().filter(may_go).filter_map(|flight| {
-            let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot()? };
-            Some((vote, flight.deadline))
+        let may_go =
+            |it: &&PendingRequest| it.requested_at > fence || !it.local_verdict.has_approved();
+        let votes = self.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
+            let vote = Vote { requested_at: pending.requested_at, ballot: pending.ballot()? };
+            Some((vote, pending.deadline))
         });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
     }

@@ -3,7 +3,7 @@
 //! | part | what it does | I/O |
 //! | --- | --- | --- |
 //! | [`Participant`] | reads the node's stream: confirms, votes, applies. The only writer | none but its store |
-//! | [`Desk`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
+//! | [`LedgerSnapshot`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
 //! | [`PendingCommand`] | takes a call that waits for the log to its answer | none but its [`Node`] |
 //! | [`Sweep`] | finds history that is past its time, for the core to remove | none but a snapshot |
 //! | [`Reconciler`] | compares the node's contracts with those of the other nodes that store them | none but a snapshot |
@@ -27,18 +27,18 @@ mod sweep;
 pub mod warm_up;
 
 pub use commands::{
-    Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll,
-    ReadBarrier, Step,
+    Cancellation, ChangeMandates, Command, Node, PendingCommand, Poll, ReadBarrier, Step,
+    SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
-pub use notice::{CommitOffsets, Notice, SharedLegs, SurveyId, Word};
+pub use notice::{CommitOffsets, CoordinatorSignal, Notice, SharedLegs, SurveyId};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
 pub use snapshot::submissions::admission;
 pub use snapshot::{
-    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
-    Progress, Subscription,
+    CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, Page, Progress,
+    Subscription, TradeCommand, UpdatePage,
 };
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};

@@ -1,6 +1,6 @@
 //! Matching: what an open instruction is waiting for, and what its node should send next.
 //!
-//! It is a function of rows that only the log changes, and both the core and the desk call it. So
+//! It is a function of rows that only the log changes, and both the core and the ledger snapshot call it. So
 //! replicas agree, and what a client is shown is what the node acts on. It takes point reads only.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +17,8 @@ use stream::MemberId;
 use crate::Context;
 use crate::core::{Cache, Resource};
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, INSTRUCTIONS,
-    LIVES, Lack, Life,
+    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Shortfall,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
@@ -29,9 +29,9 @@ const ASK_SIDES_AFTER: Duration = Duration::from_secs(2);
 /// The pause after the first abort, which doubles with each further one, and the longest.
 const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
-pub struct Dossier {
-    pub case: Case,
-    pub life: Life,
+pub struct MatchState {
+    pub case: InstructionKey,
+    pub life: InstructionRecord,
     pub side: Option<Instruction>,
     /// From those that the party has [named](Self::named).
     pub heard: BTreeMap<Party, Alleged>,
@@ -39,7 +39,7 @@ pub struct Dossier {
 
 /// What a node does for an instruction with no client there.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Chore {
+pub enum FollowUp {
     /// As the coordinator, make the attempt that all sides have released.
     Assemble,
     /// As the coordinator, ask again for the contributions that the node had no room for. A side that has
@@ -57,9 +57,9 @@ pub struct Assessment {
     /// These are apart from the other obstacles until they are [named](Self::name_suspensions).
     pub suspensions: Vec<Obstacle>,
     /// The first thing that the party is short of, or else what it awaits its turn at.
-    pub lack: Option<Lack>,
+    pub lack: Option<Shortfall>,
     /// With the offset from which it is due.
-    pub next: Option<(Offset, Chore)>,
+    pub next: Option<(Offset, FollowUp)>,
     /// If it has a settle-by time: the nodes that its trade is known to need.
     pub needed_members: Vec<MemberId>,
 }
@@ -88,45 +88,52 @@ impl Assessment {
     }
 }
 
-impl Dossier {
+impl MatchState {
     pub fn of(
         db: &dyn Read,
-        case: Case,
-        life: Life,
+        case: InstructionKey,
+        life: InstructionRecord,
         side: Option<Instruction>,
     ) -> Result<Self, StoreError> {
-        let mut dossier = Self { case, life, side, heard: BTreeMap::new() };
-        if let Some(mut allegers) = ALLEGERS.get(db, &dossier.case)? {
-            let named = dossier.named();
+        let mut match_state = Self { case, life, side, heard: BTreeMap::new() };
+        if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
+            let named = match_state.named();
             allegers.retain(|it| named.contains(it));
             for other in allegers {
-                let alleged = ALLEGEMENTS.get(db, &(dossier.case.clone(), other.clone()))?;
-                dossier.heard.extend(alleged.map(|it| (other, it)));
+                let alleged = ALLEGEMENTS.get(db, &(match_state.case.clone(), other.clone()))?;
+                match_state.heard.extend(alleged.map(|it| (other, it)));
             }
         }
-        Ok(dossier)
+        Ok(match_state)
     }
 
-    pub fn read(db: &dyn Read, case: &Case) -> Result<Option<Self>, StoreError> {
-        let Some(life) = LIVES.get(db, case)? else { return Ok(None) };
+    pub fn read(db: &dyn Read, case: &InstructionKey) -> Result<Option<Self>, StoreError> {
+        let Some(life) = INSTRUCTION_RECORDS.get(db, case)? else { return Ok(None) };
         Self::of(db, case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()).map(Some)
     }
 
     /// Whether the case [names](Self::named) `other`, and an attempt could begin at that offset or is in
-    /// flight. It reads nothing that another member has sent.
+    /// pending request. It reads nothing that another member has sent.
     pub fn awaits(
         db: &dyn Read,
-        case: &Case,
+        case: &InstructionKey,
         other: &Party,
         at: Offset,
     ) -> Result<bool, StoreError> {
-        let is_open = |it: &Life| it.is_waiting(at) || it.state == InstructionState::InFlight;
-        let Some(life) = LIVES.get(db, case)?.filter(is_open) else { return Ok(false) };
+        let is_open =
+            |it: &InstructionRecord| it.is_waiting(at) || it.state == InstructionState::InFlight;
+        let Some(life) = INSTRUCTION_RECORDS.get(db, case)?.filter(is_open) else {
+            return Ok(false);
+        };
         Ok(Self::own_part(db, case, life)?.named().contains(other))
     }
 
-    /// The dossier without anything that another member has sent.
-    pub fn own_part(db: &dyn Read, case: &Case, life: Life) -> Result<Self, StoreError> {
+    /// The match state without anything that another member has sent.
+    pub fn own_part(
+        db: &dyn Read,
+        case: &InstructionKey,
+        life: InstructionRecord,
+    ) -> Result<Self, StoreError> {
         let side = INSTRUCTIONS.get(db, case)?.flatten();
         Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() })
     }
@@ -221,13 +228,13 @@ impl Dossier {
 
         let lack =
             lacks.into_iter().next().or_else(|| self.life.lack.clone().filter(|_| !has_turn));
-        let chores = [
-            is_ready.then_some((Offset::ZERO, Chore::Assemble)),
-            self.recall_at(db, context, &obstacles, now)?.map(|at| (at, Chore::Recall)),
-            (may_release && lack.is_none()).then(|| (self.rested_at(), Chore::Release)),
-            self.allege_at().map(|at| (at, Chore::Allege)),
+        let follow_ups = [
+            is_ready.then_some((Offset::ZERO, FollowUp::Assemble)),
+            self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
+            (may_release && lack.is_none()).then(|| (self.rested_at(), FollowUp::Release)),
+            self.allege_at().map(|at| (at, FollowUp::Allege)),
         ];
-        let next = chores.into_iter().flatten().min();
+        let next = follow_ups.into_iter().flatten().min();
         let needed_members = self.needed_members(&released, context);
         Ok(Assessment { state, waiting_for: obstacles, suspensions, lack, next, needed_members })
     }
@@ -351,7 +358,7 @@ impl Dossier {
     /// Once, and once more for each counterparty that has since said that it has not heard. Only a
     /// hostile one asks again after its instruction has expired, to use up this node's quota.
     fn allege_at(&self) -> Option<Offset> {
-        let Life { term, filed_at, alleged_at, .. } = self.life;
+        let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
         let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
         let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
         let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
@@ -360,7 +367,7 @@ impl Dossier {
 }
 
 /// What the party's committed holdings do not cover of what it is to send.
-pub fn lacks(db: &dyn Read, side: &Instruction) -> Result<Vec<Lack>, StoreError> {
+pub fn lacks(db: &dyn Read, side: &Instruction) -> Result<Vec<Shortfall>, StoreError> {
     let mut needs = BTreeMap::<Resource, u128>::new();
     for leg in side.legs.iter().filter(|leg| leg.sender == side.party && !leg.is_issue()) {
         let account = (side.party.clone(), leg.instrument.clone());

@@ -11,7 +11,7 @@ use ledger::{
 };
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Submission};
+use stream::{Class, DedupKey, Delivery, MemberId, Submission};
 
 use crate::Statement;
 use crate::state::schema::Role;
@@ -22,7 +22,7 @@ const PURPOSE: Purpose = "harbourline notice";
 pub enum Notice {
     /// From the grantor's host to an issuer's, and only [with copies](Submission::with_copies_for).
     /// Revocations apply first. `tag` lets the host recognise its own change when it comes back.
-    Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: OnceTag },
+    Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: DedupKey },
     /// From a party's host to itself. It has a release unless it waits and cannot be paid for yet.
     Instruction { instruction: Instruction, term: Term, release: Option<Release> },
     /// From a party's host to itself, when an instruction that waits has had its turn. Without a
@@ -33,7 +33,7 @@ pub enum Notice {
     /// From the coordinator's host to itself.
     Coordination { coordination: Coordination, settle_by: Offset },
     /// From the coordinator's host to itself, and to the hosts of these sides.
-    ToSides { key: TradeKey, to: BTreeSet<Party>, word: Word },
+    ToSides { key: TradeKey, to: BTreeSet<Party>, word: CoordinatorSignal },
     /// From a node to itself, each second while it meets overload. It may wait long for a leader, so it says when that was.
     Overload { reports: crate::overload::Reports, seen_at: Offset },
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
@@ -53,7 +53,7 @@ pub enum Notice {
     /// `to` has the parties on every node.
     CancelledAlone { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// The same for a change of mandates that only revokes.
-    RevokedAlone { grantor: Party, revoke: Vec<Revocation>, tag: OnceTag },
+    RevokedAlone { grantor: Party, revoke: Vec<Revocation>, tag: DedupKey },
     /// From a party's host to itself, with the cancellation that it owed to `member`.
     Told { member: MemberId, from: Party, key: TradeKey },
     /// From a node whose missing legs governance has waived, to every participant and to itself: of which
@@ -95,7 +95,7 @@ pub struct CommitOffsets {
 
 /// What a coordinator's node has to tell the sides.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Word {
+pub enum CoordinatorSignal {
     /// It may have had no room for their contributions, and wants them again.
     Recall,
     /// All are ready, overload holds the attempt back, and the settle-by time is near.
@@ -117,7 +117,7 @@ impl Notice {
     /// For notices that name no party and no instrument.
     pub fn submission(
         notices: impl IntoIterator<Item = (MemberId, Self)>,
-        once: OnceTag,
+        once: DedupKey,
         expires_at: Offset,
         author: &Keyring,
     ) -> Result<Submission, Malformed> {
@@ -126,7 +126,7 @@ impl Notice {
 
     pub(crate) fn padded_submission(
         notices: impl IntoIterator<Item = (MemberId, Self)>,
-        once: OnceTag,
+        once: DedupKey,
         expires_at: Offset,
         author: &Keyring,
         widths: NameWidths,
@@ -140,7 +140,7 @@ impl Notice {
             Ok((recipient, author.encrypt_for(recipient, PURPOSE, &padded)?.into()))
         });
         Ok(Submission {
-            class: Class::Starts,
+            class: Class::NewWork,
             expires_at,
             once: Some(once),
             common: encode(&Message::Notice).into(),
@@ -168,8 +168,8 @@ impl Notice {
 }
 
 /// Names `recipient`'s share of the change of mandates that has this `tag`.
-pub(crate) fn tag_of_share(tag: OnceTag, recipient: MemberId) -> OnceTag {
-    OnceTag((u128::from_be_bytes(tag.0) ^ (u128::from(recipient.0) + 1)).to_be_bytes())
+pub(crate) fn tag_of_share(tag: DedupKey, recipient: MemberId) -> DedupKey {
+    DedupKey((u128::from_be_bytes(tag.0) ^ (u128::from(recipient.0) + 1)).to_be_bytes())
 }
 
 /// The pairs of grantee and instrument in a change of mandates.

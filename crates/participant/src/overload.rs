@@ -22,7 +22,7 @@ use store::{Read, StoreError, Transaction};
 use stream::{Congestion, LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark};
 
 use crate::Context;
-use crate::state::schema::{Life, OVERLOADS, PAST_OVERLOADS};
+use crate::state::schema::{InstructionRecord, OVERLOADS, PAST_OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
@@ -303,7 +303,11 @@ pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState,
 /// Whether overload may be why an open instruction's time has ended, unless its party is short. One
 /// that waited for others counts only if the overload lasted all of its life, since they may have been
 /// turned away, or their messages may be late.
-pub fn may_have_stopped(db: &dyn Read, life: &Life, now: Offset) -> Result<bool, StoreError> {
+pub fn may_have_stopped(
+    db: &dyn Read,
+    life: &InstructionRecord,
+    now: Offset,
+) -> Result<bool, StoreError> {
     // After an attempt that a slow node let time out, every side is unready until it has released the next.
     let last = life.attempts.last().and_then(|it| it.outcome);
     let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));

@@ -28,7 +28,7 @@ use ledger::{Comparison, Instrument, NameWidths, Offset, Party};
 use seal::Directory;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
-use stream::{MemberId, ONCE_WINDOW, OnceTag, Submission};
+use stream::{DedupKey, MemberId, ONCE_WINDOW, Submission};
 
 pub use self::digest::{Digest, ROUNDS_PER_SCRUB};
 use self::digest::{Digests, Reading};
@@ -103,7 +103,7 @@ impl Statement {
     ) -> Option<Submission> {
         let key = author.secret().own_key("harbourline statement tag");
         let subject = (to, self.replica, self.at, self.page.number);
-        let once = OnceTag(*key.fingerprint(&encode(&subject)).first_chunk()?);
+        let once = DedupKey(*key.fingerprint(&encode(&subject)).first_chunk()?);
         let notices = [(to, Notice::Statement(self))];
         Notice::padded_submission(notices, once, now.plus(ONCE_WINDOW), author, widths).ok()
     }

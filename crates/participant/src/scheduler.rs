@@ -1,8 +1,8 @@
 //! A scheduler for what the node sends by itself: when it next looks at an open instruction.
 //!
-//! **Invariant:** the diary decides only *when* something is sent. What is sent is worked out afresh
+//! **Invariant:** the scheduler decides only *when* something is sent. What is sent is worked out afresh
 //! from the store, and counts only if the core accepts it when it comes back from the log. So a
-//! diary is not stored, twins each keep their own, and a look too many is harmless.
+//! scheduler is not stored, twins each keep their own, and a look too many is harmless.
 //!
 //! **Why its memory is bounded:** only an instruction that has something to send has an appointment,
 //! and there are at most [`MAX_APPOINTMENTS`]. Any that finds no room, or was lost with the process,
@@ -23,15 +23,15 @@ use base::version::Feature;
 use ledger::{Obstacle, Offset};
 use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
-use stream::{Congestion, MemberId, Shut, Submission, Work};
+use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 
 use self::line::{Line, Ticket};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
-use crate::matching::{Chore, Dossier};
+use crate::matching::{FollowUp, MatchState};
 use crate::overload::Reporter;
-use crate::state::schema::{Case, EXPIRIES, Timer};
-use crate::{Context, Desk, DeskError, Word};
+use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
+use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
 
 const MAX_APPOINTMENTS: usize = 16_384;
 /// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
@@ -54,14 +54,14 @@ const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
 const WARN_WITHIN: Duration = Duration::from_secs(2);
 
-pub struct Diary {
+pub struct Scheduler {
     pub waitlists: Waitlists,
-    appointments: BTreeMap<Case, (Offset, Kind)>,
-    by_due: [BTreeSet<(Offset, Case)>; QUEUES],
+    appointments: BTreeMap<InstructionKey, (Offset, Kind)>,
+    by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
     parking: Parking,
     line: Line,
     /// The attempts that overload has turned away, by when it first did.
-    held_back: BTreeSet<(Offset, Case)>,
+    held_back: BTreeSet<(Offset, InstructionKey)>,
     /// Where the rescan that is under way goes on, and whether another must begin after it.
     rescan_from: Option<Vec<u8>>,
     wants_rescan: bool,
@@ -107,7 +107,7 @@ impl Kind {
     }
 }
 
-impl Diary {
+impl Scheduler {
     pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
         Ok(Self {
             waitlists: Waitlists::load(db)?,
@@ -126,7 +126,7 @@ impl Diary {
     }
 
     /// The case has changed, and next has something to send at that offset, if at all.
-    pub fn set(&mut self, case: &Case, due: Option<Offset>) {
+    pub fn set(&mut self, case: &InstructionKey, due: Option<Offset>) {
         let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
         match due {
             Some(due) => self.put(case.clone(), due, kind),
@@ -169,15 +169,15 @@ impl Diary {
         &mut self,
         db: &dyn Read,
         context: &Context,
-        send: impl FnOnce(Submission, Work) -> Result<(), Shut>,
+        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
         let (reports, seen_at) = (self.reporter.reports(), self.reporter.congestion.through);
-        match Desk::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
+        match LedgerSnapshot::new(db, context).and_then(|it| it.report_overload(reports, seen_at)) {
             Ok(report) => {
                 send(report, Work::Unpaced).iter().for_each(|()| self.reporter.were_sent())
             }
-            Err(DeskError::Problem(_)) => {}
-            Err(DeskError::Store(error)) => return Err(error),
+            Err(CallError::Problem(_)) => {}
+            Err(CallError::Store(error)) => return Err(error),
         }
         Ok(())
     }
@@ -187,14 +187,14 @@ impl Diary {
         db: &dyn Read,
         context: &Context,
         rng: &mut impl CryptoRng,
-        mut send: impl FnMut(Submission, Work) -> Result<(), Shut>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), StoreError> {
-        let desk = match Desk::new(db, context) {
-            Ok(desk) => desk,
-            Err(DeskError::Problem(_)) => return Ok(()),
-            Err(DeskError::Store(error)) => return Err(error),
+        let snapshot = match LedgerSnapshot::new(db, context) {
+            Ok(snapshot) => snapshot,
+            Err(CallError::Problem(_)) => return Ok(()),
+            Err(CallError::Store(error)) => return Err(error),
         };
-        let (now, mut sends) = (desk.offset(), 0);
+        let (now, mut sends) = (snapshot.offset(), 0);
         if self.period_ends <= now {
             self.period_ends = now.plus(PERIOD);
             (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
@@ -206,22 +206,22 @@ impl Diary {
             let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
             let since = self.strike(&case).unwrap_or(now);
             self.line.leave(&case);
-            let finding = self.look(db, &desk, &case, has_turn, rng);
+            let finding = self.look(db, &snapshot, &case, has_turn, rng);
             let (submission, work, ticket, end) = match finding {
                 Ok(Finding::Message(message, work, ticket, end)) => (message, work, ticket, end),
                 Ok(Finding::MustWait(ticket)) => {
-                    sends += self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
+                    sends += self.hold_back(db, &snapshot, case, (ticket, since), &mut send)?;
                     if sends >= SENDS_PER_BATCH {
                         break;
                     }
                     continue;
                 }
                 Ok(Finding::Nothing) => continue,
-                Err(DeskError::Problem(_)) => {
+                Err(CallError::Problem(_)) => {
                     self.put(case, now.plus(TRY_AGAIN_AFTER), Kind::Repeat);
                     continue;
                 }
-                Err(DeskError::Store(error)) => return Err(error),
+                Err(CallError::Store(error)) => return Err(error),
             };
             // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
             // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
@@ -235,9 +235,9 @@ impl Diary {
             match (sent, ticket) {
                 (Ok(()), _) => self.put(case, lost_at, Kind::Repeat),
                 // The time to retry is for those who bring new work, and this goes ahead of theirs.
-                (Err(Shut::Overloaded(_)), Some(ticket)) => {
+                (Err(AdmissionError::Overloaded(_)), Some(ticket)) => {
                     self.line.note_refusal(&ticket, &self.reporter.congestion.paced);
-                    self.hold_back(db, &desk, case, (ticket, since), &mut send)?;
+                    self.hold_back(db, &snapshot, case, (ticket, since), &mut send)?;
                 }
                 (Err(shut), _) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
             }
@@ -253,15 +253,15 @@ impl Diary {
     fn hold_back(
         &mut self,
         db: &dyn Read,
-        desk: &Desk,
-        case: Case,
+        snapshot: &LedgerSnapshot,
+        case: InstructionKey,
         (ticket, since): (Ticket, Offset),
-        send: &mut impl FnMut(Submission, Work) -> Result<(), Shut>,
+        send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<usize, StoreError> {
-        let Some(dossier) = Dossier::read(db, &case)? else { return Ok(0) };
-        let (now, warn_at) = (desk.offset(), dossier.life.term.end().minus(WARN_WITHIN));
-        let warns = warn_at <= now && !dossier.life.is_held_back;
-        if warns && let Ok(warning) = desk.word(&dossier, Word::HeldBack) {
+        let Some(match_state) = MatchState::read(db, &case)? else { return Ok(0) };
+        let (now, warn_at) = (snapshot.offset(), match_state.life.term.end().minus(WARN_WITHIN));
+        let warns = warn_at <= now && !match_state.life.is_held_back;
+        if warns && let Ok(warning) = snapshot.word(&match_state, CoordinatorSignal::HeldBack) {
             let _ = send(warning, Work::Unpaced);
         }
         self.line.join(&case, ticket);
@@ -279,7 +279,7 @@ impl Diary {
         &mut self,
         db: &dyn Read,
         now: Offset,
-    ) -> Result<Option<(Case, bool)>, StoreError> {
+    ) -> Result<Option<(InstructionKey, bool)>, StoreError> {
         let due = |queue: usize| {
             let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
             let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= now)?;
@@ -304,28 +304,33 @@ impl Diary {
     fn look(
         &mut self,
         db: &dyn Read,
-        desk: &Desk,
-        case: &Case,
+        snapshot: &LedgerSnapshot,
+        case: &InstructionKey,
         has_turn: bool,
         rng: &mut impl CryptoRng,
-    ) -> Result<Finding, DeskError> {
-        let now = desk.offset();
-        let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
-        let Some(dossier) = dossier else { return Ok(Finding::Nothing) };
+    ) -> Result<Finding, CallError> {
+        let now = snapshot.offset();
+        let match_state = MatchState::read(db, case)?.filter(|it| it.life.fate(now).is_none());
+        let Some(match_state) = match_state else { return Ok(Finding::Nothing) };
         let recount = || {
-            Ok(Finding::Message(desk.recount(&dossier)?, Work::Unpaced, None, dossier.deadline()))
+            Ok(Finding::Message(
+                snapshot.recount(&match_state)?,
+                Work::Unpaced,
+                None,
+                match_state.deadline(),
+            ))
         };
         // This one was left open under an earlier protocol.
-        if dossier.needs_expired_party(desk.context()) {
+        if match_state.needs_expired_party(snapshot.context()) {
             return recount();
         }
-        let found = dossier.assess(db, desk.context(), has_turn, now)?;
-        if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
+        let found = match_state.assess(db, snapshot.context(), has_turn, now)?;
+        if let Some((resource, need)) = match_state.life.lack.clone().filter(|_| !has_turn) {
             // Its last turn may have been lost.
             self.waitlists.join(resource, (need, case.1.clone()));
         }
-        let ticket = matches!(found.next, Some((_, Chore::Assemble))).then(|| Ticket {
-            filed_at: dossier.life.filed_at,
+        let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
+            filed_at: match_state.life.filed_at,
             needed_members: found.needed_members.clone(),
         });
         if let Some(ticket) = &ticket {
@@ -338,20 +343,21 @@ impl Diary {
                 return Ok(Finding::MustWait(ticket.clone()));
             }
         }
-        let told = dossier.life.waiting_for.iter().filter(|it| it.is_suspension());
+        let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
         // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
         let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
-        let has_other_suspensions = desk.context().protocol().allows(Feature::SuspensionObstacles)
-            && (is_short || found.lack.is_none())
-            && told.ne(&found.suspensions);
+        let has_other_suspensions =
+            snapshot.context().protocol().allows(Feature::SuspensionObstacles)
+                && (is_short || found.lack.is_none())
+                && told.ne(&found.suspensions);
         match found.next {
-            Some((due, chore)) if due <= now => {
-                if let Some((submission, work)) = desk.do_chore(&dossier, chore, rng)? {
-                    return Ok(Finding::Message(submission, work, ticket, dossier.deadline()));
+            Some((due, follow_up)) if due <= now => {
+                if let Some((submission, work)) = snapshot.do_chore(&match_state, follow_up, rng)? {
+                    return Ok(Finding::Message(submission, work, ticket, match_state.deadline()));
                 }
             }
             // The core has yet to hear that the funds have come, or that they have gone.
-            _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
+            _ if has_turn || found.lack.is_some() && match_state.life.lack.is_none() => {
                 return recount();
             }
             _ if has_other_suspensions => return recount(),
@@ -379,7 +385,7 @@ impl Diary {
                 self.rescan_from = Some(EXPIRIES.encode(&expiry));
                 break;
             }
-            if let (_, case, Timer::Life) = expiry
+            if let (_, case, Timer::InstructionRecord) = expiry
                 && !self.appointments.contains_key(&case)
             {
                 self.book(case, now, Kind::Found);
@@ -388,7 +394,7 @@ impl Diary {
         Ok(())
     }
 
-    fn put(&mut self, case: Case, due: Offset, kind: Kind) {
+    fn put(&mut self, case: InstructionKey, due: Offset, kind: Kind) {
         let room = if kind == Kind::News { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
         if self.by_due[kind.queue()].len() < room {
             self.book(case, due, kind)
@@ -397,7 +403,7 @@ impl Diary {
         }
     }
 
-    fn book(&mut self, case: Case, due: Offset, kind: Kind) {
+    fn book(&mut self, case: InstructionKey, due: Offset, kind: Kind) {
         if let Kind::HeldBack(since) = kind {
             self.held_back.insert((since, case.clone()));
         }
@@ -406,7 +412,7 @@ impl Diary {
     }
 
     /// Returns since when its attempt has been held back, if it has.
-    fn strike(&mut self, case: &Case) -> Option<Offset> {
+    fn strike(&mut self, case: &InstructionKey) -> Option<Offset> {
         let (case, (due, kind)) = self.appointments.remove_entry(case)?;
         self.by_due[kind.queue()].remove(&(due, case.clone()));
         let Kind::HeldBack(since) = kind else { return None };
@@ -429,25 +435,25 @@ mod tests {
     fn a_rescan_crosses_what_settled_instructions_have_left_a_little_at_a_time() {
         let disk = LsmStore::open(Arc::new(MemoryDisk::default()), Default::default(), None);
         let store = StagedStore::new(Arc::new(disk.unwrap()));
-        let case = |number: usize| -> Case {
+        let case = |number: usize| -> InstructionKey {
             let id = format!("t{number:06}").parse().unwrap();
             ("a".parse().unwrap(), TradeKey { submitter: "a".parse().unwrap(), id })
         };
         let (settled, mut db) = (3 * RESCAN_LIMITS.tombstones, Transaction::new(store.snapshot()));
         for case in (0..settled).map(case) {
             INSTRUCTIONS.delete(&mut db, &case);
-            EXPIRIES.delete(&mut db, &(Offset::MAX, case, Timer::Life));
+            EXPIRIES.delete(&mut db, &(Offset::MAX, case, Timer::InstructionRecord));
         }
         INSTRUCTIONS.put(&mut db, &case(settled), &None);
-        EXPIRIES.put(&mut db, &(Offset::MAX, case(settled), Timer::Life), &());
+        EXPIRIES.put(&mut db, &(Offset::MAX, case(settled), Timer::InstructionRecord), &());
         store.stage(db.into_changes());
         store.flush(|_, _| {}).unwrap();
 
         let db = store.snapshot();
-        let mut diary = Diary::load(&*db).unwrap();
+        let mut scheduler = Scheduler::load(&*db).unwrap();
         let found = [(); 4].map(|()| {
-            diary.rescan(&*db, Offset(1)).unwrap();
-            diary.appointments.contains_key(&case(settled))
+            scheduler.rescan(&*db, Offset(1)).unwrap();
+            scheduler.appointments.contains_key(&case(settled))
         });
         assert_eq!(found, [false, false, false, true]);
     }

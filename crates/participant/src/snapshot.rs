@@ -1,6 +1,6 @@
-//! The front desk: all that a client can ask of a node, answered from one snapshot of its store.
+//! The front ledger snapshot: all that a client can ask of a node, answered from one snapshot of its store.
 //!
-//! The desk changes nothing and waits for nothing. Where a call needs something to be sequenced, it
+//! The ledger snapshot changes nothing and waits for nothing. Where a call needs something to be sequenced, it
 //! returns the submission, and the caller comes back with a later snapshot.
 
 pub(crate) mod queries;
@@ -13,22 +13,22 @@ use ledger::{Code, Offset, Party, Problem};
 use seal::Registry;
 use serde::Serialize;
 use store::{Read, StoreError};
-use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
+use stream::{DedupKey, MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
 
 pub use self::queries::holdings::{Cursor, Holdings, Page};
 pub use self::queries::instructions::InstructionQuery;
 pub(crate) use self::queries::receipts::stored_commit;
-pub use self::queries::update_page::{News, Subscription};
+pub use self::queries::update_page::{Subscription, UpdatePage};
 pub(crate) use self::submissions::cancel::Cancelling;
 pub use self::submissions::mandates::MandateChange;
 pub(crate) use self::submissions::notices::Withdrawal;
-pub use self::submissions::trade_command::{Errand, Progress};
+pub use self::submissions::trade_command::{Progress, TradeCommand};
 use crate::Context;
 use crate::state::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, read_roster};
 
 pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
 
-pub struct Desk<'a> {
+pub struct LedgerSnapshot<'a> {
     db: &'a dyn Read,
     context: &'a Context,
     offset: Offset,
@@ -36,9 +36,9 @@ pub struct Desk<'a> {
     own_horizon: Offset,
 }
 
-/// Why the desk has no answer.
+/// Why the ledger snapshot has no answer.
 #[derive(Debug, thiserror::Error)]
-pub enum DeskError {
+pub enum CallError {
     #[error(transparent)]
     Problem(#[from] Problem),
     /// The node, and not the call, is at fault.
@@ -46,9 +46,9 @@ pub enum DeskError {
     Store(#[from] StoreError),
 }
 
-type Answer<T> = Result<T, DeskError>;
+type Answer<T> = Result<T, CallError>;
 
-impl<'a> Desk<'a> {
+impl<'a> LedgerSnapshot<'a> {
     pub fn new(snapshot: &'a dyn Read, context: &'a Context) -> Answer<Self> {
         let (_, position) = POSITION.get(snapshot, &())?.ok_or(Problem::from(Code::NotReady))?;
         Ok(Self { db: snapshot, context, offset: position.offset, own_horizon: Offset::ZERO })
@@ -69,7 +69,7 @@ impl<'a> Desk<'a> {
         Ok(PRUNED_THROUGH.get(self.db, party)?.unwrap_or_default().max(self.own_horizon))
     }
 
-    /// The moment that every answer of this desk reflects.
+    /// The moment that every answer of this ledger snapshot reflects.
     pub fn offset(&self) -> Offset {
         self.offset
     }
@@ -97,15 +97,15 @@ impl<'a> Desk<'a> {
     }
 
     /// The expiry for something that must be sequenced at most once. A rival with the same tag is
-    /// either in this snapshot, where the desk has looked for it, or later than the snapshot and so
+    /// either in this snapshot, where the ledger snapshot has looked for it, or later than the snapshot and so
     /// within the sequencer's window of whatever is sent now.
     fn send_by(&self, expires_at: Offset) -> Offset {
         expires_at.min(self.offset.plus(ONCE_WINDOW))
     }
 
-    fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
+    fn dedup_key(&self, subject: &impl Serialize) -> DedupKey {
         let key = self.context.keyring.first_secret().own_key("harbourline once tag");
-        OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
+        DedupKey(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
     }
 }
 

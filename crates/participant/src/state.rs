@@ -23,12 +23,20 @@ use parking_lot::RwLock;
 use store::{Overlay, Read, StagedStore, Store, StoreError};
 
 use crate::Context;
-use crate::state::schema::{CHANGES, CONTRACTS, LIVES, POSITION, TRADES, UNDO, UPDATES};
+use crate::state::schema::{
+    CHANGES, CONTRACTS, INSTRUCTION_RECORDS, POSITION, TRADES, UNDO, UPDATES,
+};
 
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
 /// last. A restore fetches the small tables before them, since every vote reads those.
-pub const GROWING_TABLES: &[u8] =
-    &[TRADES.tag(), CONTRACTS.tag(), LIVES.tag(), CHANGES.tag(), UNDO.tag(), UPDATES.tag()];
+pub const GROWING_TABLES: &[u8] = &[
+    TRADES.tag(),
+    CONTRACTS.tag(),
+    INSTRUCTION_RECORDS.tag(),
+    CHANGES.tag(),
+    UNDO.tag(),
+    UPDATES.tag(),
+];
 
 pub struct State {
     store: StagedStore,
@@ -91,7 +99,7 @@ impl State {
         self.context.read().clone().expect("the core sets it when it opens the store")
     }
 
-    /// The rows and the context as of the last whole batch, which is what a [`Desk`](crate::Desk) needs.
+    /// The rows and the context as of the last whole batch, which is what a [`LedgerSnapshot`](crate::LedgerSnapshot) needs.
     pub fn view(&self) -> (Box<dyn Read + Send>, Context) {
         let context = self.context.read();
         (self.snapshot(), context.clone().expect("the core sets it when it opens the store"))

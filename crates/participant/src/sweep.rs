@@ -11,7 +11,7 @@
 //! **Why a sweep may look at an old snapshot:** history up to the horizon never changes.
 //!
 //! **Why no answer is silently incomplete:** each write that removes something also moves the mark
-//! before which the desk refuses to read. A trade's record and outcome are never removed, and nor is
+//! before which the ledger snapshot refuses to read. A trade's record and outcome are never removed, and nor is
 //! the state of an instruction.
 
 use std::num::NonZero;

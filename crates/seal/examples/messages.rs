@@ -149,7 +149,7 @@ impl World {
                 |(to, part): (&_, &bytes::Bytes)| (*to, root.vouch(part, *to, keyring).unwrap());
             (encode(&Message::Request).into(), sealed.parts.iter().map(vouch).collect())
         });
-        let (class, expires_at) = (Class::Starts, Timestamp::MAX);
+        let (class, expires_at) = (Class::NewWork, Timestamp::MAX);
         self.sequence("request", host, Submission { class, expires_at, once: None, common, parts });
     }
 

@@ -10,7 +10,7 @@ use commit::{Announcement, Lost, Member, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
-use stream::{Council, GovernorKeys, MemberId, Quota, Terms, Timestamp};
+use stream::{Council, GovernorKeys, MemberId, MemberPolicy, Quota, Timestamp};
 
 use crate::{Directory, Listing, Registry};
 
@@ -241,7 +241,7 @@ fn admit(
     Ok(member)
 }
 
-fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut Terms, Problem> {
+fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut MemberPolicy, Problem> {
     let member = named(roster, name)?;
     if member < MemberId::FIRST_PARTICIPANT {
         return Err(refused(

@@ -21,7 +21,7 @@ use stream::MemberId;
 use tree::Hash;
 
 use crate::sides::{Link, are_connected};
-use crate::view::{Authority, Contents, Header, PlacedParcel, Salted, TermsHash};
+use crate::view::{Authority, CommandHash, Contents, Header, PlacedParcel, Salted};
 use crate::{Directory, Draft, SideLeaves, SidesDigest};
 
 const PURPOSE: Purpose = "harbourline parcel";
@@ -189,8 +189,8 @@ impl Contribution {
 }
 
 /// What a retry of a coordination must repeat.
-pub fn coordination_terms(coordination: &Coordination) -> TermsHash {
-    TermsHash(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
+pub fn coordination_terms(coordination: &Coordination) -> CommandHash {
+    CommandHash(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
 }
 
 /// Whether one contribution of each side that the coordinator names makes a whole trade. This spares

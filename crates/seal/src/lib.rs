@@ -37,7 +37,7 @@ pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal, sealing_key_of};
 pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{
-    Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,
+    Authority, CommandHash, Contents, Header, Opened, PlacedParcel, Salted, TreeProof, View, open,
 };
 
 /// The problem with something of another version that a client has handed in.

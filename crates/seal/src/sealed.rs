@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Blinding;
 
-use crate::view::{self, Authority, Contents, Header, Salted, TermsHash, View};
+use crate::view::{self, Authority, CommandHash, Contents, Header, Salted, View};
 use crate::{Directory, Registry, SideLeaves};
 
 /// A client's own secret, which its node never has. With it, the node can tell a retry that was
@@ -66,7 +66,7 @@ impl Draft {
 
         // If the host sees every leg there is nothing to hide, and a plain retry must match too.
         let encoded = encode(&(&trade.key, &trade.legs));
-        let terms = TermsHash(if leaves.iter().all(|leaf| leaf.confirmers.contains(&host)) {
+        let terms = CommandHash(if leaves.iter().all(|leaf| leaf.confirmers.contains(&host)) {
             blake3::derive_key("harbourline open terms", &encoded)
         } else {
             key.key("harbourline hidden terms").fingerprint(&encoded)
@@ -94,7 +94,7 @@ impl Draft {
         (host, widths): (MemberId, NameWidths),
         mut leaves: Vec<BlindLeaf>,
         sides: Option<&SideLeaves>,
-        terms: TermsHash,
+        terms: CommandHash,
         rng: &mut impl CryptoRng,
         contents: impl Fn(MemberId, LeafSet) -> Contents,
     ) -> Self {

@@ -32,7 +32,7 @@ pub enum Authority {
 
 /// Equal for a trade and its retry, however each was sealed, and different for any other trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TermsHash(pub(crate) [u8; 32]);
+pub struct CommandHash(pub(crate) [u8; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salted<T> {
@@ -60,7 +60,7 @@ pub struct View {
     /// If the instructions name the trade's sides.
     pub sides: Option<SideTags>,
     /// For the submitter's host alone, which answers retries.
-    pub terms: Option<TermsHash>,
+    pub terms: Option<CommandHash>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ pub struct Opened {
     /// Each with its index in the tree, ascending. Every one concerns the reader.
     pub legs: Vec<(u8, Leg)>,
     pub sides: Option<SideTags>,
-    pub terms: Option<TermsHash>,
+    pub terms: Option<CommandHash>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
     /// If the instructions wait: how far every sender's node had read when it released this attempt.

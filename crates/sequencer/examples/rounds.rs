@@ -13,7 +13,7 @@ use harbourline_sequencer::archive::Key;
 use harbourline_sequencer::{Config, Retention, found, run};
 use link::{Receiver, Sender};
 use shell::{Authority, Health, Identity, ObjectStoreConfig};
-use stream::{Class, Event, MemberId, OnceTag, Position, Start, Submission, Timestamp};
+use stream::{Class, DedupKey, Event, MemberId, Position, Start, Submission, Timestamp};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 
@@ -50,7 +50,8 @@ async fn participant(
             if delivery.sender == MemberId::MEDIATOR {
                 let _ = seen.send((trade, Instant::now()));
             } else {
-                let _ = sender.send(message(Class::Finishes, trade, 8, &[MemberId::MEDIATOR], 100));
+                let _ =
+                    sender.send(message(Class::Completion, trade, 8, &[MemberId::MEDIATOR], 100));
             }
         }
     }
@@ -66,8 +67,8 @@ async fn mediator(sender: Sender, mut events: Receiver) {
             let (recipients, heard) = open.entry(trade).or_insert((delivery.recipients, 0));
             *heard += 1;
             if *heard > CONFIRMERS {
-                let verdict = message(Class::Finishes, trade, 150, &recipients[1..], 0);
-                let once = Some(OnceTag(u128::from(trade).to_le_bytes()));
+                let verdict = message(Class::Completion, trade, 150, &recipients[1..], 0);
+                let once = Some(DedupKey(u128::from(trade).to_le_bytes()));
                 let _ = sender.send(Submission { once, ..verdict });
                 open.remove(&trade);
             }
@@ -140,7 +141,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut to: Vec<_> = chosen.iter().map(|index| MemberId(index as u16 + 2)).collect();
         to.push(MemberId::MEDIATOR);
         to.sort();
-        let _ = senders[chosen.index(0)].send(message(Class::Starts, trade, 400, &to, 350));
+        let _ = senders[chosen.index(0)].send(message(Class::NewWork, trade, 400, &to, 350));
     }
     std::thread::sleep(Duration::from_secs(1));
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Position, Run, Submission, Timestamp};
+use stream::{Class, DedupKey, Delivery, MemberId, Position, Run, Submission, Timestamp};
 
 use crate::hinted_handoff::Excerpt;
 use crate::lineage::{self, Epoch};
@@ -167,7 +167,7 @@ pub struct Record<'a> {
     pub class: Class,
     /// Microseconds from its timestamp to its expiry, which take fewer bytes than a time does.
     lifetime_us: u64,
-    pub once: Option<OnceTag>,
+    pub once: Option<DedupKey>,
     pub common: &'a [u8],
     #[serde(borrow)]
     pub parts: Vec<(MemberId, &'a [u8])>,
@@ -340,7 +340,7 @@ impl RegistryChange {
 pub struct Tagged {
     pub timestamp: Timestamp,
     pub sender: MemberId,
-    pub tag: OnceTag,
+    pub tag: DedupKey,
 }
 
 /// The last submission that the log holds from one lane of one outbox.

@@ -96,7 +96,7 @@ impl Excerpt {
 pub type Synced = BTreeMap<MemberId, Timestamp>;
 
 #[derive(Default)]
-pub struct Spare {
+pub struct HintedHandoff {
     /// By offset, each with the number of its recipients that still need it.
     excerpts: BTreeMap<Timestamp, (Excerpt, usize)>,
     needed: BTreeSet<(MemberId, Timestamp)>,
@@ -108,7 +108,7 @@ pub struct Spare {
     synced: Synced,
 }
 
-impl Spare {
+impl HintedHandoff {
     pub fn insert(&mut self, excerpt: Excerpt) {
         let (offset, contents) = (excerpt.position.offset, excerpt.contents());
         if self.excerpts.contains_key(&offset) {

@@ -67,7 +67,7 @@ impl<Part: AsRef<[u8]>> Charge<'_, Part> {
 
     /// The credit that it needs, if it passes for votes, or for a report of overload that travels among them.
     fn vote_bytes(&self) -> Option<u64> {
-        let (Class::Finishes, [(to, part)]) = (self.class, self.parts) else { return None };
+        let (Class::Completion, [(to, part)]) = (self.class, self.parts) else { return None };
         let bytes = stream::weight(self.common.len() + part.as_ref().len(), 1) as u64;
         [MemberId::MEDIATOR, self.sender].contains(to).then_some(bytes)
     }
@@ -145,19 +145,19 @@ impl Quotas {
 mod tests {
     use std::time::Duration;
 
-    use stream::Terms;
+    use stream::MemberPolicy;
 
     use super::*;
 
     /// Sends to itself all that is allowed, in each second of a day. Returns the bytes of each class.
     fn flood(quota: Quota) -> [u64; 2] {
         let member = MemberId::FIRST_PARTICIPANT;
-        let terms = [(member, Terms { quota, ..Terms::default() })].into();
+        let terms = [(member, MemberPolicy { quota, ..MemberPolicy::default() })].into();
         let (policy, mut quotas) = (Policy { terms, ..Policy::default() }, Quotas::default());
         let (bytes, mut sent) = (vec![0; 1 << 20], [0; 2]);
         for second in 1..=DAY_S {
             let mut timestamp = Timestamp::ZERO.plus(Duration::from_secs(second));
-            let kinds = [(Class::Starts, 1000), (Class::Urgent, 1 << 20), (Class::Urgent, 1000)];
+            let kinds = [(Class::NewWork, 1000), (Class::Urgent, 1 << 20), (Class::Urgent, 1000)];
             for (class, length) in kinds {
                 let parts = &[(member, &bytes[..length])];
                 while let charge = (Charge { timestamp, sender: member, class, common: &[], parts })

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use envelope::Seed;
 use ledger::TradeKey;
-use participant::{HandIn, Topic};
+use participant::{SubmitCommand, Topic};
 use workload::check::{self, Answer, Findings, Read, Record, Said, Stream};
 use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 
@@ -117,7 +117,7 @@ pub struct Clients {
     orders: Vec<Order>,
     calls: BTreeMap<CallId, Call>,
     /// What is left of calls that have been answered.
-    remainders: Vec<calls::Call<HandIn>>,
+    remainders: Vec<calls::Call<SubmitCommand>>,
     /// Each with the terms that it is about, unless it is about the id alone.
     answers: Vec<(Option<usize>, Answer)>,
     streams: Vec<Stream>,

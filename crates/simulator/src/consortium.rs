@@ -7,7 +7,7 @@ use base::version::Protocol;
 use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
 use seal::{Change, Directory, Listing, Nominee, Registry};
-use stream::{Approval, MemberId, Order, Submission, Terms, Timestamp};
+use stream::{Approval, MemberId, MemberPolicy, Order, Submission, Timestamp};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
 
@@ -60,11 +60,11 @@ impl Consortium {
         let members = keys
             .iter()
             .map(|(id, keys)| (*id, Member { name: id.to_string(), keys: keys.public() }));
-        let terms = Terms { quota: scenario.quota, ..Terms::default() };
+        let terms = MemberPolicy { quota: scenario.quota, ..MemberPolicy::default() };
         let roster = Roster {
             terms: keys
                 .keys()
-                .filter(|_| terms != Terms::default())
+                .filter(|_| terms != MemberPolicy::default())
                 .map(|id| (*id, terms))
                 .collect(),
             decision_timeout: scenario.decision_timeout,

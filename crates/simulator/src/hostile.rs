@@ -196,7 +196,7 @@ impl Hostile {
         self.request_vouching(draft, |_| root)
     }
 
-    /// It has no once-tag and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
+    /// It has no dedup key and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
     fn request_vouching(&mut self, draft: &Draft, root: impl Fn(MemberId) -> Root) -> Submission {
         let sealed = draft.encrypt(&self.registry.roster, self.keyring.channels(), &mut self.rng);
         let parts = sealed.expect("its views are for members").parts.into_iter();
@@ -210,7 +210,7 @@ impl Hostile {
         let ballot = Ballot::Approve { root: draft.tree.root(), leaves };
         self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret() });
         let common = encode(&Message::Request).into();
-        Submission { class: Class::Starts, expires_at: Timestamp::MAX, once: None, common, parts }
+        Submission { class: Class::NewWork, expires_at: Timestamp::MAX, once: None, common, parts }
     }
 
     /// Its own keys under another member's name.

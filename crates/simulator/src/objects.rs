@@ -1,4 +1,4 @@
-//! The object store. Each request takes a turn of its own, so that errands interleave, a process
+//! The object store. Each request takes a turn of its own, so that trade commands interleave, a process
 //! can die halfway through one, and between two requests the store can go away, or be replaced by
 //! one that is empty, older or another ledger's. It can also run out of room, and its objects can be
 //! altered, cut short, or unreadable for a while.
@@ -380,7 +380,7 @@ impl Bucket {
             if std::mem::replace(&mut has_waited, true) {
                 return Poll::Ready(());
             }
-            // An errand with several requests under way polls only those that have asked.
+            // A trade command with several requests under way polls only those that have asked.
             context.waker().wake_by_ref();
             Poll::Pending
         };
@@ -472,38 +472,44 @@ impl ObjectStore for Bucket {
 pub type Stall = Rc<Cell<Duration>>;
 
 /// What one life of one process has under way at the object store.
-pub struct Errands<T> {
+pub struct TradeCommands<T> {
     pub process: ProcessId,
     started: u64,
     running: BTreeMap<u64, (LocalBoxFuture<'static, T>, Stall)>,
 }
 
-impl<T> Errands<T> {
+impl<T> TradeCommands<T> {
     pub fn new(process: ProcessId) -> Self {
         Self { process, started: 0, running: BTreeMap::new() }
     }
 
-    pub fn start(&mut self, env: &mut Environment, errand: impl Future<Output = T> + 'static) {
-        self.start_with_stalls(env, Rc::default(), errand);
+    pub fn start(
+        &mut self,
+        env: &mut Environment,
+        trade_command: impl Future<Output = T> + 'static,
+    ) {
+        self.start_with_stalls(env, Rc::default(), trade_command);
     }
 
-    /// Whenever the errand sets `stall`, its next request takes that much longer.
+    /// Whenever the trade command sets `stall`, its next request takes that much longer.
     pub fn start_with_stalls(
         &mut self,
         env: &mut Environment,
         stall: Stall,
-        errand: impl Future<Output = T> + 'static,
+        trade_command: impl Future<Output = T> + 'static,
     ) {
         self.started += 1;
-        self.running.insert(self.started, (errand.boxed_local(), stall));
+        self.running.insert(self.started, (trade_command.boxed_local(), stall));
         env.schedule.step_after(Duration::ZERO, self.process, Step::Objects(self.started));
     }
 
     /// For [`Step::Objects`].
     pub fn advance(&mut self, env: &mut Environment, number: u64) -> Option<T> {
         env.objects.set_time_for(self.process, env.now());
-        let (errand, stall) = self.running.get_mut(&number)?;
-        if let Poll::Ready(outcome) = errand.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+        let (trade_command, stall) = self.running.get_mut(&number)?;
+        if let Poll::Ready(outcome) =
+            trade_command.poll_unpin(&mut Context::from_waker(Waker::noop()))
+        {
             self.running.remove(&number);
             return Some(outcome);
         }

@@ -57,7 +57,7 @@ pub enum Step {
     Reopen,
     /// It is time to renew or release a hold.
     Hold,
-    /// The object store is ready for the next request of this errand.
+    /// The object store is ready for the next request of this trade command.
     Objects(u64),
     Call(clients::CallId),
 }

@@ -23,8 +23,8 @@ use envelope::{Keychain, PublicKeys, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
 use participant::{
-    ChangeMandates, Command, Desk, DeskError, Fault, HandIn, OwnVotes, Participant, PendingCommand,
-    Poll, Retraction, VotesUnread,
+    CallError, ChangeMandates, Command, Fault, LedgerSnapshot, OwnVotes, Participant,
+    PendingCommand, Poll, Retraction, SubmitCommand, VotesUnread,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -32,7 +32,8 @@ use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
 use stream::{
-    Batch, Delivery, MemberId, ONCE_WINDOW, OnceTag, Position, Shut, Submission, Timestamp, Work,
+    AdmissionError, Batch, DedupKey, Delivery, MemberId, ONCE_WINDOW, Position, Submission,
+    Timestamp, Work,
 };
 
 pub use self::business::{key, legs, party, trade};
@@ -118,7 +119,7 @@ pub struct Stage {
     /// By sender, a reader that lags, and what the sender keeps back for it while the rest goes on.
     kept_back: BTreeMap<MemberId, (MemberId, Vec<Submission>)>,
     /// Calls that a node sees through, until it restarts.
-    calls: Vec<(MemberId, PendingCommand<HandIn>)>,
+    calls: Vec<(MemberId, PendingCommand<SubmitCommand>)>,
     mandate_calls: Vec<(MemberId, PendingCommand<ChangeMandates>)>,
     /// Once it has taken over, it votes in place of `mallory`'s core.
     hostile: Option<Hostile>,
@@ -410,7 +411,7 @@ impl Stage {
     pub fn ask<T>(
         &self,
         party: &Party,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         self.nodes[&self.host(party)].ask(question)
     }
@@ -542,20 +543,20 @@ struct Host<'a> {
 impl participant::Node for Host<'_> {
     fn ask<T>(
         &mut self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
         self.node.ask(question)
     }
 
-    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
         self.door.admit(submission, work)
     }
 
-    fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
+    fn hears(&mut self, _: &[MemberId]) -> Result<(), AdmissionError> {
         Ok(())
     }
 
-    fn is_sending(&mut self, tag: OnceTag) -> bool {
+    fn is_sending(&mut self, tag: DedupKey) -> bool {
         self.kept_back.iter().any(|it| it.once == Some(tag))
     }
 
@@ -597,17 +598,20 @@ impl Node {
         })
     }
 
-    fn ask<T>(&self, question: impl FnOnce(&Desk) -> Result<T, DeskError>) -> Result<T, Problem> {
+    fn ask<T>(
+        &self,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
+    ) -> Result<T, Problem> {
         let core = self.core.as_ref().map_err(|_| Code::Unavailable)?;
         if !core.has_caught_up() {
             return Err(Code::NotReady.into());
         }
         let snapshot = self.store.snapshot();
-        Desk::new(&*snapshot, core.context()).and_then(|desk| question(&desk)).map_err(|error| {
-            match error {
-                DeskError::Problem(problem) => problem,
-                DeskError::Store(error) => Problem::new(Code::Internal, error),
-            }
-        })
+        LedgerSnapshot::new(&*snapshot, core.context())
+            .and_then(|snapshot| question(&snapshot))
+            .map_err(|error| match error {
+                CallError::Problem(problem) => problem,
+                CallError::Store(error) => Problem::new(Code::Internal, error),
+            })
     }
 }

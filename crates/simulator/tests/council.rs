@@ -46,7 +46,8 @@ fn send(stage: &mut Stage, submission: Submission) -> u64 {
     stage
         .send(MemberId::GOVERNANCE, Submission { expires_at: ledger::Offset::MAX, ..submission })
         .unwrap();
-    let read = stage.ask(&party("a"), |desk| Ok(desk.context().registry().roster.decision_timeout));
+    let read = stage
+        .ask(&party("a"), |snapshot| Ok(snapshot.context().registry().roster.decision_timeout));
     read.unwrap().as_secs()
 }
 
@@ -216,8 +217,8 @@ fn a_former_governor_with_a_copy_of_the_log_reads_no_later_names() {
     assert!(reads(&stage, governor("x"), "later") && !reads(&stage, governor("x"), "last"));
     for name in ["a", "later", "last"] {
         assert!(["w", "y", "z"].iter().all(|it| reads(&stage, governor(it), name)), "{name}");
-        let at_a_node = stage.ask(&party("a"), |desk| {
-            desk.context().directory.host(&party(name)).map_err(Into::into)
+        let at_a_node = stage.ask(&party("a"), |snapshot| {
+            snapshot.context().directory.host(&party(name)).map_err(Into::into)
         });
         at_a_node.unwrap();
     }

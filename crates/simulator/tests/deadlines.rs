@@ -8,7 +8,7 @@ use std::time::Duration;
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::InstructionState::{self, Expired, Settled};
 use ledger::{Code, Coordination, Instruction, Obstacle, Problem, Term, TradeState};
-use participant::{Desk, DeskError, Errand, HandIn, PendingCommand, Poll};
+use participant::{CallError, LedgerSnapshot, PendingCommand, Poll, SubmitCommand, TradeCommand};
 use seal::{Change, Subject};
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -24,17 +24,21 @@ fn pass(stage: &mut Stage, span: Duration) {
 }
 
 /// The part of `name` in the trade `c/t`, in which `a` pays `b` and `c` coordinates.
-fn errand(desk: &Desk, name: &str, term: Term) -> Result<Errand, DeskError> {
+fn trade_command(
+    snapshot: &LedgerSnapshot,
+    name: &str,
+    term: Term,
+) -> Result<TradeCommand, CallError> {
     let (key, legs) = (key("c/t"), legs(PAYMENT));
     match name {
-        "c" => desk.coordinate(Coordination { key, sides: ["a", "b"].map(party).into() }, term),
-        _ => desk.instruct(Instruction { party: party(name), key, legs, sides: None }, term),
+        "c" => snapshot.coordinate(Coordination { key, sides: ["a", "b"].map(party).into() }, term),
+        _ => snapshot.instruct(Instruction { party: party(name), key, legs, sides: None }, term),
     }
 }
 
 fn give(stage: &mut Stage, name: &str, term: Term) -> Result<TradeState, Problem> {
-    let errand = stage.ask(&party(name), |desk| errand(desk, name, term))?;
-    let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
+    let trade_command = stage.ask(&party(name), |snapshot| trade_command(snapshot, name, term))?;
+    let mut call = PendingCommand::new(SubmitCommand::new(trade_command, true), Duration::ZERO);
     let polled = stage.poll_at(member(name), &mut call, Duration::ZERO)?;
     stage.pass_to(stage.now());
     Ok(if let Poll::Ready(answer) = polled { answer.status.state } else { TradeState::Pending })
@@ -219,8 +223,9 @@ fn no_call_under_an_id_that_is_cancelled_or_expired_is_told_that_it_may_settle()
 
 /// The party gives its part without an expiry, and that does not reach the log in time.
 fn have_refused(stage: &mut Stage, refused: &str) {
-    let first = stage.ask(&party(refused), |it| errand(it, refused, it.default_expiry().into()));
-    let first = HandIn::new(first.unwrap(), true).with_default_expiry();
+    let first =
+        stage.ask(&party(refused), |it| trade_command(it, refused, it.default_expiry().into()));
+    let first = SubmitCommand::new(first.unwrap(), true).with_default_expiry();
     let mut first = PendingCommand::new(first, Duration::ZERO);
     let answer = (0..40).find_map(|age| {
         stage.have_no_room_for(if age < 30 { &["c"] } else { &[] });

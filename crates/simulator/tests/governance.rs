@@ -7,7 +7,7 @@ use commit::codec::encode;
 use commit::{Announcement, Member};
 use harbourline_simulator::stage::{Stage, keys, member, own_votes, party, trade};
 use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation, TradeKey};
-use participant::{Desk, Holdings, Participant};
+use participant::{Holdings, LedgerSnapshot, Participant};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
 use store::{MemoryStore, Store};
 use stream::{Abandoned, Batch, MemberId, Position, Submission};
@@ -17,7 +17,7 @@ fn add_party(name: &str, host: &str) -> Change {
 }
 
 fn registry_at(stage: &Stage, node: &str) -> Registry {
-    stage.ask(&party(node), |desk| Ok(desk.context().registry())).expect("the node answers")
+    stage.ask(&party(node), |snapshot| Ok(snapshot.context().registry())).expect("the node answers")
 }
 
 fn first_step(stage: &mut Stage, change: &Change) -> Submission {
@@ -92,7 +92,7 @@ fn keys_are_announced_once_and_only_if_they_can_be_used() {
     let mut unusable = keys(MemberId(99)).public();
     unusable.sealing = [0; 32];
     for keys in [keys(member("a")).public(), keys(member("b")).public(), unusable] {
-        let to = Announcement { keys, pass: stream::PassHash([0; 32]) };
+        let to = Announcement { keys, pass: stream::RotationHash([0; 32]) };
         let change =
             Change::RotateKeys { name: "a".into(), to, overlap: Duration::ZERO, lost: Vec::new() };
         assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
@@ -108,8 +108,8 @@ fn a_trade_sealed_for_retired_keys_is_not_sent_but_still_gets_its_outcome() {
     let hand_in = |stage: &Stage, name| {
         let (trade, rng) = (trade(name, "a pays b 1 EUR"), &mut stage.rng.clone());
         let sealed: Sealed = seal::seal(&trade, Offset::MAX, &old, &key, &Default::default(), rng)?;
-        stage.ask(&party("a"), |desk| {
-            desk.advance(&mut desk.submit_sealed(&party("a"), sealed)?, rng)
+        stage.ask(&party("a"), |snapshot| {
+            snapshot.advance(&mut snapshot.submit_sealed(&party("a"), sealed)?, rng)
         })
     };
     stage.rotate_keys("c");
@@ -126,11 +126,11 @@ fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_sam
     let mut stage = Stage::default();
     let all = Revocation { grantee: party("b"), instruments: Vec::new() };
     let change = stage.mandate_change("a", vec![all], Vec::new());
-    let submission = stage.ask(&party("a"), |desk| desk.change_mandates(&change)).unwrap();
+    let submission = stage.ask(&party("a"), |snapshot| snapshot.change_mandates(&change)).unwrap();
     let sequenced_at = stage.send(member("a"), submission).unwrap();
     stage.rotate_keys("a");
     assert_eq!(
-        stage.ask(&party("a"), |desk| desk.mandates_changed_at(&change)),
+        stage.ask(&party("a"), |snapshot| snapshot.mandates_changed_at(&change)),
         Ok(Some(sequenced_at))
     );
 }
@@ -138,12 +138,15 @@ fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_sam
 #[test]
 fn the_registry_that_a_client_reads_is_that_of_the_offset_beside_it() {
     let mut stage = Stage::default();
-    let before = stage.ask(&party("a"), |desk| Ok(desk.context().clone())).unwrap();
+    let before = stage.ask(&party("a"), |snapshot| Ok(snapshot.context().clone())).unwrap();
     stage.rotate_keys("a");
     stage.govern(&add_party("d", "a")).unwrap();
     let disk = stage.disk("a");
     let snapshot = disk.snapshot();
-    assert_eq!(Desk::new(&*snapshot, &before).unwrap().registry().unwrap(), stage.registry);
+    assert_eq!(
+        LedgerSnapshot::new(&*snapshot, &before).unwrap().registry().unwrap(),
+        stage.registry
+    );
 }
 
 /// Calls run on other threads, and so may come at the very moment at which the core has applied a batch,
@@ -168,13 +171,17 @@ fn a_call_that_sees_the_first_commit_in_an_instrument_sees_the_instrument() {
     let after = twin.state().view();
 
     let issued = Holdings { party: mint.clone(), instrument: None, as_issuer: true };
-    let desk = Desk::new(&*after.0, &after.1).unwrap();
-    let receipt = desk.receipt(&mint, &TradeKey { submitter: mint.clone(), id }).map(drop);
-    let balances = desk.balances(&issued, desk.offset()).unwrap().len();
-    assert_eq!((desk.offset(), balances, receipt.is_ok()), (stage.now(), 1, true), "{receipt:?}");
-    let desk = Desk::new(&*before.0, &before.1).unwrap();
-    assert_eq!(desk.registry().unwrap(), before.1.registry());
-    assert_eq!(desk.balances(&issued, desk.offset()).unwrap(), []);
+    let snapshot = LedgerSnapshot::new(&*after.0, &after.1).unwrap();
+    let receipt = snapshot.receipt(&mint, &TradeKey { submitter: mint.clone(), id }).map(drop);
+    let balances = snapshot.balances(&issued, snapshot.offset()).unwrap().len();
+    assert_eq!(
+        (snapshot.offset(), balances, receipt.is_ok()),
+        (stage.now(), 1, true),
+        "{receipt:?}"
+    );
+    let snapshot = LedgerSnapshot::new(&*before.0, &before.1).unwrap();
+    assert_eq!(snapshot.registry().unwrap(), before.1.registry());
+    assert_eq!(snapshot.balances(&issued, snapshot.offset()).unwrap(), []);
 }
 
 /// 150 members and 5,000 instruments. Run it with `--nocapture` for the bytes.

@@ -41,7 +41,8 @@ fn with_a_total() -> Stage {
 
 /// What `a` is shown to have sent and received in EUR under its mandate for `b`.
 fn used(stage: &Stage) -> (u64, u64) {
-    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    let listed =
+        stage.ask(&party("a"), |snapshot| snapshot.mandates(&party("a"), Some(&party("b"))));
     let mut listed = listed.unwrap().into_iter();
     let euros = listed.find(|it| it.mandate.instruments.contains(&"EUR".parse().unwrap()));
     euros.and_then(|it| it.used).map(|it| (it.sent, it.received)).unwrap()
@@ -210,11 +211,11 @@ fn all_mandates_can_be_revoked_however_many_there_are() {
     for instruments in names.chunks(MAX_MANDATE_CHANGES).map(Vec::from) {
         let mandate = Mandate { grantee: b.clone(), instruments, terms: unlimited(Right::Send) };
         let change = stage.mandate_change("a", Vec::new(), vec![mandate]);
-        let grant = stage.ask(&a, |desk| desk.change_mandates(&change)).unwrap();
+        let grant = stage.ask(&a, |snapshot| snapshot.change_mandates(&change)).unwrap();
         stage.send(member("a"), grant).unwrap();
     }
     let listed = |stage: &Stage| -> usize {
-        let listed = stage.ask(&a, |desk| desk.mandates(&a, Some(&b))).unwrap();
+        let listed = stage.ask(&a, |snapshot| snapshot.mandates(&a, Some(&b))).unwrap();
         listed.iter().map(|it| it.mandate.instruments.len()).sum()
     };
     assert_eq!(listed(&stage), 25_003);
@@ -239,7 +240,8 @@ fn a_revocation_that_crosses_the_loss_of_an_issuers_keys_is_made_again() {
     stage.revoke("a", "b");
     stage.govern(&rotation(&right, vec![wrong.public()])).unwrap();
     stage.let_through("a");
-    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    let listed =
+        stage.ask(&party("a"), |snapshot| snapshot.mandates(&party("a"), Some(&party("b"))));
     assert_eq!(listed.unwrap(), [], "the call has ended");
 }
 
@@ -260,7 +262,7 @@ fn a_change_that_is_made_again_for_one_issuer_starts_no_total_afresh_at_another(
     let change = stage.mandate_change("a", vec![all], vec![anew]);
     let make = |stage: &Stage| stage.ask(&party("a"), |it| it.change_mandates(&change)).unwrap();
     let is_made = |stage: &Stage| {
-        stage.ask(&party("a"), |desk| desk.mandates_changed_at(&change)).unwrap().is_some()
+        stage.ask(&party("a"), |snapshot| snapshot.mandates_changed_at(&change)).unwrap().is_some()
     };
 
     let first = make(&stage);
@@ -273,7 +275,8 @@ fn a_change_that_is_made_again_for_one_issuer_starts_no_total_afresh_at_another(
     assert_eq!(settle(&mut stage, "b", "a pays b 1 EUR"), DENIED);
     assert_eq!(used(&stage), (50, 0));
 
-    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    let listed =
+        stage.ask(&party("a"), |snapshot| snapshot.mandates(&party("a"), Some(&party("b"))));
     let terms =
         listed.unwrap().into_iter().map(|it| (it.mandate.instruments.len(), it.mandate.terms));
     assert_eq!(Vec::from_iter(terms), [(1, in_all(50)); 2]);

@@ -26,11 +26,11 @@ fn market() -> Stage {
 }
 
 fn export(stage: &Stage, asker: &str, name: &str) -> Result<Receipt, Problem> {
-    stage.ask(&party(asker), |desk| desk.receipt(&party(asker), &key(name)))
+    stage.ask(&party(asker), |snapshot| snapshot.receipt(&party(asker), &key(name)))
 }
 
 fn public_keys(stage: &Stage) -> ConsortiumKeys {
-    stage.ask(&party("c"), |desk| desk.public_keys()).unwrap()
+    stage.ask(&party("c"), |snapshot| snapshot.public_keys()).unwrap()
 }
 
 #[track_caller]

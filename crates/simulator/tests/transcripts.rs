@@ -233,7 +233,8 @@ impl Play {
             }
             [name, "is", "told", "by", from] => {
                 let (asker, from) = (party(name), party(from));
-                let told = stage.ask(&asker, |desk| desk.allegements(&asker, Offset::ZERO, since));
+                let told =
+                    stage.ask(&asker, |snapshot| snapshot.allegements(&asker, Offset::ZERO, since));
                 let told = told.expect("it answers").0.into_iter().find(|it| it.from == from);
                 match (told, tail) {
                     (None, "nothing") => {}
@@ -276,7 +277,7 @@ impl Play {
             }
             [node, "lists", "mandates", "for"] => {
                 let grantor = party(node);
-                let mandates = stage.ask(&grantor, |desk| desk.mandates(&grantor, None));
+                let mandates = stage.ask(&grantor, |snapshot| snapshot.mandates(&grantor, None));
                 let grantees =
                     mandates.expect("it answers").into_iter().map(|it| it.mandate.grantee);
                 assert_eq!(Vec::from_iter(grantees.map(|it| it.to_string())).join(", "), tail);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
 use ledger::{Code, Coordination, Instruction, InstructionState, Offset, Term, TradeState};
-use participant::{Desk, DeskError, Participant};
-use stream::{Batch, Congestion, MemberId, Position, Shut};
+use participant::{CallError, LedgerSnapshot, Participant};
+use stream::{AdmissionError, Batch, Congestion, MemberId, Position};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const PERIOD: Duration = Duration::from_millis(100);
@@ -137,7 +137,7 @@ fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_cau
     let (me, governance) = (member("c"), keys(MemberId::GOVERNANCE).public());
     let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("c"))).unwrap();
     core.on_head(stage.now());
-    let mut coordinate_after = |door: Result<(), Shut>| {
+    let mut coordinate_after = |door: Result<(), AdmissionError>| {
         for _ in 0..20 {
             let through =
                 Position { offset: core.position().offset.plus(PERIOD), ..Position::default() };
@@ -146,16 +146,19 @@ fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_cau
             core.follow_up(&mut stage.rng, |_, _| door).unwrap();
         }
         let snapshot = core.state().snapshot();
-        let desk = Desk::new(&*snapshot, core.context()).unwrap();
+        let snapshot = LedgerSnapshot::new(&*snapshot, core.context()).unwrap();
         let sides = Coordination { key: key("c/new"), sides: ["a", "b"].map(party).into() };
-        let mut errand = desk.coordinate(sides, Term::SettleBy(Offset::MAX)).unwrap();
-        match desk.advance(&mut errand, &mut stage.rng) {
-            Err(DeskError::Problem(problem)) => Err(problem.code),
+        let mut trade_command = snapshot.coordinate(sides, Term::SettleBy(Offset::MAX)).unwrap();
+        match snapshot.advance(&mut trade_command, &mut stage.rng) {
+            Err(CallError::Problem(problem)) => Err(problem.code),
             progress => Ok(progress.unwrap().send.is_some()),
         }
     };
-    assert_eq!(coordinate_after(Err(Shut::Silent(10 * PERIOD))), Ok(true));
-    assert_eq!(coordinate_after(Err(Shut::Overloaded(10 * PERIOD))), Err(Code::Overloaded));
+    assert_eq!(coordinate_after(Err(AdmissionError::Silent(10 * PERIOD))), Ok(true));
+    assert_eq!(
+        coordinate_after(Err(AdmissionError::Overloaded(10 * PERIOD))),
+        Err(Code::Overloaded)
+    );
     assert_eq!(coordinate_after(Ok(())), Ok(true));
 }
 
@@ -192,12 +195,8 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
                     .unwrap();
                 let present = NODES.into_iter().chain(["mediator"]);
                 let present = present.filter(|it| !(is_shut && is_silent && *it == "registrar"));
-                let attendance = Some(present.map(member).collect());
-                core.on_congestion(Congestion {
-                    through: offset,
-                    attendance,
-                    ..Default::default()
-                });
+                let liveness = Some(present.map(member).collect());
+                core.on_congestion(Congestion { through: offset, liveness, ..Default::default() });
                 core.follow_up(&mut stage.rng, |attempt, _| {
                     let is_bond = attempt.parts.iter().any(|it| it.0 == member("registrar"));
                     if !is_shut || !is_bond {
@@ -205,7 +204,11 @@ fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
                         return Ok(());
                     }
                     wasted += 1;
-                    Err(if is_silent { Shut::Silent(PERIOD) } else { Shut::Overloaded(PERIOD) })
+                    Err(if is_silent {
+                        AdmissionError::Silent(PERIOD)
+                    } else {
+                        AdmissionError::Overloaded(PERIOD)
+                    })
                 })
                 .unwrap();
             }

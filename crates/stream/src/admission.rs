@@ -1,7 +1,7 @@
 //! Where a member turns new work away, before it has cost anybody else anything.
 //!
 //! **Invariant.** What is said of one reader turns away only work for that reader. Each has a
-//! [`Gate`] of its own, and a submission that any gate stops is charged to none. All of this is
+//! [`RecipientLimiter`] of its own, and a submission that any limiter stops is charged to none. All of this is
 //! advice from the leader, so a mistake costs a retry or a timeout, and never a wrong outcome.
 
 pub(crate) mod credits;
@@ -12,10 +12,10 @@ pub(crate) mod own_rate_limit;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::wire::Pace;
-use crate::{Attendance, MemberId, OnceTag, Submission, Timestamp};
+use crate::wire::RateLimit;
+use crate::{DedupKey, Liveness, MemberId, Submission, Timestamp};
 
-/// How far ahead of its pace a gate lets work run. Work that was turned away before is late already,
+/// How far ahead of its pace a limiter lets work run. Work that was turned away before is late already,
 /// so it gets only the room that the rest leaves. Otherwise, under a lasting overload, nearly all
 /// that got in would be retries, and nothing would be on time.
 const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
@@ -39,7 +39,7 @@ const BRIEF: Duration = Duration::from_millis(600);
 const LONGEST_HOLD: Duration = Duration::from_millis(1500);
 /// Governance may raise a quota at any time, so nobody is sent away for longer.
 const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
-/// A gate that has stopped nothing for this long has seen the end of an overload.
+/// A limiter that has stopped nothing for this long has seen the end of an overload.
 const CALM_AFTER: Duration = Duration::from_secs(1);
 /// Twice this many refusals are remembered at most. One that is forgotten passes for new work.
 const REFUSALS_PER_GENERATION: usize = 1 << 16;
@@ -57,7 +57,7 @@ pub enum Work {
     /// An instruction or a coordination that waits. To take it is to promise its attempts, so it is
     /// stopped like new work. It may wait for a silent member.
     Waiting {
-        /// The same at every node that the trade passes. Gates stop the lowest ranks first, so they
+        /// The same at every node that the trade passes. Limiters stop the lowest ranks first, so they
         /// stop the same trades, and not each a different side of every trade.
         rank: u8,
         settle_by: Timestamp,
@@ -69,8 +69,8 @@ pub enum Work {
 }
 
 impl Work {
-    /// How far ahead of its pace a gate lets it run. With a `tag`, a request is ranked by that.
-    fn lead(self, tag: Option<OnceTag>, is_repeat: bool) -> Duration {
+    /// How far ahead of its pace a limiter lets it run. With a `tag`, a request is ranked by that.
+    fn lead(self, tag: Option<DedupKey>, is_repeat: bool) -> Duration {
         let ranked = |lead: Duration, rank: u8| lead * (128 + u32::from(rank)) / 256;
         match self {
             Self::Promised(held) => LEAD_OF_PREPARED_WORK + LEAD_OF_PREPARED_WORK.min(held / 4),
@@ -90,16 +90,16 @@ impl Work {
 }
 
 /// Work that has yet to be made into a submission.
-pub struct Outline {
+pub struct AdmissionRequest {
     pub recipients: Vec<MemberId>,
     /// The same each time that this work is offered.
-    pub mark: OnceTag,
+    pub mark: DedupKey,
     pub work: Work,
 }
 
-/// Why the door is shut, and the longest that the caller should be told to wait.
+/// Why admission control is shut, and the longest that the caller should be told to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shut {
+pub enum AdmissionError {
     Silent(Duration),
     Overloaded(Duration),
     /// The member's own quota has no room for this long.
@@ -108,7 +108,7 @@ pub enum Shut {
 
 /// A leaky bucket, and the line of those whom it has stopped.
 #[derive(Default)]
-struct Gate {
+struct RecipientLimiter {
     /// `None` while it stands open.
     per_s: Option<f64>,
     is_swamped: bool,
@@ -121,11 +121,11 @@ struct Gate {
     /// It has stopped ranked work in this overload. So it ranks requests too, or the higher ranks
     /// could shut them all out.
     is_ranking: bool,
-    /// Work has been stopped or kept back here since the gate last stood open.
+    /// Work has been stopped or kept back here since the limiter last stood open.
     has_held_up: bool,
 }
 
-impl Gate {
+impl RecipientLimiter {
     fn leak(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.leaked_at, now));
         let leaked = self.per_s.map_or(f64::INFINITY, |per_s| per_s * elapsed.as_secs_f64());
@@ -160,81 +160,89 @@ impl Gate {
 }
 
 #[derive(Default)]
-pub struct Door {
+pub struct AdmissionControl {
     /// As leaders have given it, on this connection or an earlier one.
-    attendance: Option<Attendance>,
+    liveness: Option<Liveness>,
     /// When each member that is still silent was first found to be.
     missed_since: BTreeMap<MemberId, Duration>,
-    gates: BTreeMap<MemberId, Gate>,
+    limiters: BTreeMap<MemberId, RecipientLimiter>,
     /// For when the leader is not taking this member's work as fast as it comes, whoever it is for.
-    own_gate: Gate,
+    own_limiter: RecipientLimiter,
     /// The newer generation, and the older.
-    refused: [BTreeSet<OnceTag>; 2],
+    refused: [BTreeSet<DedupKey>; 2],
     /// As the leader last gave it.
     pub log_time: Timestamp,
     /// Calls are queueing in front of the member's API.
     pub is_saturated: bool,
 }
 
-impl Door {
+impl AdmissionControl {
     /// Paces hold only under the leader that set them. Who is silent is kept, since losing a
     /// connection is no sign that anybody is back.
     pub fn forget_paces(&mut self, now: Duration) {
         self.set_paces(now, &[]);
-        self.own_gate.set(now, None);
+        self.own_limiter.set(now, None);
     }
 
-    pub fn attendance(&self) -> Option<Attendance> {
-        self.attendance.clone()
+    pub fn liveness(&self) -> Option<Liveness> {
+        self.liveness.clone()
     }
 
     pub fn paced(&self) -> Vec<MemberId> {
-        self.gates.iter().filter(|(_, gate)| gate.per_s.is_some()).map(|(it, _)| *it).collect()
+        self.limiters
+            .iter()
+            .filter(|(_, limiter)| limiter.per_s.is_some())
+            .map(|(it, _)| *it)
+            .collect()
     }
 
     /// A stall can show first as an overload and then as a silence, or the other way round. It is one
     /// trouble with one backlog, so its age carries over. Otherwise all of that would be told to try
     /// again at once, and would come in together.
-    pub fn set_attendance(&mut self, now: Duration, attendance: Attendance) {
-        for (member, since) in self.missed_since.extract_if(.., |it, _| attendance.has(*it)) {
+    pub fn set_liveness(&mut self, now: Duration, liveness: Liveness) {
+        for (member, since) in self.missed_since.extract_if(.., |it, _| liveness.has(*it)) {
             let began = since.max(now.saturating_sub(LONGEST_CARRIED_OVER));
-            self.gates.entry(member).or_default().overload = Some((began, now));
+            self.limiters.entry(member).or_default().overload = Some((began, now));
         }
-        let earlier = self.attendance.take();
-        self.attendance = attendance.after(earlier.clone());
-        if let (Some(earlier), Some(present)) = (earlier, &self.attendance) {
+        let earlier = self.liveness.take();
+        self.liveness = liveness.after(earlier.clone());
+        if let (Some(earlier), Some(present)) = (earlier, &self.liveness) {
             for member in earlier.missing_from(present) {
-                let overload = self.gates.get(&member).and_then(|gate| gate.overload);
+                let overload = self.limiters.get(&member).and_then(|limiter| limiter.overload);
                 self.missed_since.insert(member, overload.map_or(now, |(began, _)| began));
             }
         }
     }
 
-    pub fn set_paces(&mut self, now: Duration, paces: &[Pace]) {
-        self.gates.values_mut().for_each(|gate| gate.set(now, None));
+    pub fn set_paces(&mut self, now: Duration, paces: &[RateLimit]) {
+        self.limiters.values_mut().for_each(|limiter| limiter.set(now, None));
         for pace in paces {
-            let gate = self.gates.entry(pace.reader).or_default();
-            (gate.per_s, gate.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
-            gate.leaked_at = now;
+            let limiter = self.limiters.entry(pace.reader).or_default();
+            (limiter.per_s, limiter.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
+            limiter.leaked_at = now;
         }
-        self.gates.values_mut().for_each(|gate| gate.has_held_up &= gate.per_s.is_some());
-        self.gates.retain(|_, gate| gate.per_s.is_some() || gate.overload.is_some());
+        self.limiters
+            .values_mut()
+            .for_each(|limiter| limiter.has_held_up &= limiter.per_s.is_some());
+        self.limiters.retain(|_, limiter| limiter.per_s.is_some() || limiter.overload.is_some());
     }
 
     /// Work that was taken has had to wait for this reader.
     pub fn note_held_up(&mut self, reader: MemberId) {
-        self.gates.entry(reader).and_modify(|gate| gate.has_held_up |= gate.per_s.is_some());
+        self.limiters
+            .entry(reader)
+            .and_modify(|limiter| limiter.has_held_up |= limiter.per_s.is_some());
     }
 
     /// Whether a reader's pace has stood in the way of any work.
     pub fn has_held_up(&self) -> bool {
-        self.gates.values().any(|gate| gate.has_held_up)
+        self.limiters.values().any(|limiter| limiter.has_held_up)
     }
 
     pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {
-        self.own_gate.set(now, per_s);
+        self.own_limiter.set(now, per_s);
         // Or the sides of others' trades could use up all of this member's share of the log.
-        self.own_gate.is_swamped = true;
+        self.own_limiter.is_swamped = true;
     }
 
     /// With `is_full`, the outbox would not take it anyway.
@@ -244,14 +252,15 @@ impl Door {
         submission: &Submission,
         work: Work,
         is_full: bool,
-    ) -> Result<(), Shut> {
+    ) -> Result<(), AdmissionError> {
         let recipients = submission.parts.iter().map(|(member, _)| *member);
         let answer = self.hears(now, recipients.filter(|_| work.is_request())).and_then(|()| {
             let is_recipient = |member| submission.parts.iter().any(|(it, _)| *it == member);
-            let gates = self.find_room(now, is_recipient, submission.once, work, is_full)?;
-            // What a gate may not stop takes room from new work, but not from its own trade's request.
-            let is_charged = |it: &&mut Gate| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
-            gates.into_iter().filter(is_charged).for_each(|gate| gate.ahead += 1.0);
+            let limiters = self.find_room(now, is_recipient, submission.once, work, is_full)?;
+            // What a limiter may not stop takes room from new work, but not from its own trade's request.
+            let is_charged =
+                |it: &&mut RecipientLimiter| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
+            limiters.into_iter().filter(is_charged).for_each(|limiter| limiter.ahead += 1.0);
             Ok(())
         });
         match (submission.once, answer) {
@@ -265,22 +274,30 @@ impl Door {
     /// Whether a [glance](Self::glance) could stop anything.
     pub fn is_pacing(&self) -> bool {
         self.is_saturated
-            || self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
+            || self
+                .limiters
+                .values()
+                .chain([&self.own_limiter])
+                .any(|limiter| limiter.per_s.is_some())
     }
 
     pub fn is_own_overloaded(&self) -> bool {
-        self.is_saturated || self.own_gate.per_s.is_some()
+        self.is_saturated || self.own_limiter.per_s.is_some()
     }
 
     /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
     /// charged nothing, and must still be admitted.
-    pub fn glance(&mut self, now: Duration, outline: &Outline) -> Result<(), Shut> {
+    pub fn glance(
+        &mut self,
+        now: Duration,
+        outline: &AdmissionRequest,
+    ) -> Result<(), AdmissionError> {
         let is_recipient = |member| outline.recipients.contains(&member);
         let room = self.find_room(now, is_recipient, Some(outline.mark), outline.work, false);
         room.map(drop).inspect_err(|_| self.remember_refusal(outline.mark))
     }
 
-    fn remember_refusal(&mut self, tag: OnceTag) {
+    fn remember_refusal(&mut self, tag: DedupKey) {
         if self.refused[0].len() == REFUSALS_PER_GENERATION {
             self.refused[1] = std::mem::take(&mut self.refused[0]);
         }
@@ -292,57 +309,58 @@ impl Door {
         &mut self,
         now: Duration,
         members: impl Iterator<Item = MemberId>,
-    ) -> Result<(), Shut> {
-        let Some(attendance) = &self.attendance else { return Ok(()) };
-        let silent = members.filter(|member| !attendance.has(*member));
+    ) -> Result<(), AdmissionError> {
+        let Some(liveness) = &self.liveness else { return Ok(()) };
+        let silent = members.filter(|member| !liveness.has(*member));
         let since = silent.map(|member| *self.missed_since.entry(member).or_insert(now)).min();
         since.map_or(Ok(()), |since| {
             let longest = now.saturating_sub(since).mul_f64(RETRY_WITHIN_SHARE);
-            Err(Shut::Silent(longest.clamp(SHORTEST_RETRY, LONGEST_AFTER_SILENCE)))
+            Err(AdmissionError::Silent(longest.clamp(SHORTEST_RETRY, LONGEST_AFTER_SILENCE)))
         })
     }
 
-    /// Returns the gates that the work must pass, if none of them stops it.
+    /// Returns the limiters that the work must pass, if none of them stops it.
     fn find_room(
         &mut self,
         now: Duration,
         is_recipient: impl Fn(MemberId) -> bool,
-        tag: Option<OnceTag>,
+        tag: Option<DedupKey>,
         work: Work,
         is_full: bool,
-    ) -> Result<Vec<&mut Gate>, Shut> {
+    ) -> Result<Vec<&mut RecipientLimiter>, AdmissionError> {
         let is_repeat = tag.is_some_and(|tag| self.refused.iter().any(|it| it.contains(&tag)));
         let is_late = matches!(work, Work::Waiting { settle_by, .. }
             if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
         if is_full || is_late && self.is_saturated {
-            return Err(Shut::Overloaded(self.own_gate.stop(now)));
+            return Err(AdmissionError::Overloaded(self.own_limiter.stop(now)));
         }
-        let gates = self.gates.iter_mut().filter(|(reader, _)| is_recipient(**reader));
-        let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
-        gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
-        gates.iter_mut().for_each(|gate| gate.leak(now));
-        let shut = gates.iter_mut().filter(|gate| {
-            let lead = work.lead(tag.filter(|_| gate.is_ranking), is_repeat);
-            gate.may_stop(work) && (!gate.has_room(lead) || is_late && gate.per_s.is_some())
+        let limiters = self.limiters.iter_mut().filter(|(reader, _)| is_recipient(**reader));
+        let mut limiters: Vec<_> = limiters.map(|(_, limiter)| limiter).collect();
+        limiters.extend(self.own_limiter.per_s.is_some().then_some(&mut self.own_limiter));
+        limiters.iter_mut().for_each(|limiter| limiter.leak(now));
+        let shut = limiters.iter_mut().filter(|limiter| {
+            let lead = work.lead(tag.filter(|_| limiter.is_ranking), is_repeat);
+            limiter.may_stop(work)
+                && (!limiter.has_room(lead) || is_late && limiter.per_s.is_some())
         });
-        let waits = shut.map(|gate| {
-            gate.is_ranking |= matches!(work, Work::Waiting { .. });
-            gate.stop(now)
+        let waits = shut.map(|limiter| {
+            limiter.is_ranking |= matches!(work, Work::Waiting { .. });
+            limiter.stop(now)
         });
         match waits.max() {
-            Some(longest) => Err(Shut::Overloaded(longest)),
-            None => Ok(gates),
+            Some(longest) => Err(AdmissionError::Overloaded(longest)),
+            None => Ok(limiters),
         }
     }
 }
 
-impl Shut {
-    /// Whether the trouble is so young or so slight that the door will probably open soon.
+impl AdmissionError {
+    /// Whether the trouble is so young or so slight thadmission control will probably open soon.
     pub fn is_brief(self) -> bool {
         matches!(self, Self::Silent(longest) | Self::Overloaded(longest) if longest <= BRIEF)
     }
 
-    /// How long the node should hold a call of this `age` before it asks at the door again, or `None`
+    /// How long the node should hold a call of this `age` before it asks admission control again, or `None`
     /// if the client should be told. Asking again costs the node much less than a client's retry does.
     pub fn hold_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
         let wait = self.is_brief().then(|| self.retry_after(rng));
@@ -369,7 +387,7 @@ mod tests {
 
     fn submission() -> Submission {
         Submission {
-            class: Class::Starts,
+            class: Class::NewWork,
             expires_at: Timestamp::MAX,
             once: None,
             common: Default::default(),
@@ -379,10 +397,10 @@ mod tests {
 
     #[test]
     fn the_time_to_retry_grows_while_an_overload_lasts_but_never_past_sixteen_seconds() {
-        let mut door = Door::default();
-        door.set_own_pace(Duration::ZERO, Some(10));
+        let mut admission = AdmissionControl::default();
+        admission.set_own_pace(Duration::ZERO, Some(10));
         let refusals = (0..60_000).filter_map(|now_ms| {
-            door.admit(Duration::from_millis(now_ms), &submission(), Work::New, false).err()
+            admission.admit(Duration::from_millis(now_ms), &submission(), Work::New, false).err()
         });
         let delays = Vec::from_iter(refusals.map(|shut| shut.retry_after(&mut rand::rng())));
         let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
@@ -393,18 +411,19 @@ mod tests {
     #[test]
     fn nobody_who_is_over_a_quota_is_sent_away_for_more_than_ten_seconds() {
         for wait in [9_900, 10_000, 3_600_000].map(Duration::from_millis) {
-            let delays = (0..1_000).map(|_| Shut::OverQuota(wait).retry_after(&mut rand::rng()));
+            let delays =
+                (0..1_000).map(|_| AdmissionError::OverQuota(wait).retry_after(&mut rand::rng()));
             assert!(delays.into_iter().all(|it| (9_800..=10_000).contains(&it.as_millis())));
         }
     }
 
     #[test]
     fn a_call_is_held_only_while_both_it_and_the_silence_are_young() {
-        let (mut door, ms) = (Door::default(), Duration::from_millis);
-        door.set_attendance(ms(0), Attendance::from_iter([MemberId(2), MemberId(3)]));
-        door.set_attendance(ms(1000), Attendance::from_iter([MemberId(3)]));
+        let (mut admission, ms) = (AdmissionControl::default(), Duration::from_millis);
+        admission.set_liveness(ms(0), Liveness::from_iter([MemberId(2), MemberId(3)]));
+        admission.set_liveness(ms(1000), Liveness::from_iter([MemberId(3)]));
         let mut is_held = |now_ms, age_ms| {
-            let shut = door.admit(ms(now_ms), &submission(), Work::New, false).unwrap_err();
+            let shut = admission.admit(ms(now_ms), &submission(), Work::New, false).unwrap_err();
             shut.hold_for(ms(age_ms), &mut rand::rng()).is_some()
         };
         assert_eq!([is_held(2000, 0), is_held(2000, 1500), is_held(3000, 0)], [true, false, false]);
@@ -412,15 +431,15 @@ mod tests {
 
     #[test]
     fn neither_requests_nor_instructions_that_wait_shut_the_others_out() {
-        let (mut door, mut admitted) = (Door::default(), [0, 0]);
-        door.set_own_pace(Duration::ZERO, Some(100));
+        let (mut admission, mut admitted) = (AdmissionControl::default(), [0, 0]);
+        admission.set_own_pace(Duration::ZERO, Some(100));
         for now_ms in 0..10_000u64 {
             let hash = now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let waiting = Work::Waiting { rank: (hash >> 56) as u8, settle_by: Timestamp::MAX };
             let once =
-                Some(OnceTag(u128::from(hash).to_le_bytes().map(|it| it ^ (hash >> 56) as u8)));
+                Some(DedupKey(u128::from(hash).to_le_bytes().map(|it| it ^ (hash >> 56) as u8)));
             let (kind, now) = (now_ms as usize % 2, Duration::from_millis(now_ms));
-            let answer = door.admit(
+            let answer = admission.admit(
                 now,
                 &Submission { once, ..submission() },
                 [Work::New, waiting][kind],
@@ -433,12 +452,12 @@ mod tests {
 
     #[test]
     fn sides_of_others_trades_do_not_use_up_a_members_own_pace() {
-        let (mut door, mut admitted) = (Door::default(), [0, 0]);
-        door.set_own_pace(Duration::ZERO, Some(100));
+        let (mut admission, mut admitted) = (AdmissionControl::default(), [0, 0]);
+        admission.set_own_pace(Duration::ZERO, Some(100));
         for now_ms in (0..10_000).step_by(3) {
             let kind = now_ms as usize % 2;
             let (now, work) = (Duration::from_millis(now_ms), [Work::New, Work::Preparing][kind]);
-            admitted[kind] += u32::from(door.admit(now, &submission(), work, false).is_ok());
+            admitted[kind] += u32::from(admission.admit(now, &submission(), work, false).is_ok());
         }
         assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
     }

@@ -14,7 +14,7 @@ pub const MAX_SUBMISSION_BYTES: usize = 4 << 20;
 /// The most recipients that one submission may have.
 pub const MAX_RECIPIENTS: usize = 4096;
 
-/// How long, in sequencer time, the sequencer remembers a [`OnceTag`].
+/// How long, in sequencer time, the sequencer remembers a [`DedupKey`].
 pub const ONCE_WINDOW: Duration = Duration::from_secs(10);
 
 /// Sequencer time, in microseconds since the Unix epoch. It means the same moment on every node.
@@ -78,9 +78,9 @@ impl fmt::Display for MemberId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
     /// New work, such as a trade. Shed first.
-    Starts,
+    NewWork,
     /// Votes and verdicts, which release locks.
-    Finishes,
+    Completion,
     /// A change to the registry. Only governance may send one, and it is never pruned. Every reader
     /// receives it, whether or not it has a part for that reader, and however late the reader joins.
     Registry,
@@ -93,7 +93,7 @@ pub enum Class {
 /// Marks submissions as alternatives: the log holds at most one with the same sender and tag in any
 /// [`ONCE_WINDOW`]. A tag is a keyed hash, which tells the sequencer nothing else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct OnceTag(pub [u8; 16]);
+pub struct DedupKey(pub [u8; 16]);
 
 /// Envelopes that get one timestamp, and are delivered to all of their recipients or to none.
 ///
@@ -103,7 +103,7 @@ pub struct Submission {
     pub class: Class,
     /// It is never given a later timestamp than this.
     pub expires_at: Timestamp,
-    pub once: Option<OnceTag>,
+    pub once: Option<DedupKey>,
     /// Delivered to every recipient.
     pub common: Bytes,
     /// The recipients in strictly ascending order, each with the bytes that only it receives.

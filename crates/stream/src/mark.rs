@@ -37,7 +37,7 @@ impl OverloadMark {
     /// `readers` must be in ascending order.
     pub fn submission(&self, readers: impl Iterator<Item = MemberId>) -> Submission {
         Submission {
-            class: Class::Finishes,
+            class: Class::Completion,
             expires_at: Timestamp::MAX,
             once: None,
             common: postcard::to_extend(self, PREFIX.to_vec()).expect("it serialises").into(),

@@ -12,15 +12,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::admission::Door;
+use crate::admission::AdmissionControl;
 use crate::admission::credits::Credits;
 use crate::admission::late_calls::LateCalls;
-use crate::admission::own_rate_limit::OwnPace;
+use crate::admission::own_rate_limit::OwnRateLimit;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, Delivery, EpochHistory, MemberId, OnceTag, Outline, OverloadMark,
-    Position, Premise, Preview, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+    AdmissionError, AdmissionRequest, Batch, Class, DedupKey, Delivery, EpochHistory, Liveness,
+    MemberId, OverloadMark, Position, Premise, Preview, QuotaUsage, Route, Submission, Timestamp,
+    Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -53,12 +54,12 @@ pub struct Congestion {
     pub is_held_up: bool,
     /// This member's own API, or its share of the log, is full.
     pub is_own: bool,
-    pub attendance: Option<Attendance>,
+    pub liveness: Option<Liveness>,
 }
 
 impl Congestion {
     pub fn is_silent(&self, member: MemberId) -> bool {
-        self.attendance.as_ref().is_some_and(|it| !it.has(member))
+        self.liveness.as_ref().is_some_and(|it| !it.has(member))
     }
 }
 
@@ -145,8 +146,8 @@ pub struct Outbox {
     unreported_deliveries: usize,
     unreported_for: Duration,
     reported_through: Timestamp,
-    door: Door,
-    own_pace: OwnPace,
+    admission: AdmissionControl,
+    own_pace: OwnRateLimit,
     detector: FailSlowDetector,
     typical_delay: Option<Duration>,
     is_delay_due: bool,
@@ -186,8 +187,8 @@ impl Outbox {
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
             reported_through: Timestamp::ZERO,
-            door: Door::default(),
-            own_pace: OwnPace::default(),
+            admission: AdmissionControl::default(),
+            own_pace: OwnRateLimit::default(),
             detector: FailSlowDetector::default(),
             typical_delay: None,
             is_delay_due: false,
@@ -220,13 +221,13 @@ impl Outbox {
         submission: Submission,
     ) -> Result<(), Busy> {
         let lane = Lane::from(submission.class);
-        if lane != Lane::Finishes && !self.reaches_leader() {
+        if lane != Lane::Completion && !self.reaches_leader() {
             return Err(Busy::UNREACHABLE);
         }
         if self.is_full(lane) {
             return Err(Busy::OVERLOADED);
         }
-        if lane == Lane::Starts {
+        if lane == Lane::NewWork {
             self.usage = self.usage.map(|usage| usage.plus(submission.quota_bytes()));
         }
         let queue = &mut self.queues[lane as usize];
@@ -339,7 +340,7 @@ impl Outbox {
         now: Duration,
         submission: &Submission,
         work: Work,
-    ) -> Result<(), Shut> {
+    ) -> Result<(), AdmissionError> {
         if submission.class == Class::Urgent {
             return Ok(());
         }
@@ -348,7 +349,7 @@ impl Outbox {
         let is_full = self.reaches_leader()
             && (self.is_full(lane)
                 || self.queues[lane as usize].credits.has_too_much_waiting(submission));
-        self.door
+        self.admission
             .admit(now, submission, work, is_full)
             .inspect_err(|it| self.note_refusal(now, *it))
     }
@@ -358,37 +359,37 @@ impl Outbox {
     pub fn glance(
         &mut self,
         now: Duration,
-        outline: impl FnOnce() -> Option<Outline>,
-    ) -> Result<(), Shut> {
+        outline: impl FnOnce() -> Option<AdmissionRequest>,
+    ) -> Result<(), AdmissionError> {
         self.check_quota()?;
         let may_be_backlog = self.late_calls.may_count(self.log_time);
-        let outline = (self.door.is_pacing() || may_be_backlog).then(outline).flatten();
-        if let Some(Outline { work: Work::Waiting { settle_by, .. }, .. }) = outline
+        let outline = (self.admission.is_pacing() || may_be_backlog).then(outline).flatten();
+        if let Some(AdmissionRequest { work: Work::Waiting { settle_by, .. }, .. }) = outline
             && may_be_backlog
             && settle_by <= self.log_time
             && self.late_calls.add(now)
         {
             self.tell_overload(now);
         }
-        let passed = outline.map_or(Ok(()), |outline| self.door.glance(now, &outline));
+        let passed = outline.map_or(Ok(()), |outline| self.admission.glance(now, &outline));
         passed.inspect_err(|shut| self.note_refusal(now, *shut))
     }
 
     /// The leader enforces the quota, by making work wait. This is so that clients are told instead.
-    fn check_quota(&self) -> Result<(), Shut> {
+    fn check_quota(&self) -> Result<(), AdmissionError> {
         let wait = self.usage.filter(|_| self.reaches_leader()).and_then(|usage| usage.wait());
-        wait.map_or(Ok(()), |wait| Err(Shut::OverQuota(wait)))
+        wait.map_or(Ok(()), |wait| Err(AdmissionError::OverQuota(wait)))
     }
 
     /// Whether these members are all keeping up, for work that waits for them before it can be sent.
-    pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {
-        self.door.hears(now, members.iter().copied())
+    pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), AdmissionError> {
+        self.admission.hears(now, members.iter().copied())
     }
 
     /// Whether calls are queueing in front of this member's API. The leader then marks in the log
     /// that this one is overloaded, since their trades may be waiting for those calls.
     pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.door.is_saturated = is_saturated;
+        self.admission.is_saturated = is_saturated;
         self.is_saturation_due |= is_saturated;
     }
 
@@ -396,16 +397,16 @@ impl Outbox {
     pub fn congestion(&self) -> Congestion {
         Congestion {
             through: self.log_time,
-            paced: self.door.paced(),
-            is_held_up: self.door.has_held_up(),
-            is_own: self.door.is_own_overloaded() && self.check_quota().is_ok(),
-            attendance: self.door.attendance(),
+            paced: self.admission.paced(),
+            is_held_up: self.admission.has_held_up(),
+            is_own: self.admission.is_own_overloaded() && self.check_quota().is_ok(),
+            liveness: self.admission.liveness(),
         }
     }
 
     /// The other sides of a trade that was turned away here would otherwise not know why it never came.
-    fn note_refusal(&mut self, now: Duration, shut: Shut) {
-        if matches!(shut, Shut::Overloaded(_)) {
+    fn note_refusal(&mut self, now: Duration, shut: AdmissionError) {
+        if matches!(shut, AdmissionError::Overloaded(_)) {
             self.tell_overload(now);
         }
     }
@@ -416,8 +417,8 @@ impl Outbox {
         }
     }
 
-    pub fn door(&self) -> &Door {
-        &self.door
+    pub fn admission(&self) -> &AdmissionControl {
+        &self.admission
     }
 
     /// Over the quota, [`Self::admit`] turns new work away. What is sent without asking there may wait
@@ -426,12 +427,12 @@ impl Outbox {
         let queue = &self.queues[lane as usize];
         let apart = queue.credits.waiting_weight.min(CAPACITY_FOR_LAGGARDS);
         queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize] + apart
-            || (lane == Lane::Starts && self.shedding && self.check_quota().is_ok())
+            || (lane == Lane::NewWork && self.shedding && self.check_quota().is_ok())
     }
 
     /// Whether new work with this tag has yet to be settled. Until then, later work may pass it.
-    pub fn is_sending(&self, tag: OnceTag) -> bool {
-        let Queue { unsent, set_aside, sent, .. } = &self.queues[Lane::Starts as usize];
+    pub fn is_sending(&self, tag: DedupKey) -> bool {
+        let Queue { unsent, set_aside, sent, .. } = &self.queues[Lane::NewWork as usize];
         sent.iter().chain(set_aside).chain(unsent).any(|it| it.submission.once == Some(tag))
     }
 
@@ -458,10 +459,10 @@ impl Outbox {
         self.stage = Stage::Dialled;
         self.is_promise_due |= self.backed_up.through > Timestamp::ZERO;
         self.unreported_for = REPEAT_REPORT_AFTER;
-        self.is_saturation_due |= self.door.is_saturated
+        self.is_saturation_due |= self.admission.is_saturated
             || self.refusal_told_at.is_some_and(|at| now < at + TELL_REPLICAS_FOR);
-        self.door.forget_paces(now);
-        self.own_pace = OwnPace::default();
+        self.admission.forget_paces(now);
+        self.own_pace = OwnRateLimit::default();
         for queue in &mut self.queues {
             queue.take_back_what_is_aside();
             (queue.credits, queue.recall) = Default::default();
@@ -527,15 +528,17 @@ impl Outbox {
         self.route.heard();
         match reply {
             Reply::Status(status) => {
-                self.queues[Lane::Starts as usize].take_back_what_is_aside();
+                self.queues[Lane::NewWork as usize].take_back_what_is_aside();
                 self.pace(now, &status);
                 self.settle(&status);
-                self.queues[Lane::Starts as usize].renew_credits(&status);
+                self.queues[Lane::NewWork as usize].renew_credits(&status);
             }
-            Reply::Recalled(count) if self.queues[Lane::Starts as usize].recall == Recall::Sent => {
-                self.queues[Lane::Starts as usize].take_back_recalled(count);
+            Reply::Recalled(count)
+                if self.queues[Lane::NewWork as usize].recall == Recall::Sent =>
+            {
+                self.queues[Lane::NewWork as usize].take_back_recalled(count);
             }
-            Reply::Attendance(attendance) => self.door.set_attendance(now, attendance),
+            Reply::Liveness(liveness) => self.admission.set_liveness(now, liveness),
             Reply::Preview(_) if self.previews.len() == MAX_PREVIEWS => {}
             Reply::Preview(preview) => self.previews.push(preview),
             Reply::Redirect(leader) => self.route.redirect(now, leader),
@@ -544,16 +547,16 @@ impl Outbox {
     }
 
     fn pace(&mut self, now: Duration, status: &Status) {
-        self.door.set_paces(now, &status.paces);
+        self.admission.set_paces(now, &status.paces);
         // The leader gives credits only for the readers that this member's work has waited for.
-        status.credits.iter().for_each(|credit| self.door.note_held_up(credit.reader));
-        self.door.log_time = status.time;
-        let queue = &self.queues[Lane::Starts as usize];
-        let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
+        status.credits.iter().for_each(|credit| self.admission.note_held_up(credit.reader));
+        self.admission.log_time = status.time;
+        let queue = &self.queues[Lane::NewWork as usize];
+        let taken = status.settled[Lane::NewWork as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len())
             .saturating_sub(taken as usize + queue.credits.waiting_count);
-        self.door.set_own_pace(now, self.own_pace.judge(status, taken, waiting));
-        if status.shedding || self.door.is_pacing() {
+        self.admission.set_own_pace(now, self.own_pace.judge(status, taken, waiting));
+        if status.shedding || self.admission.is_pacing() {
             self.late_calls.note_other_sign(status.time);
         }
     }
@@ -581,7 +584,7 @@ impl Outbox {
                 !expired
             });
         }
-        let Queue { sent, unsent, .. } = &self.queues[Lane::Starts as usize];
+        let Queue { sent, unsent, .. } = &self.queues[Lane::NewWork as usize];
         let unsettled = sent.iter().chain(unsent).map(|it| it.submission.quota_bytes());
         let usage = status.usage.filter(|_| status.time >= self.governed_at);
         self.usage = usage.map(|usage| usage.plus(unsettled.sum()));
@@ -683,9 +686,9 @@ mod tests {
     fn what_is_neither_settled_nor_expired_is_sent_again_with_finishes_first() {
         let mut outbox = Outbox::new(Route::new(3, 0), 7);
         for expiry in [40, 10, 30] {
-            outbox.send(submission(Class::Starts, expiry, 1)).unwrap();
+            outbox.send(submission(Class::NewWork, expiry, 1)).unwrap();
         }
-        outbox.send(submission(Class::Finishes, 50, 1)).unwrap();
+        outbox.send(submission(Class::Completion, 50, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
         outbox.receive(NOW, Reply::Status(Status { settled: [0, 1, 0], ..Status::default() }));
         assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
@@ -694,9 +697,9 @@ mod tests {
     #[test]
     fn what_an_earlier_leader_may_have_sequenced_is_never_recalled_and_keeps_its_number() {
         let mut outbox = Outbox::new(Route::new(3, 0), 7);
-        outbox.send(submission(Class::Starts, 10, 1)).unwrap();
+        outbox.send(submission(Class::NewWork, 10, 1)).unwrap();
         reconnect(&mut outbox, 0);
-        outbox.send(submission(Class::Starts, 20, 1)).unwrap();
+        outbox.send(submission(Class::NewWork, 20, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [10, 20]);
         for (settled, expected) in [(0, None), (1, Some(Request::Recall))] {
             let status = Status { is_blocked: true, settled: [0, settled, 0], ..Status::default() };
@@ -705,17 +708,17 @@ mod tests {
         }
         // The answer is lost, so nothing is known of what was recalled.
         assert_eq!(reconnect(&mut outbox, 0), [20]);
-        assert_eq!(outbox.queues[Lane::Starts as usize].sent[0].number, Some(2));
+        assert_eq!(outbox.queues[Lane::NewWork as usize].sent[0].number, Some(2));
     }
 
     /// Bugs 660 and 662.
     #[test]
     fn work_that_is_kept_back_for_a_reader_is_known_to_be_on_its_way_and_held_up() {
-        let (mut outbox, tag) = (Outbox::new(Route::new(3, 0), 7), OnceTag([1; 16]));
+        let (mut outbox, tag) = (Outbox::new(Route::new(3, 0), 7), DedupKey([1; 16]));
         reconnect(&mut outbox, 0);
-        let work = Submission { once: Some(tag), ..submission(Class::Starts, 10, 1) };
+        let work = Submission { once: Some(tag), ..submission(Class::NewWork, 10, 1) };
         let reader = work.parts[0].0;
-        let paces = vec![crate::wire::Pace { reader, per_s: 10, is_swamped: false }];
+        let paces = vec![crate::wire::RateLimit { reader, per_s: 10, is_swamped: false }];
         let mut tell = |paces: &[_], credits: &[_]| {
             let (paces, credits) = (paces.to_vec(), credits.to_vec());
             outbox.receive(NOW, Reply::Status(Status { paces, credits, ..Status::default() }));
@@ -761,8 +764,8 @@ mod tests {
         reconnect(&mut outbox, 0);
         let usage = Some(QuotaUsage { quota: Default::default(), used_bytes: u64::MAX / 2 });
         outbox.receive(NOW, Reply::Status(Status { shedding: true, usage, ..Status::default() }));
-        let [starts, urgent] = [Class::Starts, Class::Urgent].map(|it| submission(it, 1, 1));
-        assert!(matches!(outbox.admit(NOW, &starts, Work::New), Err(Shut::OverQuota(_))));
+        let [starts, urgent] = [Class::NewWork, Class::Urgent].map(|it| submission(it, 1, 1));
+        assert!(matches!(outbox.admit(NOW, &starts, Work::New), Err(AdmissionError::OverQuota(_))));
         assert_eq!(outbox.admit(NOW, &urgent, Work::Unpaced), Ok(()));
         assert_eq!([outbox.send(starts), outbox.send(urgent)], [Ok(()); 2]);
     }
@@ -770,8 +773,8 @@ mod tests {
     #[test]
     fn an_outbox_full_of_starts_still_takes_and_sends_finishes() {
         let mut outbox = Outbox::new(Route::new(3, 0), 7);
-        while outbox.send(submission(Class::Starts, 1, WINDOW_WEIGHT)).is_ok() {}
-        outbox.send(submission(Class::Finishes, 2, 1)).unwrap();
+        while outbox.send(submission(Class::NewWork, 1, WINDOW_WEIGHT)).is_ok() {}
+        outbox.send(submission(Class::Completion, 2, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [2, 1]);
     }
 
@@ -779,12 +782,12 @@ mod tests {
     fn new_work_is_turned_away_while_there_is_no_leader_or_it_sheds() {
         let mut outbox = Outbox::new(Route::new(3, 0), 7);
         (1..=40).for_each(|ticks| outbox.tick(TICK * ticks));
-        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::UNREACHABLE));
+        assert_eq!(outbox.send(submission(Class::NewWork, 1, 1)), Err(Busy::UNREACHABLE));
         reconnect(&mut outbox, 0);
-        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Ok(()));
+        assert_eq!(outbox.send(submission(Class::NewWork, 1, 1)), Ok(()));
         outbox.receive(NOW, Reply::Status(Status { shedding: true, ..Status::default() }));
-        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::OVERLOADED));
-        assert_eq!(outbox.send(submission(Class::Finishes, 1, 1)), Ok(()));
+        assert_eq!(outbox.send(submission(Class::NewWork, 1, 1)), Err(Busy::OVERLOADED));
+        assert_eq!(outbox.send(submission(Class::Completion, 1, 1)), Ok(()));
         assert_eq!(outbox.send(submission(Class::Urgent, 1, 1)), Ok(()));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use base::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Charter, MemberId, PassHashes, Quota, Submission, Timestamp};
+use crate::{Amendment, Charter, MemberId, Quota, RotationHashes, Submission, Timestamp};
 
 /// For each member, the pins of its replicas' certificates.
 pub type Pins = BTreeMap<MemberId, Vec<Fingerprint>>;
@@ -14,8 +14,8 @@ pub type Pins = BTreeMap<MemberId, Vec<Fingerprint>>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// Every member, from when it is admitted.
-    pub terms: BTreeMap<MemberId, Terms>,
-    pub passes: PassHashes,
+    pub terms: BTreeMap<MemberId, MemberPolicy>,
+    pub passes: RotationHashes,
     pub certificates: Pins,
     /// It is in each change's common part, since every reader needs it.
     #[serde(skip)]
@@ -24,7 +24,7 @@ pub struct Policy {
 
 /// On what terms a member uses the log. They bind participants only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct MemberPolicy {
     pub quota: Quota,
     /// The archive is pruned without waiting for this member's backups.
     pub is_archive_released: bool,

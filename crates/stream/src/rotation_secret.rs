@@ -17,22 +17,22 @@ pub const MAX_PASSES: usize = 4096;
 
 /// A secret that a member shows to sequencer replicas, inside TLS, and to nobody else.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass(pub [u8; 32]);
+pub struct RotationSecret(pub [u8; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct PassHash(#[serde(with = "hex")] pub [u8; 32]);
+pub struct RotationHash(#[serde(with = "hex")] pub [u8; 32]);
 
 /// A member that is not listed has never rotated, and its certificate is enough.
-pub type PassHashes = BTreeMap<MemberId, PassHash>;
+pub type RotationHashes = BTreeMap<MemberId, RotationHash>;
 
-impl Pass {
-    pub fn hash(&self) -> PassHash {
-        PassHash(blake3::derive_key("harbourline pass hash", &self.0))
+impl RotationSecret {
+    pub fn hash(&self) -> RotationHash {
+        RotationHash(blake3::derive_key("harbourline pass hash", &self.0))
     }
 }
 
-impl fmt::Debug for Pass {
+impl fmt::Debug for RotationSecret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Pass(..)")
     }

@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use crate::wire::{Reply, Request};
-use crate::{Abandoned, Batch, EpochHistory, Pass, Position, Route, Start, StreamError, Timestamp};
+use crate::{
+    Abandoned, Batch, EpochHistory, Position, RotationSecret, Route, Start, StreamError, Timestamp,
+};
 
 /// A reader that only moves to another replica has a new head sooner, and goes on being ready.
 const MOVE_WITHIN: Duration = Duration::from_millis(200);
@@ -48,7 +50,7 @@ pub struct Subscription {
     /// A member that is told that its keys are retired may have dialled just before it was given the
     /// new ones. It stops only when it is told again, and has been given none in between.
     was_refused: bool,
-    newest_pass: Option<Pass>,
+    newest_pass: Option<RotationSecret>,
     needed_time_at: Duration,
     is_quiet: bool,
     /// What the replica takes it to be, on the current connection.
@@ -157,7 +159,7 @@ impl Subscription {
     }
 
     /// Call it with the passes, newest first, that each new connection is about to show.
-    pub fn shows(&mut self, passes: &[Pass]) {
+    pub fn shows(&mut self, passes: &[RotationSecret]) {
         let newest = passes.first().copied();
         self.was_refused &= std::mem::replace(&mut self.newest_pass, newest) == newest;
     }
@@ -277,7 +279,7 @@ mod tests {
         let mut subscription = Subscription::new(Route::new(5, 0), Start::After(at(0)));
         let events = [1, 2, 3, 3].map(|pass| {
             subscription.dial(NOW).unwrap();
-            subscription.shows(&[Pass([pass; 32])]);
+            subscription.shows(&[RotationSecret([pass; 32])]);
             subscription.receive(NOW, Reply::Broken(StreamError::KeysRetired))
         });
         assert_eq!(events, [None, None, None, Some(Event::Broken(StreamError::KeysRetired))]);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abandoned, Approval, Attendance, Batch, Class, EpochHistory, MAX_SUBMISSION_BYTES, MemberId,
-    Pass, Position, Premise, Preview, QuotaUsage, Submission, Timestamp,
+    Abandoned, Approval, Batch, Class, EpochHistory, Liveness, MAX_SUBMISSION_BYTES, MemberId,
+    Position, Premise, Preview, QuotaUsage, RotationSecret, Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -26,17 +26,17 @@ pub const REPORT_READ_EVERY: usize = 64;
 /// No lane waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    Finishes = 0,
-    Starts = 1,
+    Completion = 0,
+    NewWork = 1,
     Urgent = 2,
 }
 
 impl From<Class> for Lane {
     fn from(class: Class) -> Self {
         match class {
-            Class::Starts => Self::Starts,
+            Class::NewWork => Self::NewWork,
             Class::Urgent => Self::Urgent,
-            Class::Finishes | Class::Registry => Self::Finishes,
+            Class::Completion | Class::Registry => Self::Completion,
         }
     }
 }
@@ -57,7 +57,7 @@ pub enum Request {
     /// The member has dealt with its stream up to here, and has room for more.
     HasRead(Timestamp),
     /// Before all else, from a member that has rotated its keys, or is about to.
-    Show(Vec<Pass>),
+    Show(Vec<RotationSecret>),
     /// Read what has been sent to the mediator in this member's name since then, by whoever it was.
     ReadSent { after: Timestamp },
     /// Before an outbox opens: how far the member has read. The leader takes nothing from a member
@@ -113,7 +113,7 @@ pub enum Reply {
     /// The last word: no replica can serve this subscription.
     Broken(StreamError),
     /// From the leader, whenever it changes.
-    Attendance(Attendance),
+    Liveness(Liveness),
     /// Just before a head, if any history has ever been abandoned: all of it.
     Abandoned(Vec<Abandoned>),
     /// The last word, in answer to [`Request::Resume`].
@@ -187,7 +187,7 @@ pub struct Status {
     /// Some of this member's new work is waiting for its turn, or for a reader.
     pub is_holding: bool,
     /// For the readers that cannot keep up, in ascending order.
-    pub paces: Vec<Pace>,
+    pub paces: Vec<RateLimit>,
     /// For the readers that lag and for which this connection's new work has had to wait.
     pub credits: Vec<Credit>,
     /// Some of it waits for one of those now, and all the rest behind it.
@@ -206,7 +206,7 @@ pub struct Status {
 
 /// How much new work any one sender should give a reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace {
+pub struct RateLimit {
     pub reader: MemberId,
     pub per_s: u32,
     /// It is so far behind that even what could wait in the log should keep to this.

@@ -36,7 +36,7 @@ struct Replica {
 impl Replica {
     fn new(objects: &Arc<Objects>, replica: u8) -> Self {
         let mut node = Node::new(objects, replica);
-        node.vault = node.vault.guarded("ours");
+        node.backup_store = node.backup_store.guarded("ours");
         Self {
             node,
             keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER),
@@ -50,7 +50,7 @@ impl Replica {
     }
 
     fn restart(&mut self) {
-        self.node.vault = self.node.vault.clone().guarded("ours");
+        self.node.backup_store = self.node.backup_store.clone().guarded("ours");
         self.keeper = Keeper::new(LIMITS, HOLD_LAPSES_AFTER);
     }
 
@@ -64,7 +64,7 @@ impl Replica {
             self.keeper.follow_log(self.archived_through, self.pruned_through);
             let turn = self.keeper.take_turn(
                 self.now,
-                Ok(&self.node.vault),
+                Ok(&self.node.backup_store),
                 &self.node.store,
                 self.ceiling,
             );
@@ -84,7 +84,7 @@ impl Replica {
     }
 
     fn hold(&self, need: Need) {
-        block_on(Holder::default().renew(&self.node.vault, need)).unwrap();
+        block_on(Holder::default().renew(&self.node.backup_store, need)).unwrap();
     }
 }
 
@@ -289,12 +289,12 @@ fn a_part_that_cannot_be_read_does_not_condemn_a_store_that_is_being_restored() 
 #[test]
 fn no_copy_of_a_revocation_is_left_out_because_it_cannot_be_read() {
     let (objects, Replica { node, .. }, _) = twins();
-    block_on(node.vault.start_retractions_after(Timestamp(1))).unwrap();
-    block_on(node.vault.put_retractions(Timestamp(5), b"revoked")).unwrap();
+    block_on(node.backup_store.start_retractions_after(Timestamp(1))).unwrap();
+    block_on(node.backup_store.put_retractions(Timestamp(5), b"revoked")).unwrap();
     give_bad_sector(&objects, &objects.ending_in("copy")[0]);
-    assert!(block_on(node.vault.read_retractions()).is_err());
+    assert!(block_on(node.backup_store.read_retractions()).is_err());
     objects.bad_sectors.lock().unwrap().clear();
-    assert_eq!(block_on(node.vault.read_retractions()).unwrap().copies, [b"revoked"]);
+    assert_eq!(block_on(node.backup_store.read_retractions()).unwrap().copies, [b"revoked"]);
 }
 
 #[test]
@@ -467,11 +467,12 @@ fn an_idle_replica_deletes_the_anchor_that_a_later_one_has_replaced() {
 #[test]
 fn a_replica_learns_of_a_twins_new_period_however_many_backups_it_has_taken_since_it_last_asked() {
     let (_, mut replica, twin) = twins();
-    let (vault, mut periods) = (replica.node.vault.clone().guarded("ours"), Periods::default());
+    let (backup_store, mut periods) =
+        (replica.node.backup_store.clone().guarded("ours"), Periods::default());
     for seconds in [40, 50, 60] {
         (0..6).for_each(|_| _ = replica.work(3).unwrap());
-        block_on(Periods::default().exchange(&twin.node.vault, seconds)).unwrap();
-        block_on(periods.exchange(&vault, 12)).unwrap();
+        block_on(Periods::default().exchange(&twin.node.backup_store, seconds)).unwrap();
+        block_on(periods.exchange(&backup_store, 12)).unwrap();
         assert_eq!(periods.longest(), Duration::from_secs(seconds.into()));
     }
 }
@@ -490,7 +491,7 @@ fn a_backup_of_an_abandoned_history_is_never_named_as_the_anchor() {
         }
         replica.work(0).unwrap();
         let range = stream::Abandoned::between(Timestamp(2), Timestamp(5));
-        replica.node.vault = replica.node.vault.clone().without(&[range]);
+        replica.node.backup_store = replica.node.backup_store.clone().without(&[range]);
         replica.archived_through = Timestamp(5);
         replica.work(9).unwrap();
         assert_eq!(replica.anchor, 0, "{backs_up_first}");
@@ -506,7 +507,7 @@ fn a_backup_that_is_under_way_as_new_keys_are_made_is_vouched_for_before_it_is_p
     let (objects, mut replica, _) = twins();
     replica.work(3).unwrap();
     let (disk, before) = (replica.node.disk.clone(), replica.node.store.label());
-    replica.node.vault = replica.node.vault.clone().with_next_keys(move || {
+    replica.node.backup_store = replica.node.backup_store.clone().with_next_keys(move || {
         let is_added = LsmStore::label_on(disk.clone()).unwrap() != before;
         Vec::from_iter(is_added.then(|| keys(1)))
     });
@@ -524,7 +525,7 @@ fn no_backup_is_promised_whose_voucher_has_been_refused() {
         replica.work(3).unwrap();
         let (disk, before) = (replica.node.disk.clone(), replica.node.store.label());
         let (store, filled) = (objects.clone(), std::sync::Once::new());
-        replica.node.vault = replica.node.vault.clone().with_next_keys(move || {
+        replica.node.backup_store = replica.node.backup_store.clone().with_next_keys(move || {
             let is_stored = LsmStore::label_on(disk.clone()).unwrap() != before;
             if is_stored {
                 filled.call_once(|| store.quota_bytes.store(0, Relaxed));
@@ -551,7 +552,7 @@ fn a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup() {
     replica.work(3).unwrap();
     objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
     objects.is_jammed.store(true, Relaxed);
-    replica.node.vault = replica.node.vault.clone().with_next_keys(|| vec![keys(99)]);
+    replica.node.backup_store = replica.node.backup_store.clone().with_next_keys(|| vec![keys(99)]);
     for _ in 0..3 {
         assert!(replica.work(0).unwrap_err().contains("full"));
         assert_eq!(replica.told, 3);
@@ -676,10 +677,10 @@ fn with_a_candidate_that_the_newest_backup_has_left() -> (Arc<Objects>, Replica,
 /// What a node would restore if the log went on from the archive's end.
 fn restorable_after_a_loss(replica: &mut Replica) -> Option<u64> {
     let lost = Abandoned::between(replica.archived_through, Timestamp::MAX);
-    let vault = replica.node.vault.clone();
-    replica.node.vault = vault.clone().without(&[lost]);
+    let backup_store = replica.node.backup_store.clone();
+    replica.node.backup_store = backup_store.clone().without(&[lost]);
     let restorable = replica.node.restorable();
-    replica.node.vault = vault;
+    replica.node.backup_store = backup_store;
     restorable
 }
 
@@ -1006,7 +1007,7 @@ fn uploads_that_a_restart_has_left_without_a_catalog_give_way_in_a_full_store() 
             let Replica { keeper, node, .. } = &mut replica;
             block_on(keeper.take_turn(
                 Duration::ZERO,
-                Ok(&node.vault),
+                Ok(&node.backup_store),
                 &node.store,
                 Timestamp::MAX,
             ))
@@ -1182,7 +1183,7 @@ fn a_backup_that_may_be_of_a_lost_branch_does_not_move_the_anchor() {
 
     let lost = Abandoned::between(Timestamp(4), Timestamp(5));
     let lost = Abandoned { doubted_through: Timestamp(13), ..lost };
-    replica.node.vault = replica.node.vault.clone().without(&[lost]);
+    replica.node.backup_store = replica.node.backup_store.clone().without(&[lost]);
     replica.node.restart_on(before_the_fork);
     replica.archived_through = Timestamp(14);
     for entries in [15, 3] {
@@ -1213,7 +1214,7 @@ fn nor_does_one_cost_the_anchor_before_a_replica_that_starts_has_heard_of_the_fo
     for _ in 0..2 {
         replica.restart();
         for (known, archived_through) in [(&[][..], 0), (&[lost], 14)] {
-            replica.node.vault = replica.node.vault.clone().without(known);
+            replica.node.backup_store = replica.node.backup_store.clone().without(known);
             replica.archived_through = Timestamp(archived_through);
             (0..300).for_each(|_| _ = replica.work(3).unwrap());
             assert!(replica.anchor <= 3, "the log may be pruned through {}", replica.anchor);
@@ -1231,7 +1232,7 @@ fn nor_does_a_twins_stand_in_for_the_anchor_of_a_replica_that_lacks_room() {
     [9, 3].into_iter().for_each(|entries| _ = ahead.work(entries).unwrap());
     let lost = Abandoned::between(Timestamp(4), Timestamp(5));
     let lost = Abandoned { doubted_through: Timestamp(10), ..lost };
-    behind.node.vault = behind.node.vault.clone().without(&[lost]);
+    behind.node.backup_store = behind.node.backup_store.clone().without(&[lost]);
     behind.node.restore_lazily();
     behind.restart();
     let before = objects.ending_in("backup");

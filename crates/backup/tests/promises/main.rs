@@ -70,7 +70,7 @@ fn no_object_or_name_shows_any_plaintext_and_another_seed_opens_nothing() {
 #[test]
 fn what_is_written_after_a_rotation_is_never_stored_under_the_keys_that_a_turn_began_with() {
     let objects = Objects::new();
-    let (mut node, thief) = (Node::new(&objects, 0), Node::new(&objects, 0).vault);
+    let (mut node, thief) = (Node::new(&objects, 0), Node::new(&objects, 0).backup_store);
     // The rotation and these rows come while a turn that has the old keys waits for the object store.
     node.read(3);
     node.advance().unwrap();
@@ -462,7 +462,7 @@ fn a_backup_under_keys_of_an_abandoned_history_does_not_stop_the_tidying() {
     lost.work(1);
     let abandoned = objects.ending_in("backup").pop().unwrap();
     let range = Abandoned::between(Timestamp(3), Timestamp(9));
-    resumed.vault = resumed.vault.without(&[range]);
+    resumed.backup_store = resumed.backup_store.without(&[range]);
     resumed.read(6);
     resumed.work(600);
     let catalogs = objects.ending_in("backup");
@@ -482,7 +482,7 @@ fn a_backup_that_a_twin_replaces_just_as_it_is_restored_is_no_damage() {
         Ok(MemoryDisk::default())
     };
     let restoring =
-        harbourline_backup::restore(&node.vault, Timestamp::ZERO, node::LIMITS, empty_disk);
+        harbourline_backup::restore(&node.backup_store, Timestamp::ZERO, node::LIMITS, empty_disk);
     let restored = block_on(restoring).unwrap();
     assert!(!objects.ending_in("part").contains(&first));
     assert_eq!((restored.backup.unwrap().1, restored.damage), (Timestamp(1203), Vec::new()));
@@ -503,7 +503,7 @@ fn a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_
     let mut resumed = Node::new(&objects, 0);
     resumed.rotate();
     let range = Abandoned::between(Timestamp(8), Timestamp(100));
-    resumed.vault = resumed.vault.without(&[range]);
+    resumed.backup_store = resumed.backup_store.without(&[range]);
     assert_eq!(resumed.restorable(), Some(6));
 }
 
@@ -527,11 +527,11 @@ fn so_is_one_from_before_a_restart_within_the_abandoned_history() {
         } else {
             let vouchers =
                 harbourline_backup::voucher_for_last_backup(&lost.store.label(), &node::keys(1));
-            resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap());
+            resumed.backup_store = resumed.backup_store.with_vouchers(&vouchers.unwrap());
         }
         resumed.rotate();
         let range = Abandoned::between(Timestamp(8), Timestamp(100));
-        resumed.vault = resumed.vault.without(&[range]);
+        resumed.backup_store = resumed.backup_store.without(&[range]);
         assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}");
     }
 }
@@ -550,7 +550,7 @@ fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation
     let mut resumed = Node::new(&objects, 0);
     resumed.rotate();
     let range = Abandoned::between(Timestamp(8), Timestamp(100));
-    resumed.vault = resumed.vault.without(&[range]);
+    resumed.backup_store = resumed.backup_store.without(&[range]);
     assert_eq!(resumed.restorable(), None);
 }
 
@@ -590,7 +590,7 @@ fn a_node_without_a_record_vouches_for_the_backup_that_it_has_restored_and_for_n
         let objects = Objects::new();
         let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
         node.work(2);
-        node.vault = node.vault.without_record();
+        node.backup_store = node.backup_store.without_record();
         node.restore_lazily();
         let vouchers = |node: &Node| {
             harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1))
@@ -602,7 +602,9 @@ fn a_node_without_a_record_vouches_for_the_backup_that_it_has_restored_and_for_n
         let (mut wiped, stored) = (Node::new(&objects, 0), objects.put_bytes.load(Relaxed));
         match is_running {
             true => node.prepare_to_rotate(1),
-            false => wiped.vault = wiped.vault.with_vouchers(&vouchers(&node).unwrap()),
+            false => {
+                wiped.backup_store = wiped.backup_store.with_vouchers(&vouchers(&node).unwrap())
+            }
         }
         node.back_up();
         assert_eq!(objects.put_bytes.load(Relaxed), stored);
@@ -619,7 +621,7 @@ fn a_node_without_a_record_outlives_a_rotation_that_comes_before_its_restore_has
         Node::new(&objects, is_its_twins.into()).work(2);
         let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
         if !is_its_twins {
-            node.vault = node.vault.without_record();
+            node.backup_store = node.backup_store.without_record();
         }
         node.restore_lazily();
         assert_eq!(position(&node.store), 6);
@@ -629,7 +631,7 @@ fn a_node_without_a_record_outlives_a_rotation_that_comes_before_its_restore_has
             harbourline_backup::voucher_for_last_backup(&node.store.label(), &node::keys(1));
 
         let mut wiped = Node::new(&objects, 0);
-        wiped.vault = wiped.vault.with_vouchers(&vouchers.unwrap_or_default());
+        wiped.backup_store = wiped.backup_store.with_vouchers(&vouchers.unwrap_or_default());
         wiped.rotate();
         assert_eq!(wiped.restorable(), Some(6), "{is_its_twins}");
     }
@@ -644,12 +646,14 @@ fn the_last_resort_is_the_earliest_sound_backup_that_reaches_the_log_and_is_not_
     let range = |after, before| Abandoned::between(Timestamp(after), Timestamp(before));
     let mut abandoned = harbourline_backup::AbandonedHistories::default();
     abandoned.add(range(1, 16));
-    node.vault = node.vault.without(abandoned.ranges());
+    node.backup_store = node.backup_store.without(abandoned.ranges());
     assert_eq!(node.restorable(), None);
 
     let last_resort = |certain: &[Abandoned]| {
-        let (vault, empty) = (node.vault.clone().without(certain), || Ok(MemoryDisk::default()));
-        let found = harbourline_backup::restore_earliest(&vault, Timestamp(5), node::LIMITS, empty);
+        let (backup_store, empty) =
+            (node.backup_store.clone().without(certain), || Ok(MemoryDisk::default()));
+        let found =
+            harbourline_backup::restore_earliest(&backup_store, Timestamp(5), node::LIMITS, empty);
         block_on(found).unwrap().backup.map(|(_, offset)| offset.0)
     };
     assert_eq!(last_resort(abandoned.certain()), Some(6));
@@ -685,11 +689,12 @@ fn a_damaged_catalog_and_a_restart_cost_no_earlier_backup_its_voucher() {
         } else {
             let vouchers =
                 harbourline_backup::voucher_for_last_backup(&lost.store.label(), &node::keys(1));
-            resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap_or_default());
+            resumed.backup_store =
+                resumed.backup_store.with_vouchers(&vouchers.unwrap_or_default());
         }
         resumed.rotate();
         let range = Abandoned::between(Timestamp(8), Timestamp(100));
-        resumed.vault = resumed.vault.without(&[range]);
+        resumed.backup_store = resumed.backup_store.without(&[range]);
         assert_eq!(resumed.restorable(), Some(6), "{reads_the_rotation}, {is_found_at_a_start}");
     }
 }
@@ -711,10 +716,11 @@ fn after_a_restore_a_rotation_and_a_resumption(
     } else {
         let label = restored.store.label();
         let vouchers = harbourline_backup::voucher_for_last_backup(&label, &node::keys(1));
-        resumed.vault = resumed.vault.with_vouchers(&vouchers.unwrap_or_default());
+        resumed.backup_store = resumed.backup_store.with_vouchers(&vouchers.unwrap_or_default());
     }
     resumed.rotate();
-    resumed.vault = resumed.vault.without(&[Abandoned::between(Timestamp(8), Timestamp(100))]);
+    resumed.backup_store =
+        resumed.backup_store.without(&[Abandoned::between(Timestamp(8), Timestamp(100))]);
     resumed.restorable()
 }
 
@@ -729,7 +735,7 @@ fn new_keys_vouch_for_the_backups_from_before_the_one_that_a_replica_was_restore
             match way {
                 "from its twin" | "without a record" => {
                     node = Node::new(&objects, 0);
-                    node.vault = node.vault.without_record();
+                    node.backup_store = node.backup_store.without_record();
                     node.restore_lazily();
                 }
                 "past a damaged one" => {

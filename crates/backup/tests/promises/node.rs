@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use envelope::{Keychain, SecretKeys, Seed};
 use futures::executor::block_on;
 use harbourline_backup::{
-    Advanced, BackupError, Damage, Inline, Limits, OWN_ROWS, Restored, Vault, Writer, record,
+    Advanced, BackupError, BackupStore, Damage, Inline, Limits, OWN_ROWS, Restored, Writer, record,
     restore,
 };
 use rand::{RngExt, SeedableRng};
@@ -38,7 +38,7 @@ const POSITION: &[u8] = b"position";
 pub struct Node {
     pub disk: Arc<MemoryDisk>,
     pub store: LsmStore,
-    pub vault: Vault,
+    pub backup_store: BackupStore,
     writer: Writer,
     /// Whether a backup is under way, which holds the store as it was when it began.
     is_midway: bool,
@@ -50,31 +50,32 @@ impl Node {
     }
 
     pub fn with_seed(objects: &Arc<Objects>, replica: u8, seed: u64) -> Self {
-        let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys(seed));
+        let backup_store = BackupStore::new(objects.clone(), MemberId(7), replica, &keys(seed));
         let drawn = objects.drawn.clone();
-        let vault = vault.drawing_from(move || drawn.fetch_add(1, Relaxed));
+        let backup_store = backup_store.drawing_from(move || drawn.fetch_add(1, Relaxed));
         let disk = Arc::default();
         Self {
-            store: open(&disk, &vault),
+            store: open(&disk, &backup_store),
             disk,
             writer: Writer::new(LIMITS),
-            vault,
+            backup_store,
             is_midway: false,
         }
     }
 
     /// From the keys of seed 0 to those of seed 1.
     pub fn rotate(&mut self) {
-        self.vault = self.vault.clone().with_keys(&Keychain::from(keys(0)), &keys(1), 1);
+        self.backup_store =
+            self.backup_store.clone().with_keys(&Keychain::from(keys(0)), &keys(1), 1);
     }
 
     /// It has been given the keys of that seed, which have yet to be announced.
     pub fn prepare_to_rotate(&mut self, seed: u64) {
-        self.vault = self.vault.clone().with_next_keys(move || vec![keys(seed)]);
+        self.backup_store = self.backup_store.clone().with_next_keys(move || vec![keys(seed)]);
     }
 
     pub fn restart_on(&mut self, disk: Arc<MemoryDisk>) {
-        self.store = open(&disk, &self.vault);
+        self.store = open(&disk, &self.backup_store);
         (self.disk, self.writer) = (disk, Writer::new(LIMITS));
     }
 
@@ -93,7 +94,7 @@ impl Node {
     }
 
     pub fn advance(&mut self) -> Result<Advanced, BackupError> {
-        let advanced = block_on(self.writer.advance(&self.vault, &self.store));
+        let advanced = block_on(self.writer.advance(&self.backup_store, &self.store));
         self.is_midway = matches!(advanced, Ok(Advanced::Partly));
         advanced
     }
@@ -128,9 +129,9 @@ impl Node {
     /// Fails the test if what comes back is not the state at the offset that it claims.
     pub fn restore(&self, at_least: u64) -> Result<Restored<MemoryDisk>, BackupError> {
         let empty = || Ok(MemoryDisk::default());
-        let restored = block_on(restore(&self.vault, Timestamp(at_least), LIMITS, empty))?;
+        let restored = block_on(restore(&self.backup_store, Timestamp(at_least), LIMITS, empty))?;
         if let Some((disk, offset)) = &restored.backup {
-            let store = open(disk, &self.vault);
+            let store = open(disk, &self.backup_store);
             assert_eq!(position(&store), offset.0);
             assert_is_sound(&store);
         }
@@ -143,14 +144,14 @@ impl Node {
 
     pub fn lose_its_disk_but_not_its_record(&mut self) {
         let record = harbourline_backup::record_of_last_backup(&self.store.label()).unwrap();
-        self.vault = self.vault.clone().having_made(&record);
+        self.backup_store = self.backup_store.clone().having_made(&record);
         self.restore_lazily();
     }
 
     /// Carries on from the newest backup without having fetched any of it, or else from nothing.
     pub fn restore_lazily(&mut self) {
         let empty = || Ok(MemoryDisk::default());
-        let restored = block_on(restore(&self.vault, Timestamp::ZERO, LAZY, empty)).unwrap();
+        let restored = block_on(restore(&self.backup_store, Timestamp::ZERO, LAZY, empty)).unwrap();
         self.restart_on(restored.backup.map(|(disk, _)| disk).unwrap_or_default());
     }
 }
@@ -159,8 +160,8 @@ pub fn keys(seed: u64) -> SecretKeys {
     SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)))
 }
 
-fn open(disk: &Arc<MemoryDisk>, vault: &Vault) -> LsmStore {
-    LsmStore::open(disk.clone(), STORE, Some(Arc::new(Inline(vault.clone())))).unwrap()
+fn open(disk: &Arc<MemoryDisk>, backup_store: &BackupStore) -> LsmStore {
+    LsmStore::open(disk.clone(), STORE, Some(Arc::new(Inline(backup_store.clone())))).unwrap()
 }
 
 pub fn assert_is_sound(store: &LsmStore) {

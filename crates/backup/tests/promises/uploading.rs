@@ -75,7 +75,8 @@ fn a_table_that_is_stored_again_mends_the_older_backups_too() {
     node.work(1);
     objects.write(&part, vec![0; objects.read(&part).len()]);
     assert_eq!(node.back_up(), [Damage::Altered(part.into())]);
-    node.vault = node.vault.without(&[Abandoned::between(Timestamp(4), Timestamp::MAX)]);
+    node.backup_store =
+        node.backup_store.without(&[Abandoned::between(Timestamp(4), Timestamp::MAX)]);
     assert_eq!(node.restorable(), Some(3));
     node.restore_lazily();
     assert_eq!(position(&node.store), 3);
@@ -98,7 +99,7 @@ fn a_damaged_index_is_never_restored_and_a_running_node_mends_it() {
 fn a_backup_of_format_4_is_restored_and_its_parts_serve_the_backups_after_an_upgrade() {
     let objects = Objects::new();
     let mut old = Node::new(&objects, 0);
-    old.vault = old.vault.under(Protocol::OLDEST);
+    old.backup_store = old.backup_store.under(Protocol::OLDEST);
     let key = |row: u32| [&[OWN_ROWS][..], b"history\0", &row.to_be_bytes()].concat();
     old.store.write(&(0..40).map(|row| (key(row), Some(vec![7; 8 << 10]))).collect()).unwrap();
     old.work(3);
@@ -118,7 +119,7 @@ fn a_backup_of_format_4_is_restored_and_its_parts_serve_the_backups_after_an_upg
 fn a_store_that_has_yet_to_read_the_upgrade_again_does_not_forget_where_its_parts_are() {
     let objects = Objects::new();
     let (mut node, _) = node_with_history(&objects);
-    node.vault = node.vault.under(Protocol::OLDEST);
+    node.backup_store = node.backup_store.under(Protocol::OLDEST);
     node.restart_on(node.copy_of_disk());
     node.work(40);
     assert_eq!(node.restorable(), Some(123));

@@ -14,7 +14,7 @@ use envelope::{PublicKeys, SecretKeys, Seed};
 use seal::{Directory, Listing, Registry};
 use shell::objects::{ARCHIVE, BACKUPS, LABEL, Label};
 use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsPublicKey};
-use stream::{Charter, MemberId, Submission, Terms, Timestamp};
+use stream::{Charter, MemberId, MemberPolicy, Submission, Timestamp};
 
 use super::founders::{Founders, FoundersKeys};
 use super::secrets::{self, PublicHalf};
@@ -58,8 +58,9 @@ pub(super) fn all_nodes(
         provisioner.write_participant(id, plan, public)?;
         certificates.insert(id, public.pins());
         members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
-        let own = Terms { quota: consortium.quota_of(&plan.name), ..Terms::default() };
-        terms.extend((own != Terms::default()).then_some((id, own)));
+        let own =
+            MemberPolicy { quota: consortium.quota_of(&plan.name), ..MemberPolicy::default() };
+        terms.extend((own != MemberPolicy::default()).then_some((id, own)));
         directory.parties.extend(plan.parsed_parties()?.into_iter().map(|party| (party, id)));
     }
     for plan in &consortium.instruments {

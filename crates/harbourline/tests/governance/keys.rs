@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use backup::Vault;
+use backup::BackupStore;
 use client::TradeQuery;
 use cluster::{NodeFile, Role, RoleConfig};
 use ledger::Offset;
@@ -92,7 +92,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
     let note = |text: &'static str| {
         let parts = vec![(config.member, Default::default())];
         Submission {
-            class: Class::Finishes,
+            class: Class::Completion,
             expires_at: Offset::MAX,
             once: None,
             common: text.into(),
@@ -131,10 +131,11 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
 
     let backups = ObjectStoreConfig::Directory { path: cluster.objects_dir().join("backups") };
     let old_keys = link::read_keys(&stolen.join("seed")).unwrap();
-    let vault = Vault::new(backups.open().unwrap(), config.member, 0, old_keys.first());
+    let backup_store =
+        BackupStore::new(backups.open().unwrap(), config.member, 0, old_keys.first());
     eventually("a backup is closed to the old keys", async || {
         let mut is_closed = false;
-        vault
+        backup_store
             .for_each_object(|piece| is_closed |= matches!(piece, Err(backup::Damage::Altered(_))))
             .await
             .ok()?;

@@ -200,14 +200,14 @@ async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_starts() {
     let market = market().await;
-    trade_during_flood(&market, [Class::Starts; 2].map(|class| small_request(&market, class)))
+    trade_during_flood(&market, [Class::NewWork; 2].map(|class| small_request(&market, class)))
         .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_that_calls_itself_finishes() {
     let market = market().await;
-    trade_during_flood(&market, [Class::Finishes; 2].map(|class| small_request(&market, class)))
+    trade_during_flood(&market, [Class::Completion; 2].map(|class| small_request(&market, class)))
         .await;
 }
 
@@ -215,9 +215,9 @@ async fn trades_commit_during_a_flood_that_calls_itself_finishes() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_votes_as_well() {
     let market = market().await;
-    let request = small_request(&market, Class::Starts);
+    let request = small_request(&market, Class::NewWork);
     let vote = Submission {
-        class: Class::Finishes,
+        class: Class::Completion,
         common: encode(&Message::Vote).into(),
         parts: vec![(MemberId::MEDIATOR, vec![9; 72].into())],
         ..request.clone()

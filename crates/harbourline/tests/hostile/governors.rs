@@ -32,7 +32,7 @@ async fn submit(addresses: &[String], tls: &TlsFiles, submission: &Submission) -
         loop {
             match replies.next().await.ok()? {
                 Reply::Status(status) if status.settled != [0; 3] => return Some(None),
-                Reply::Status(_) | Reply::Attendance(_) => {}
+                Reply::Status(_) | Reply::Liveness(_) => {}
                 Reply::Refused(refusal) => return Some(Some(refusal)),
                 _ => return None,
             }
@@ -94,7 +94,7 @@ async fn the_leader_takes_nothing_from_one_governor_of_two() {
     let swapped = Submission { parts: alone.parts.clone(), ..harmless.clone() };
     let parts = vec![(MemberId::MEDIATOR, "free of any quota".into())];
     let note =
-        Submission { class: Class::Finishes, common: "note".into(), parts, ..harmless.clone() };
+        Submission { class: Class::Completion, common: "note".into(), parts, ..harmless.clone() };
     // The log keeps a change for ever, and sends it to everybody.
     let common = [&harmless.common[..], &[0; 1 << 20]].concat().into();
     let padded = Submission { common, ..harmless.clone() };

@@ -4,7 +4,7 @@ use commit::codec::encode;
 use commit::{BlindLeaf, BlindTree, Keyring, MAX_LEAVES, Message};
 use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
 use participant::Notice;
-use stream::{Class, Event, MemberId, OnceTag, Submission, Timestamp};
+use stream::{Class, DedupKey, Event, MemberId, Submission, Timestamp};
 
 use crate::flood::{Payer, link};
 use crate::support::TestCluster;
@@ -21,7 +21,7 @@ async fn keyring(market: &TestCluster) -> Keyring {
 async fn to_issuer(market: &TestCluster, notices: Vec<Notice>) -> Submission {
     let (issuer, author) = (member(market, "central-bank"), keyring(market).await);
     let notices = notices.into_iter().map(|notice| (issuer, notice));
-    let submission = Notice::submission(notices, OnceTag([0; 16]), Timestamp::MAX, &author);
+    let submission = Notice::submission(notices, DedupKey([0; 16]), Timestamp::MAX, &author);
     Submission { once: None, ..submission.unwrap() }
 }
 
@@ -66,7 +66,7 @@ async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers(
     let sealed = tree.seal(keyring.roster().keys(mediator).unwrap(), keyring.channels(), rng);
     let part = tree.root().vouch(&sealed.unwrap(), mediator, &keyring).unwrap();
     let (common, parts) = (encode(&Message::Request).into(), vec![(mediator, part)]);
-    let (class, expires_at) = (Class::Starts, Timestamp::MAX);
+    let (class, expires_at) = (Class::NewWork, Timestamp::MAX);
     trade_during(&market, Submission { class, expires_at, once: None, common, parts }, 24).await;
 }
 
@@ -79,7 +79,7 @@ async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
         instruments: vec!["EUR".parse().unwrap(); MAX_MANDATE_CHANGES],
         terms: MandateTerms::new(Rights::TRANSFER, Amount::MAX, Timestamp::MAX),
     };
-    let (grantor, tag) = ("bank-c".parse().unwrap(), OnceTag([0; 16]));
+    let (grantor, tag) = ("bank-c".parse().unwrap(), DedupKey([0; 16]));
     let notice = Notice::Mandates { grantor, revoke: Vec::new(), grant: vec![mandate], tag };
     let (flood, sender) = (to_issuer(&market, vec![notice; 2]).await, keyring(&market).await.me());
     trade_during(&market, flood.with_copies_for(sender), 600).await;

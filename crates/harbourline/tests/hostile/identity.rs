@@ -76,7 +76,7 @@ async fn what_a_member_sends_arrives_as_its_own_and_each_recipient_gets_one_part
     let (attacker, victim) = (member(&market, "bank-c"), member(&market, "bank-a"));
     let (tls, start) = (credentials(&market, "bank-c"), Start::After(Position::default()));
     let (sender, mut events) = link::connect(sequencers(&market), &tls, start).unwrap();
-    let send = async || sender.send(note(Class::Finishes, [attacker, victim])).ok();
+    let send = async || sender.send(note(Class::Completion, [attacker, victim])).ok();
     eventually("the link takes the note", send).await;
     let own = loop {
         if let Event::Batch(batch) = timeout(PATIENCE, events.recv()).await.unwrap().unwrap()
@@ -108,7 +108,7 @@ async fn a_member_cannot_send_as_governance() {
         loop {
             match replies.next().await.ok()? {
                 Reply::Status(status) => assert_eq!(status.settled, [0; 3], "it was taken"),
-                Reply::Attendance(_) => {}
+                Reply::Liveness(_) => {}
                 Reply::Refused(refusal) => return Some(refusal),
                 _ => return None,
             }
@@ -213,7 +213,7 @@ async fn a_member_cannot_have_its_stream_sent_again_without_end() {
     success(harbourline().args(words.split(' ')).arg(market.dir()));
     let (sender, _unread) = crate::flood::link(&market, "bank-c");
     let parts = vec![(member(&market, "bank-a"), vec![0; MIB].into())];
-    let large = Submission { parts, ..note(Class::Starts, [MemberId::MEDIATOR; 2]) };
+    let large = Submission { parts, ..note(Class::NewWork, [MemberId::MEDIATOR; 2]) };
     eventually("the link takes the note", async || sender.send(large.clone()).ok()).await;
 
     let files = credentials(&market, "bank-a");

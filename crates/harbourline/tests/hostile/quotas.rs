@@ -40,7 +40,7 @@ async fn a_flood_gets_no_further_than_its_quota_even_as_votes() {
     let (hostile, (_reader, mut events)) = (member(&market, "bank-c"), link(&market, "mediator-0"));
     assert!(matches!(events.recv().await, Some(Event::Head(_))));
     let (sender, _unread) = link(&market, "bank-c");
-    for class in [Class::Starts, Class::Finishes].repeat(500) {
+    for class in [Class::NewWork, Class::Completion].repeat(500) {
         let junk = junk(class, JUNK_BYTES as usize, &[MemberId::MEDIATOR]);
         eventually("it is taken", async || sender.send(junk.clone()).ok()).await;
     }
@@ -125,7 +125,7 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
     let (hostile, (sender, mut events)) = (member(&market, "bank-c"), link(&market, "bank-c"));
     assert!(matches!(events.recv().await, Some(Event::Head(_))));
     for recipient in [MemberId(999), hostile] {
-        sender.send(junk(Class::Starts, 20_000, &[recipient])).unwrap();
+        sender.send(junk(Class::NewWork, 20_000, &[recipient])).unwrap();
     }
     let waited_from = tokio::time::Instant::now();
     let sent_at = loop {
@@ -156,7 +156,7 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
     // A replica serves what it still holds, so more must follow before the envelope is gone from all.
     let (sender, _unread) = link(&market, "bank-a");
     for _ in 0..10 {
-        sender.send(junk(Class::Starts, 20_000, &[MemberId::MEDIATOR])).unwrap();
+        sender.send(junk(Class::NewWork, 20_000, &[MemberId::MEDIATOR])).unwrap();
     }
     let paid_at = pay(&market, "t1").await.offset;
     eventually("the archive is pruned further", async || is_pruned(paid_at).then_some(())).await;

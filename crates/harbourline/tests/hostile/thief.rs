@@ -178,9 +178,9 @@ async fn commit_unseen(market: &TestCluster, trade: &Trade) -> Timestamp {
         .map(|(to, part)| (to, root.vouch(&part[usize::from(to == me)..], to, &keyring).unwrap()));
     let (common, parts) = (encode(&Message::Request).into(), parts.collect());
     let mut unsent = Some(Submission {
-        class: Class::Starts,
+        class: Class::NewWork,
         expires_at: Timestamp::MAX,
-        once: Some(stream::OnceTag(rand::random())),
+        once: Some(stream::DedupKey(rand::random())),
         common,
         parts,
     });

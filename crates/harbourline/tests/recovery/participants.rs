@@ -203,13 +203,14 @@ async fn parts_with_updates(business: &Business) -> Vec<PathBuf> {
     let keys = link::read_keys(&business.cluster().node_dir(NODE).join("keys/seed")).unwrap();
     let store =
         shell::ObjectStoreConfig::Directory { path: business.objects_folder().join("backups") };
-    let vault = backup::Vault::new(store.open().unwrap(), stream::MemberId(4), 0, keys.first());
+    let backup_store =
+        backup::BackupStore::new(store.open().unwrap(), stream::MemberId(4), 0, keys.first());
     let (first_key, mut has_updates) = (format!("u{NODE}\0"), Vec::new());
     let visit = |plain: Result<Vec<u8>, _>| {
         let start = Vec::from_iter(plain.unwrap().into_iter().take(16));
         has_updates.push(String::from_utf8_lossy(&start).contains(&first_key));
     };
-    vault.for_each_object(visit).await.unwrap();
+    backup_store.for_each_object(visit).await.unwrap();
     // The parts come last, in the order of their names.
     let parts =
         backups_of_node(business).into_iter().filter(|it| it.extension().unwrap() == "part");

@@ -96,9 +96,9 @@ async fn send_straight_to_the_log(test: &TestCluster, trade: &Trade) {
     let parts = draft.encrypt(&registry.roster, keyring.channels(), rng).unwrap().parts;
     let parts = parts.into_iter().map(|(to, part)| (to, root.vouch(&part, to, &keyring).unwrap()));
     let request = Submission {
-        class: Class::Starts,
+        class: Class::NewWork,
         expires_at: Offset::MAX,
-        once: Some(stream::OnceTag(rand::random())),
+        once: Some(stream::DedupKey(rand::random())),
         common: encode(&Message::Request).into(),
         parts: parts.collect(),
     };

@@ -18,8 +18,12 @@ pub async fn get_registry(
     if body.catch_up {
         shared.catch_up().await?;
     }
-    shared.ask(|desk| {
-        Ok(v1::GetRegistryResponse::new(&desk.registry()?, desk.offset(), desk.context().me()))
+    shared.ask(|snapshot| {
+        Ok(v1::GetRegistryResponse::new(
+            &snapshot.registry()?,
+            snapshot.offset(),
+            snapshot.context().me(),
+        ))
     })
 }
 
@@ -28,7 +32,7 @@ pub async fn get_public_keys(
     caller: Caller,
     _: v1::GetPublicKeysRequest,
 ) -> Result<ConsortiumKeys, Problem> {
-    Ok(shared.read(&caller.account, ReadAt::Latest, |desk, _| desk.public_keys()).await?.1)
+    Ok(shared.read(&caller.account, ReadAt::Latest, |snapshot, _| snapshot.public_keys()).await?.1)
 }
 
 pub async fn get_access(
@@ -36,8 +40,8 @@ pub async fn get_access(
     caller: Caller,
     _: v1::GetAccessRequest,
 ) -> Result<v1::GetAccessResponse, Problem> {
-    shared.ask(|desk| {
-        let context = desk.context();
+    shared.ask(|snapshot| {
+        let context = snapshot.context();
         let among = |allowed: &Parties| {
             let parties = context.directory.parties.keys();
             let parties = parties.filter(|it| context.hosts(it) && allowed.contains(it));
@@ -55,7 +59,7 @@ pub async fn get_offset(
     _: Caller,
     _: v1::GetOffsetRequest,
 ) -> Result<v1::GetOffsetResponse, Problem> {
-    let offset = shared.ask(|desk| Ok(desk.offset()))?;
+    let offset = shared.ask(|snapshot| Ok(snapshot.offset()))?;
     let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
     Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms, now: shared.now().max(offset).0 })
 }

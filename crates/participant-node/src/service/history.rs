@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
 use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
-use participant::Desk;
+use participant::LedgerSnapshot;
 use seal::Receipt;
 
 use crate::service::paging::{PageSizes, page_start, page_token};
@@ -23,7 +23,7 @@ pub async fn get_trade(
     let expires_at = shared.timeline()?.deadline("`expires_at`", Offset(body.expires_at))?;
     let expires_at = (expires_at > Offset::ZERO).then_some(expires_at);
     reach(shared, &caller, body.min_offset).await?;
-    let mut status = shared.ask(|desk| desk.status(&party, &key, expires_at))?;
+    let mut status = shared.ask(|snapshot| snapshot.status(&party, &key, expires_at))?;
     if let Some(in_flight) = &mut status.in_flight {
         mark_the_silent(in_flight, shared);
     }
@@ -38,7 +38,7 @@ pub async fn get_receipt(
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
     reach(shared, &caller, body.min_offset).await?;
-    shared.ask(|desk| desk.receipt(&party, &key))
+    shared.ask(|snapshot| snapshot.receipt(&party, &key))
 }
 
 pub async fn list_trades_by_id(
@@ -47,7 +47,7 @@ pub async fn list_trades_by_id(
     body: v1::ListTradesByIdRequest,
 ) -> Result<v1::ListTradesByIdResponse, Problem> {
     let (party, id) = (caller.reading(&body.party)?, body.trade_id.parse()?);
-    let read = move |desk: &Desk, _| desk.trades_by_id(&party, &id);
+    let read = move |snapshot: &LedgerSnapshot, _| snapshot.trades_by_id(&party, &id);
     let (offset, found) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     shared.keep_retractions().await?;
     let trades = found.into_iter().map(|(submitter, trade, instruction)| v1::FoundTrade {
@@ -64,7 +64,7 @@ pub async fn list_trades_in_flight(
     body: v1::ListTradesInFlightRequest,
 ) -> Result<v1::ListTradesInFlightResponse, Problem> {
     let party = caller.reading(&body.party)?;
-    let read = move |desk: &Desk, _| desk.trades_in_flight(&party);
+    let read = move |snapshot: &LedgerSnapshot, _| snapshot.trades_in_flight(&party);
     let (offset, trades) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     let trades = trades.into_iter().map(|(key, legs, mut in_flight)| {
         mark_the_silent(&mut in_flight, shared);
@@ -90,7 +90,8 @@ pub async fn list_updates(
         reach(shared, &caller, listed_at.0).await?;
     }
     let page_size = PAGE_SIZES.choose(body.page_size);
-    let read = move |desk: &Desk, _| desk.updates_backwards(&party, from, page_size);
+    let read =
+        move |snapshot: &LedgerSnapshot, _| snapshot.updates_backwards(&party, from, page_size);
     let (offset, page) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     let offset = listed_at.unwrap_or(offset);
     Ok(v1::ListUpdatesResponse {
@@ -107,7 +108,7 @@ fn trade_key(party: &Party, submitter: &str, trade_id: &str) -> Result<TradeKey,
     Ok(TradeKey { submitter, id: trade_id.parse()? })
 }
 
-/// Attendance is not in the log, so the desk knows nothing of it.
+/// Liveness is not in the log, so the ledger snapshot knows nothing of it.
 fn mark_the_silent(in_flight: &mut InFlight, shared: &Shared) {
     for confirmer in &mut in_flight.confirmers {
         confirmer.is_silent = shared.is_silent(confirmer.member);

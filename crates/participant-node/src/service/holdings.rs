@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, v1};
 use ledger::Problem;
-use participant::{Cursor, Desk, Holdings};
+use participant::{Cursor, Holdings, LedgerSnapshot};
 
 use crate::service::Caller;
 use crate::service::paging::{PageSizes, page_start, page_token};
@@ -19,7 +19,7 @@ pub async fn get_balances(
 ) -> Result<v1::GetBalancesResponse, Problem> {
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
-    let read = move |desk: &Desk, at| desk.balances(&holdings, at);
+    let read = move |snapshot: &LedgerSnapshot, at| snapshot.balances(&holdings, at);
     let at = checked(shared, body.at.into())?;
     let (offset, balances) = caller.while_live(shared.read(&caller.account, at, read)).await?;
     Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
@@ -36,7 +36,9 @@ pub async fn list_contracts(
     let cursor = page_start::<Cursor>(&body.page_token)?;
     let at =
         checked(shared, cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset)))?;
-    let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
+    let read = move |snapshot: &LedgerSnapshot, at| {
+        snapshot.contracts(&holdings, at, cursor.as_ref(), page_size)
+    };
     let (offset, page) = caller.while_live(shared.read(&caller.account, at, read)).await?;
     Ok(v1::ListContractsResponse {
         offset: offset.0,
@@ -51,7 +53,9 @@ pub async fn get_reconciliation(
     body: v1::GetReconciliationRequest,
 ) -> Result<v1::GetReconciliationResponse, Problem> {
     let (party, node) = (caller.reading(&body.party)?, shared.clone());
-    let read = move |desk: &Desk, _| desk.reconciliation_report(&party, node.comparisons(&party)?);
+    let read = move |snapshot: &LedgerSnapshot, _| {
+        snapshot.reconciliation_report(&party, node.comparisons(&party)?)
+    };
     let (_, report) = caller.while_live(shared.read(&caller.account, ReadAt::Latest, read)).await?;
     Ok(report.into())
 }

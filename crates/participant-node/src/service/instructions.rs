@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{InstructionState, InstructionStatus, Problem, TradeKey};
-use participant::{Cancellation, Desk, InstructionQuery};
+use participant::{Cancellation, InstructionQuery, LedgerSnapshot};
 
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
@@ -24,7 +24,8 @@ pub async fn list_instructions(
         page_size: PAGE_SIZES.choose(body.page_size),
     };
     let node = shared.clone();
-    let list = move |desk: &Desk, _| desk.instructions(&query, &|it| node.is_silent(it));
+    let list =
+        move |snapshot: &LedgerSnapshot, _| snapshot.instructions(&query, &|it| node.is_silent(it));
     reach(shared, &caller, body.min_offset).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
@@ -44,7 +45,8 @@ pub async fn get_instruction(
     let party = caller.reading(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
-    let status = shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))?;
+    let status =
+        shared.ask(|snapshot| snapshot.instruction(&party, &key, &|it| shared.is_silent(it)))?;
     if status.state == InstructionState::Cancelled {
         shared.keep_retractions().await?;
     }

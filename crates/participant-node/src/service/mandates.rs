@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, try_convert_all, v1};
 use ledger::{Mandate, Offset, Problem};
-use participant::{ChangeMandates, Desk, MandateChange};
+use participant::{ChangeMandates, LedgerSnapshot, MandateChange};
 
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -36,7 +36,7 @@ pub async fn list_mandates(
 ) -> Result<v1::ListMandatesResponse, Problem> {
     let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
     reach(shared, &caller, body.min_offset).await?;
-    let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
+    let list = move |snapshot: &LedgerSnapshot, _| snapshot.mandates(&grantor, grantee.as_ref());
     let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
     shared.keep_retractions().await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })

@@ -1,4 +1,4 @@
-//! The calls that hand in a trade, or a side of one. Each makes an [`Errand`], and runs it for as
+//! The calls that hand in a trade, or a side of one. Each makes an [`TradeCommand`], and runs it for as
 //! long as its caller wants to wait.
 
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use api::v1;
 use ledger::{Code, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
 use participant::snapshot::submissions::admission;
-use participant::{Errand, HandIn, PendingCommand};
+use participant::{PendingCommand, SubmitCommand, TradeCommand};
 use seal::Sealed;
 
 use crate::coordinations::OpenCoordination;
@@ -18,8 +18,9 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
     let expires_at = expiry(given, shared)?;
-    let errand = shared.ask(|desk| desk.submit(&trade, expires_at, &mut rand::rng()))?;
-    run(shared, caller, errand, waits, given == 0, None).await
+    let trade_command =
+        shared.ask(|snapshot| snapshot.submit(&trade, expires_at, &mut rand::rng()))?;
+    run(shared, caller, trade_command, waits, given == 0, None).await
 }
 
 pub async fn submit_sealed(
@@ -30,8 +31,8 @@ pub async fn submit_sealed(
     let submitter = caller.acting_for(&body.submitter)?;
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(|_| admission::of_sealed(&sealed))?;
-    let errand = shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
-    run(shared, caller, errand, body.wait, false, None).await
+    let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
+    run(shared, caller, trade_command, body.wait, false, None).await
 }
 
 pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
@@ -41,8 +42,8 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     let term = term(given)?;
     shared.glance(|context| admission::of_instruction(&instruction, term, context))?;
     let term = or_default(term, shared)?;
-    let errand = shared.ask(|desk| desk.instruct(instruction, term))?;
-    run(shared, caller, errand, waits, given == (0, 0), None).await
+    let trade_command = shared.ask(|snapshot| snapshot.instruct(instruction, term))?;
+    run(shared, caller, trade_command, waits, given == (0, 0), None).await
 }
 
 pub async fn coordinate(
@@ -65,21 +66,21 @@ pub async fn coordinate(
         }
         entry = Some(own);
     }
-    let errand = shared.ask(|desk| desk.coordinate(coordination, term))?;
-    run(shared, caller, errand, waits, given == (0, 0), entry).await
+    let trade_command = shared.ask(|snapshot| snapshot.coordinate(coordination, term))?;
+    run(shared, caller, trade_command, waits, given == (0, 0), entry).await
 }
 
 async fn run(
     shared: &Arc<Shared>,
     caller: Caller,
-    errand: Errand,
+    trade_command: TradeCommand,
     waits: bool,
     has_default_expiry: bool,
     entry: Option<OpenCoordination>,
 ) -> Taken {
     // A sealed trade has its expiry inside, so this is the first place that all four calls share.
-    shared.timeline()?.deadline("The expiry or settle-by time", errand.expires_at())?;
-    let command = HandIn::new(errand, waits);
+    shared.timeline()?.deadline("The expiry or settle-by time", trade_command.expires_at())?;
+    let command = SubmitCommand::new(trade_command, waits);
     let command = if has_default_expiry { command.with_default_expiry() } else { command };
     let mut command = PendingCommand::new(command, shared.uptime());
     let answer = shared.drive(&caller.account, &mut command).await;

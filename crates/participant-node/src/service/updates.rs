@@ -25,7 +25,7 @@ pub async fn follow_updates(
 ) -> Result<UpdateStream, Problem> {
     let party = caller.reading(&body.party)?;
     let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
-    shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
+    shared.ask(|snapshot| Ok(snapshot.check_hosts(&party)?))?;
     let wanted = Subscription { allegements: body.allegements, instructions: body.instructions };
     let mut topics = vec![Topic::Updates(party.clone()), Topic::Heartbeat];
     topics.extend(wanted.instructions.then(|| Topic::Instructions(party.clone())));
@@ -65,13 +65,13 @@ impl Follower {
         }
         self.caller.pace().await?;
         self.caller.claims.may_read(&self.party)?;
-        let (news, offset) = self.shared.ask(|desk| {
+        let (news, offset) = self.shared.ask(|snapshot| {
             // The stream of a slow client may outlast the history that it was showing.
-            let known = &desk.context().abandoned;
+            let known = &snapshot.context().abandoned;
             if self.abandoned.replace(known.clone()).as_ref() != Some(known) {
-                desk.context().check_not_abandoned(self.after)?;
+                snapshot.context().check_not_abandoned(self.after)?;
             }
-            Ok((desk.news(&self.party, self.after, self.wanted)?, desk.offset()))
+            Ok((snapshot.news(&self.party, self.after, self.wanted)?, snapshot.offset()))
         })?;
         if news.instructions.iter().any(|it| it.state == InstructionState::Cancelled) {
             Box::pin(self.shared.keep_retractions()).await?;

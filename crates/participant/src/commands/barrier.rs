@@ -9,7 +9,7 @@ use ledger::{Offset, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
-use crate::{Desk, DeskError, Topic};
+use crate::{CallError, LedgerSnapshot, Topic};
 
 /// A barrier may be lost, or be forgotten among many, so it is sent again after this much of the log.
 pub(super) const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -28,8 +28,8 @@ impl ReadBarrier {
         Self { key: Some(key.clone()), sent: None }
     }
 
-    pub(super) fn has_passed(&self, desk: &Desk) -> Result<bool, DeskError> {
-        self.sent.map_or(Ok(false), |(nonce, _)| desk.has_passed_barrier(nonce))
+    pub(super) fn has_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+        self.sent.map_or(Ok(false), |(nonce, _)| snapshot.has_passed_barrier(nonce))
     }
 
     pub(super) fn send_if_due(
@@ -40,7 +40,7 @@ impl ReadBarrier {
     ) -> Result<(), Problem> {
         if self.sent.is_none_or(|(_, sent_at)| sent_at.plus(SEND_AGAIN_AFTER) <= offset) {
             let nonce = self.sent.map_or_else(|| rng.next_u64(), |(nonce, _)| nonce);
-            let barrier = node.ask(|desk| desk.barrier(nonce, self.key.clone()))?;
+            let barrier = node.ask(|snapshot| snapshot.barrier(nonce, self.key.clone()))?;
             node.send(barrier)?;
             self.sent = Some((nonce, offset));
         }
@@ -65,7 +65,8 @@ impl Command for ReadBarrier {
         _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
-        let (has_passed, offset) = node.ask(|desk| Ok((self.has_passed(desk)?, desk.offset())))?;
+        let (has_passed, offset) =
+            node.ask(|snapshot| Ok((self.has_passed(snapshot)?, snapshot.offset())))?;
         if has_passed {
             return Ok(Step::Done(offset));
         }

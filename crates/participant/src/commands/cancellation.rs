@@ -11,7 +11,7 @@ use rand::CryptoRng;
 
 use super::{Command, Node, ReadBarrier, Step};
 use crate::snapshot::{Cancelling, Withdrawal};
-use crate::{DeskError, Topic};
+use crate::{CallError, Topic};
 
 pub struct Cancellation {
     party: Party,
@@ -44,16 +44,18 @@ impl Command for Cancellation {
         _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<InstructionStatus>, Problem> {
-        let (cancelling, offset) = node.ask(|desk| match desk.cancel(&self.party, &self.key) {
-            Err(DeskError::Problem(it))
-                if it.code == Code::UnknownInstruction && !self.barrier.has_passed(desk)? =>
-            {
-                Ok((None, desk.offset()))
-            }
-            cancelling => Ok((Some(cancelling?), desk.offset())),
-        })?;
+        let (cancelling, offset) =
+            node.ask(|snapshot| match snapshot.cancel(&self.party, &self.key) {
+                Err(CallError::Problem(it))
+                    if it.code == Code::UnknownInstruction
+                        && !self.barrier.has_passed(snapshot)? =>
+                {
+                    Ok((None, snapshot.offset()))
+                }
+                cancelling => Ok((Some(cancelling?), snapshot.offset())),
+            })?;
         let Some(cancelling) = cancelling else {
-            let tag = node.ask(|desk| Ok(desk.instruction_tag(&self.party, &self.key)))?;
+            let tag = node.ask(|snapshot| Ok(snapshot.instruction_tag(&self.party, &self.key)))?;
             if !node.is_sending(tag) {
                 self.barrier.send_if_due(offset, node, rng)?;
             }

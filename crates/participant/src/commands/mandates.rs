@@ -44,15 +44,15 @@ impl Command for ChangeMandates {
         _: Duration,
         _: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
-        let (step, send) = node.ask(|desk| {
-            if let Some(changed_at) = desk.mandates_changed_at(&self.change)? {
+        let (step, send) = node.ask(|snapshot| {
+            if let Some(changed_at) = snapshot.mandates_changed_at(&self.change)? {
                 return Ok((Step::Done(changed_at), None));
             }
             if self.change.expires_at == Offset::ZERO {
-                self.change.expires_at = desk.default_expiry();
+                self.change.expires_at = snapshot.default_expiry();
             }
             let (offset, follows) =
-                (desk.offset(), desk.last_mandate_change(&self.change.grantor)?);
+                (snapshot.offset(), snapshot.last_mandate_change(&self.change.grantor)?);
             if offset >= self.change.expires_at && self.was_sent() {
                 // A replica that lags gives a call without an expiry one that has nearly passed.
                 let what = "The change did not come back in time";
@@ -64,7 +64,7 @@ impl Command for ChangeMandates {
             let is_on_its_way = |it: &Sent| it.follows == follows && offset < it.expires_at;
             let send = match self.sent.as_ref().is_some_and(is_on_its_way) {
                 true => None,
-                false => Some((follows, desk.change_or_withdrawal(&self.change)?)),
+                false => Some((follows, snapshot.change_or_withdrawal(&self.change)?)),
             };
             Ok((Step::WaitingAt(offset), send))
         })?;

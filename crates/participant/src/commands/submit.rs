@@ -14,14 +14,14 @@ use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::snapshot::DEFAULT_EXPIRY;
 use crate::snapshot::submissions::admission::refusal;
-use crate::{Errand, Topic};
+use crate::{Topic, TradeCommand};
 
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
 /// told to try again.
 const MAX_LAG: Duration = Duration::from_secs(3);
 
-pub struct HandIn {
-    errand: Errand,
+pub struct SubmitCommand {
+    trade_command: TradeCommand,
     until: Until,
     /// How far the node had read when it last sent the notice of a refusal.
     refusal_sent_at: Option<Offset>,
@@ -36,22 +36,22 @@ enum Until {
     Final,
 }
 
-pub struct HandedIn {
+pub struct SubmitResult {
     pub status: TradeStatus,
     /// Whether it is in the log or has ended, so that handing it in again could add nothing.
     pub is_complete: bool,
 }
 
-impl HandIn {
+impl SubmitCommand {
     /// A client that `waits` is answered with the outcome. Any other is answered once its request has
     /// been taken, or its notice is in the log.
-    pub fn new(errand: Errand, waits: bool) -> Self {
+    pub fn new(trade_command: TradeCommand, waits: bool) -> Self {
         let until = match waits {
             true => Until::Final,
-            false if errand.sends_notice() => Until::Sequenced,
+            false if trade_command.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { errand, until, refusal_sent_at: None }
+        Self { trade_command, until, refusal_sent_at: None }
     }
 
     /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
@@ -65,22 +65,22 @@ impl HandIn {
         Ok(reached.plus(DEFAULT_EXPIRY))
     }
 
-    /// For an errand whose expiry is [the node's default](Self::default_expiry).
+    /// For a trade command whose expiry is [the node's default](Self::default_expiry).
     pub fn with_default_expiry(mut self) -> Self {
-        self.errand.has_default_expiry = true;
+        self.trade_command.has_default_expiry = true;
         self
     }
 }
 
-impl Command for HandIn {
-    type Answer = HandedIn;
+impl Command for SubmitCommand {
+    type Answer = SubmitResult;
 
     fn topic(&self) -> Topic {
-        Topic::Trade(self.errand.key().clone())
+        Topic::Trade(self.trade_command.key().clone())
     }
 
     fn was_sent(&self) -> bool {
-        self.errand.was_sent() || self.refusal_sent_at.is_some()
+        self.trade_command.was_sent() || self.refusal_sent_at.is_some()
     }
 
     fn step(
@@ -88,15 +88,15 @@ impl Command for HandIn {
         node: &mut impl Node,
         age: Duration,
         rng: &mut impl CryptoRng,
-    ) -> Result<Step<HandedIn>, Problem> {
-        let errand = &mut self.errand;
-        let (progress, closing) = node.ask(|desk| {
-            let progress = desk.advance(errand, rng)?;
+    ) -> Result<Step<SubmitResult>, Problem> {
+        let trade_command = &mut self.trade_command;
+        let (progress, closing) = node.ask(|snapshot| {
+            let progress = snapshot.advance(trade_command, rng)?;
             let state = &progress.status.state;
             let must_close =
-                errand.has_default_expiry && state.is_final() && !progress.is_sequenced;
-            let closing =
-                must_close.then(|| desk.refusal(errand, *state == TradeState::Overloaded));
+                trade_command.has_default_expiry && state.is_final() && !progress.is_sequenced;
+            let closing = must_close
+                .then(|| snapshot.refusal(trade_command, *state == TradeState::Overloaded));
             Ok((progress, closing.transpose()?))
         })?;
         if let Some(closing) = closing {
@@ -113,16 +113,16 @@ impl Command for HandIn {
             return Ok(Step::WaitingAt(offset));
         }
         let admitted = match &progress.send {
-            Some(submission) => node.admit(submission, errand.work()),
+            Some(submission) => node.admit(submission, trade_command.work()),
             None if progress.awaited.is_empty() => Ok(()),
             None => node.hears(&progress.awaited),
         };
         if let Err(shut) = admitted {
-            errand.was_not_sent();
+            trade_command.was_not_sent();
             return shut.hold_for(age, rng).map(Step::Held).ok_or_else(|| refusal(shut, rng));
         }
         if let Some(submission) = progress.send {
-            node.send(submission).inspect_err(|_| errand.was_not_sent())?;
+            node.send(submission).inspect_err(|_| trade_command.was_not_sent())?;
         }
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;
@@ -132,22 +132,25 @@ impl Command for HandIn {
             Until::Final => is_final,
         };
         Ok(match is_far_enough {
-            true => Step::Done(HandedIn { status: progress.status, is_complete }),
+            true => Step::Done(SubmitResult { status: progress.status, is_complete }),
             false => Step::WaitingAt(progress.status.offset),
         })
     }
 }
 
-impl PendingCommand<HandIn> {
+impl PendingCommand<SubmitCommand> {
     /// What the node must still do after this answer. A call that does not wait is answered before its
     /// request is in the log, and a coordination even before its sides have instructed. A send lapses
     /// after ten seconds of the log, counted from how far the node had read. So the node sees the request
     /// into the log, and sends it again in its client's place.
-    pub fn remainder(self, answer: &HandedIn, now: Duration) -> Option<Self> {
-        let errand = self.command.errand;
+    pub fn remainder(self, answer: &SubmitResult, now: Duration) -> Option<Self> {
+        let trade_command = self.command.trade_command;
         (!answer.is_complete).then(|| Self {
             retry_at: Some(now),
-            ..Self::new(HandIn { errand, until: Until::Sequenced, refusal_sent_at: None }, now)
+            ..Self::new(
+                SubmitCommand { trade_command, until: Until::Sequenced, refusal_sent_at: None },
+                now,
+            )
         })
     }
 }

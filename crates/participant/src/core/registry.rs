@@ -35,7 +35,7 @@ impl Step<'_> {
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.
-            self.diary.want_rescan();
+            self.scheduler.want_rescan();
         }
         let given = DirectoryKey::open(&delivery.part, &self.context.keyring).ok();
         if let Some(change) = directory {

@@ -29,9 +29,9 @@ use crate::core::recovery::retransmit::Question;
 use crate::core::recovery::waivers::GivenUp;
 use crate::core::trade::look_ahead::{Opened, Results};
 use crate::core::trade::needs::Resource;
-use crate::core::trade::pending_requests::{Flights, Stance};
+use crate::core::trade::pending_requests::{LocalVerdict, PendingRequests};
 use crate::core::trade::queues::Queues;
-use crate::scheduler::Diary;
+use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
 use crate::state::schema::{LAST_DELIVERY, POSITION};
 use crate::{Context, overload};
@@ -41,11 +41,11 @@ pub struct Step<'a> {
     /// The disk alone, without what is staged in front of it.
     pub flushed: Box<dyn Read>,
     pub context: &'a mut Context,
-    pub flights: &'a mut Flights,
+    pub pending_requests: &'a mut PendingRequests,
     pub queues: &'a mut Queues,
     pub cache: &'a mut Cache,
     pub expiries: &'a mut Expiries,
-    pub diary: &'a mut Diary,
+    pub scheduler: &'a mut Scheduler,
     pub reminders: &'a mut Reminders,
     pub ahead: Option<&'a Results>,
     pub own_votes: OwnVotes<'a>,
@@ -121,13 +121,13 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Flights' alarms and expiries are taken in the order of their times, wherever a batch ends.
+    /// Pending requests' alarms and expiries are taken in the order of their times, wherever a batch ends.
     fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
-        while let Some((alarm, flight)) = self.flights.next_alarm()
+        while let Some((alarm, pending)) = self.pending_requests.next_alarm()
             && has_passed(alarm)
         {
             let (requested_at, is_waiting) =
-                (flight.requested_at, flight.stance == Stance::Waiting);
+                (pending.requested_at, pending.local_verdict == LocalVerdict::Waiting);
             self.expire(|at| at < alarm)?;
             if is_waiting {
                 self.stop_waiting(requested_at);

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use ledger::Offset;
 use stream::MemberId;
 
-use crate::state::schema::Case;
+use crate::state::schema::InstructionKey;
 
 /// Any beyond these have only their appointments.
 const MAX_IN_LINE: usize = 4096;
@@ -26,10 +26,10 @@ pub struct Ticket {
 
 #[derive(Default)]
 pub struct Line {
-    oldest_first: BTreeMap<(Offset, Case), Vec<MemberId>>,
-    filed_at: BTreeMap<Case, Offset>,
+    oldest_first: BTreeMap<(Offset, InstructionKey), Vec<MemberId>>,
+    filed_at: BTreeMap<InstructionKey, Offset>,
     /// The last that this period has come to.
-    reached: Option<(Offset, Case)>,
+    reached: Option<(Offset, InstructionKey)>,
     /// For each that was turned away in this period, the readers that may have been why.
     shut: Vec<Vec<MemberId>>,
 }
@@ -44,7 +44,7 @@ impl Line {
         self.filed_at.is_empty()
     }
 
-    pub fn join(&mut self, case: &Case, ticket: Ticket) {
+    pub fn join(&mut self, case: &InstructionKey, ticket: Ticket) {
         self.leave(case);
         if self.filed_at.len() < MAX_IN_LINE {
             self.filed_at.insert(case.clone(), ticket.filed_at);
@@ -52,7 +52,7 @@ impl Line {
         }
     }
 
-    pub fn leave(&mut self, case: &Case) {
+    pub fn leave(&mut self, case: &InstructionKey) {
         if let Some((case, filed_at)) = self.filed_at.remove_entry(case) {
             self.oldest_first.remove(&(filed_at, case));
         }
@@ -69,7 +69,7 @@ impl Line {
     }
 
     /// The oldest that this period has yet to come to, and that need not wait.
-    pub fn next(&mut self) -> Option<Case> {
+    pub fn next(&mut self) -> Option<InstructionKey> {
         if self.shut.len() >= REFUSALS_PER_PERIOD {
             return None;
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use stream::MemberId;
 
 use crate::scheduler::line::Ticket;
-use crate::state::schema::Case;
+use crate::state::schema::InstructionKey;
 
 /// For each member.
 const MAX_PARKED: usize = 1024;
@@ -19,12 +19,12 @@ pub struct Parking(BTreeMap<MemberId, Parked>);
 #[derive(Default)]
 pub struct Parked {
     /// Some may have ended since.
-    pub cases: BTreeMap<Case, Ticket>,
+    pub cases: BTreeMap<InstructionKey, Ticket>,
     pub has_overflowed: bool,
 }
 
 impl Parking {
-    pub fn park(&mut self, member: MemberId, case: &Case, ticket: Ticket) {
+    pub fn park(&mut self, member: MemberId, case: &InstructionKey, ticket: Ticket) {
         let parked = self.0.entry(member).or_default();
         if parked.cases.len() < MAX_PARKED {
             parked.cases.insert(case.clone(), ticket);

@@ -5,7 +5,7 @@
 //! ends with its attempt's outcome. So a million that wait cost nothing until funds come, a small credit
 //! wakes few of them, and a large one wakes them no faster than the ledger decides trades promptly.
 //!
-//! **Invariant:** this decides only *when* something is sent, as the rest of the diary does.
+//! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use store::{Read, StoreError};
 
 use crate::core::{Cache, Resource};
 use crate::state::head::Head;
-use crate::state::schema::{Account, Case, Lack, WAITLISTS};
+use crate::state::schema::{Account, InstructionKey, Shortfall, WAITLISTS};
 
 /// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
 /// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.
@@ -45,14 +45,14 @@ struct Waitlist {
 struct Turn {
     began_at: Offset,
     /// `None` once it has run out of patience.
-    promise: Option<Lack>,
+    promise: Option<Shortfall>,
 }
 
 pub struct Waitlists {
     lists: BTreeMap<Resource, Waitlist>,
     /// They take turns in rotation.
     stirred: VecDeque<Resource>,
-    turns: BTreeMap<Case, Turn>,
+    turns: BTreeMap<InstructionKey, Turn>,
     /// How many of those still have a promise.
     turns_out: u32,
     window: f64,
@@ -126,7 +126,7 @@ impl Waitlists {
         }
     }
 
-    pub fn on_outcome(&mut self, case: &Case, now: Offset) {
+    pub fn on_outcome(&mut self, case: &InstructionKey, now: Offset) {
         let Some(turn) = self.turns.remove(case) else { return };
         let took = now.since(turn.began_at);
         self.fastest = self.fastest.min(took);
@@ -144,7 +144,11 @@ impl Waitlists {
         self.full_since.is_some_and(|since| now.since(since) >= PATIENCE)
     }
 
-    pub fn next_turn(&mut self, db: &dyn Read, now: Offset) -> Result<Option<Case>, StoreError> {
+    pub fn next_turn(
+        &mut self,
+        db: &dyn Read,
+        now: Offset,
+    ) -> Result<Option<InstructionKey>, StoreError> {
         self.review(now);
         while f64::from(self.turns_out) < self.window
             && let Some(resource) = self.stirred.pop_front()
@@ -197,7 +201,7 @@ impl Waitlists {
         }
     }
 
-    fn take_back(&mut self, promise: Option<Lack>, overbooking: impl FnOnce(u128) -> u128) {
+    fn take_back(&mut self, promise: Option<Shortfall>, overbooking: impl FnOnce(u128) -> u128) {
         let Some((resource, need)) = promise else { return };
         let list = self.lists.get_mut(&resource).expect("a list stays while it has promised");
         (list.promised, list.overbooking) = (list.promised - need, overbooking(list.overbooking));

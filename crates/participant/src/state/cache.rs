@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
-use crate::state::contract_prefetch::Fronts;
+use crate::state::contract_prefetch::ContractPrefetch;
 use crate::state::schema::{
     Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
 };
@@ -26,7 +26,7 @@ pub struct Cache {
     pub mandates: Cached<MandateKey, MandateTerms>,
     pub latest_updates: Cached<Party, UpdatePlace>,
     pub change_counts: Cached<Party, u64>,
-    pub fronts: Fronts,
+    pub contract_prefetch: ContractPrefetch,
 }
 
 impl Default for Cache {
@@ -37,7 +37,7 @@ impl Default for Cache {
             mandates: Cached::new(MANDATES, 4 * REMEMBERED),
             latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED),
             change_counts: Cached::new(CHANGE_COUNTS, REMEMBERED),
-            fronts: Fronts::default(),
+            contract_prefetch: ContractPrefetch::default(),
         }
     }
 }

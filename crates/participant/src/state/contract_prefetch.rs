@@ -24,7 +24,7 @@ const SMALL_PAYMENT_CONTRACTS: u64 = 16;
 const REMEMBERED: usize = 1_750;
 
 #[derive(Default)]
-pub struct Fronts {
+pub struct ContractPrefetch {
     recent: HashMap<Account, Window>,
     older: HashMap<Account, Window>,
 }
@@ -69,7 +69,7 @@ impl Window {
     }
 }
 
-impl Fronts {
+impl ContractPrefetch {
     /// See [`pool::consume`]. `flushed` is any earlier state of `db`.
     pub fn consume(
         &mut self,
@@ -144,7 +144,7 @@ mod tests {
             steps in prop::collection::vec((0..3u32, 0..150u32, 1..40u64, 1..120u128), 1..80),
         ) {
             let staged = StagedStore::new(Arc::new(MemoryStore::default()));
-            let mut fronts = Fronts::default();
+            let mut contract_prefetch = ContractPrefetch::default();
             let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
             let mut holding = Holding::default();
             for (offset, (few, many, size, owed)) in (1..).map(Offset).zip(steps) {
@@ -152,12 +152,12 @@ mod tests {
                 let count = if many > 140 { many } else { few };
                 if let Ok(total) = Amount::new(size * u64::from(count)) {
                     let first = ContractId { offset, leg: 1, serial: 0 };
-                    fronts.append(&mut db, &account, &mut holding, 0, (first, count, total));
+                    contract_prefetch.append(&mut db, &account, &mut holding, 0, (first, count, total));
                 }
                 if owed <= holding.pooled.amount {
                     let row = |place| pool::row(&db, &account, place);
                     let expected = pool::consume(row, &mut holding.clone(), owed);
-                    prop_assert_eq!(fronts.consume(&db, &*staged.flushed(), &account, &mut holding, owed), expected);
+                    prop_assert_eq!(contract_prefetch.consume(&db, &*staged.flushed(), &account, &mut holding, owed), expected);
                 }
                 staged.stage(db.into_changes());
                 if size % 4 == 0 {

@@ -142,8 +142,8 @@ pub fn holding_at(
     // The next commit left a contract or an undo row, and either says where the front was.
     let next = (end < now.end()).then(|| row(db, account, end)).transpose()?;
     let undo = undone_after(db, account, at).next().transpose()?.map(|(_, undo)| undo);
-    let fronts = [next.map(|it| it.front_found), undo.as_ref().map(|it| it.front)];
-    let front = fronts.into_iter().flatten().min().ok_or_else(lost)?;
+    let contract_prefetch = [next.map(|it| it.front_found), undo.as_ref().map(|it| it.front)];
+    let front = contract_prefetch.into_iter().flatten().min().ok_or_else(lost)?;
 
     let through = next.map_or(now.spent + now.pooled.amount, |it| it.before);
     let spent = if front < end { row(db, account, front)?.before } else { through };

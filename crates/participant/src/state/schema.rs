@@ -20,16 +20,18 @@ use ledger::{
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use store::{Read, StoreError, Transaction};
-use stream::{EpochHistory, MemberId, OnceTag, Position};
+use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Role, Side, Timer};
+pub use self::instructions::{
+    Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, Timer,
+};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
-use crate::core::{Accounts, Flight, KeyFate, Resource};
+use crate::core::{Accounts, KeyFate, PendingRequest, Resource};
 use crate::overload::{Bottleneck, Episode};
 use crate::state::table::Table;
 
@@ -60,7 +62,7 @@ pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
 pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
 
 /// Undecided requests, by their timestamp.
-pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
+pub const PENDING_REQUESTS: Table<Offset, PendingRequest> = Table::new(b'f');
 /// The latest request that somebody else approved with this member's keys, and that committed.
 pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
 /// Every trade id that this node has met. None is ever pruned.
@@ -100,7 +102,7 @@ pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');
 pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
 /// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
-pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
+pub const MANDATE_CHANGES: Table<DedupKey, Offset> = Table::new(b'r');
 /// The offset of each grantor's latest, at its own node.
 pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.
@@ -110,23 +112,25 @@ pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 /// The revocations that have taken effect here, and that the issuer's node has yet to be told.
 pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v');
 /// The same for cancellations, each with its term and the parties of that node that it concerns.
-pub const UNTOLD_CANCELLATIONS: Table<(MemberId, Case), (Term, BTreeSet<Party>)> = Table::new(b'V');
+pub const UNTOLD_CANCELLATIONS: Table<(MemberId, InstructionKey), (Term, BTreeSet<Party>)> =
+    Table::new(b'V');
 /// The parties that have yet to be told that a case has expired: since when, and until when that is of use.
-pub const UNTOLD_EXPIRIES: Table<(MemberId, (Case, Party)), (Offset, Offset)> = Table::new(b'&');
+pub const UNTOLD_EXPIRIES: Table<(MemberId, (InstructionKey, Party)), (Offset, Offset)> =
+    Table::new(b'&');
 /// The parties that a case named, if it was refused or ended without a trade, until each has asked after it. None is ever pruned.
-pub const UNANSWERED: Table<Case, BTreeSet<Party>> = Table::new(b'?');
+pub const UNANSWERED: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'?');
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
 /// the id, so none is ever pruned.
-pub const LIVES: Table<Case, Life> = Table::new(b's');
+pub const INSTRUCTION_RECORDS: Table<InstructionKey, InstructionRecord> = Table::new(b's');
 /// What the party has instructed, or `None` if it only coordinates. A row goes when it settles, or
 /// else with the change that ended it.
-pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
+pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(b'i');
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
-pub const DEADLINES: Table<(Case, Role), Deadline> = Table::new(b'$');
+pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
 /// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
-pub const REFUSALS: Table<(Case, Role), bool> = Table::new(b'!');
+pub const REFUSALS: Table<(InstructionKey, Role), bool> = Table::new(b'!');
 /// Each party's changes of state, numbered from 0.
 pub const CHANGES: Table<(Party, u64), InstructionChange> = Table::new(b'n');
 /// How many of those there have been.
@@ -155,11 +159,11 @@ pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
 /// The last expiry of a member's contributions for which there was no room.
 pub const DROPPED_UNTIL: Table<MemberId, Offset> = Table::new(b'd');
 /// What a party here has heard of another's instruction, by the one and then the other.
-pub const ALLEGEMENTS: Table<(Case, Party), Alleged> = Table::new(b'a');
+pub const ALLEGEMENTS: Table<(InstructionKey, Party), Alleged> = Table::new(b'a');
 /// The others that have a row of [`ALLEGEMENTS`] for a case.
-pub const ALLEGERS: Table<Case, BTreeSet<Party>> = Table::new(b'j');
+pub const ALLEGERS: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'j');
 /// How many of those rows say that a party has cancelled an id.
-pub const WITHDRAWALS: Table<Case, u64> = Table::new(b'w');
+pub const WITHDRAWALS: Table<InstructionKey, u64> = Table::new(b'w');
 /// How many bytes of them are charged to each member.
 pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
 /// The keys of those that a party is shown, by the offset at which each last changed.

@@ -8,7 +8,7 @@ use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Change, Read, StoreError, Transaction};
-use stream::{MemberId, OnceTag};
+use stream::{DedupKey, MemberId};
 
 use crate::core::Resource;
 use crate::overload::Bottleneck;
@@ -206,7 +206,7 @@ struct_keys! {
     LotName { label, transfers }
 }
 
-impl Key for OnceTag {
+impl Key for DedupKey {
     fn write(&self, bytes: &mut Vec<u8>) {
         u128::from_be_bytes(self.0).write(bytes);
     }

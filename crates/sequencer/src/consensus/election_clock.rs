@@ -17,7 +17,7 @@ const MAX_SYNC_ALLOWED_FOR: Duration = Duration::from_secs(1);
 const QUIET_SPELL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Pace {
+pub struct ElectionClock {
     tick_at: Duration,
     term: u64,
     terms_in_a_row: u32,
@@ -27,7 +27,7 @@ pub struct Pace {
     others_synced_at: Duration,
 }
 
-impl Pace {
+impl ElectionClock {
     /// One election is an accident, and costs nothing.
     pub fn stretch(&self) -> u32 {
         self.terms_in_a_row.clamp(1, MAX_STRETCH)

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stream::wire::{Credit, Pace};
+use stream::wire::{Credit, RateLimit};
 use stream::{Class, MemberId, Submission, Timestamp};
 
 use crate::replica::flow_control::pacing::{Gauge, PACE_FROM_UNREAD};
@@ -159,7 +159,7 @@ impl Reader {
 }
 
 #[derive(Default)]
-pub struct Unread {
+pub struct FlowControl {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
@@ -173,7 +173,7 @@ pub struct Unread {
 /// alone passes for a vote, and costs it no public-key operation. So does a member's report of overload
 /// to itself, which travels among its votes and must not hold them up.
 fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
-    let is_report = submission.class == Class::Finishes
+    let is_report = submission.class == Class::Completion
         && matches!(submission.parts[..], [(to, _)] if to == sender);
     let kind =
         if is_report || submission.is_for_mediator_alone() { Kind::Vote } else { Kind::Request };
@@ -188,7 +188,7 @@ fn units(kind: Kind, submission: &Submission) -> u16 {
     }
 }
 
-impl Unread {
+impl FlowControl {
     fn reader(&mut self, member: MemberId) -> &mut Reader {
         let index = usize::from(member.0);
         if index >= self.readers.len() {
@@ -260,10 +260,10 @@ impl Unread {
         }
     }
 
-    pub fn paces(&self, now: Duration) -> Vec<Pace> {
+    pub fn paces(&self, now: Duration) -> Vec<RateLimit> {
         let paces = (0..=u16::MAX).zip(&self.readers).filter_map(|(member, reader)| {
             let (per_s, is_swamped) = reader.as_ref()?.gauge.pace(now)?;
-            Some(Pace { reader: MemberId(member), per_s, is_swamped })
+            Some(RateLimit { reader: MemberId(member), per_s, is_swamped })
         });
         paces.collect()
     }
@@ -343,9 +343,9 @@ mod tests {
     const START: Timestamp = Timestamp(5_000_000);
 
     /// How many of two thousand get in, a microsecond apart.
-    fn admitted(unread: &mut Unread, from: Timestamp, sender: MemberId, to: &[u16]) -> usize {
+    fn admitted(unread: &mut FlowControl, from: Timestamp, sender: MemberId, to: &[u16]) -> usize {
         let submission = Submission {
-            class: Class::Finishes,
+            class: Class::Completion,
             expires_at: Timestamp::MAX,
             once: None,
             common: Default::default(),
@@ -358,7 +358,7 @@ mod tests {
 
     #[test]
     fn a_sender_goes_as_fast_as_its_slowest_recipient_and_holds_up_no_other() {
-        let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 2_000));
+        let (mut unread, later) = (FlowControl::default(), Timestamp(START.0 + 2_000));
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
         unread.has_read(Duration::ZERO, later, MemberId(1), later);
         assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 0);
@@ -374,13 +374,13 @@ mod tests {
             [(&empty, &large, 1..2, 32), (&empty, &large, 3..7, 32), (&large, &empty, 3..7, 8)]
         {
             let submission = Submission {
-                class: Class::Starts,
+                class: Class::NewWork,
                 expires_at: Timestamp::MAX,
                 once: None,
                 common: common.clone(),
                 parts: recipients.clone().map(|it| (MemberId(it), part.clone())).collect(),
             };
-            let mut unread = Unread::default();
+            let mut unread = FlowControl::default();
             for time in [START, Timestamp(START.0 + 1)] {
                 let admitted =
                     (0..2_000).filter(|_| unread.admit(time, SENDER, &submission).is_ok());
@@ -395,13 +395,13 @@ mod tests {
     #[test]
     fn a_sender_of_large_envelopes_gets_fewer_in_once_its_reader_lags() {
         let large = Submission {
-            class: Class::Starts,
+            class: Class::NewWork,
             expires_at: Timestamp::MAX,
             once: None,
             common: Default::default(),
             parts: vec![(MemberId(3), vec![0; 64 << 10].into())],
         };
-        let mut unread = Unread::default();
+        let mut unread = FlowControl::default();
         let admitted = [START, START.plus(PATIENCE * 2)].map(|time| {
             let count = (0..100).filter(|_| unread.admit(time, SENDER, &large).is_ok()).count();
             (0..5).for_each(|_| {
@@ -414,7 +414,7 @@ mod tests {
 
     #[test]
     fn a_silent_reader_slows_a_sender_but_does_not_stop_it() {
-        let mut unread = Unread::default();
+        let mut unread = FlowControl::default();
         assert_eq!(admitted(&mut unread, START, SENDER, &[3]), MAX_UNREAD);
         assert_eq!(admitted(&mut unread, START.plus(PATIENCE / 2), SENDER, &[3]), 0);
         assert_eq!(admitted(&mut unread, START.plus(PATIENCE * 2), SENDER, &[3]), MAX_UNREAD);
@@ -422,7 +422,7 @@ mod tests {
 
     #[test]
     fn honest_votes_and_verdicts_never_wait() {
-        let mut unread = Unread::default();
+        let mut unread = FlowControl::default();
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
         assert_eq!(admitted(&mut unread, START, SENDER, &[1]), 2_000);
         for _ in 0..=MAX_UNREAD_VOTES / 2_000 {
@@ -432,9 +432,9 @@ mod tests {
 
     #[test]
     fn full_envelopes_of_votes_use_up_the_allowance_sooner() {
-        let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 1));
+        let (mut unread, later) = (FlowControl::default(), Timestamp(START.0 + 1));
         let full = Submission {
-            class: Class::Finishes,
+            class: Class::Completion,
             expires_at: Timestamp::MAX,
             once: None,
             common: Default::default(),
@@ -449,7 +449,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_votes_goes_at_the_mediators_pace_and_holds_up_no_request() {
-        let mut unread = Unread::default();
+        let mut unread = FlowControl::default();
         let votes: usize = (0..5).map(|_| admitted(&mut unread, START, SENDER, &[1])).sum();
         assert_eq!(votes, MAX_UNREAD_VOTES);
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);

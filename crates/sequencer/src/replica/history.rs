@@ -12,12 +12,12 @@ use stream::{
 
 use crate::archive::{Job, Local, Task};
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
-use crate::hinted_handoff::Spare;
+use crate::hinted_handoff::HintedHandoff;
 use crate::lineage::{self, Epoch, Lineage, Placement};
 use crate::quotas::{Charge, Quotas};
 use crate::replica::flow_control::overloads::INHERITED_FOR;
 use crate::replica::flow_control::shares::Written;
-use crate::replica::ordering::dedup::OnceTags;
+use crate::replica::ordering::dedup::DedupKeys;
 use crate::replica::ordering::resends::Resends;
 use crate::segment::Segment;
 use crate::upgrades;
@@ -25,7 +25,7 @@ use crate::upgrades;
 pub struct History {
     pub applied_index: u64,
     pub head: Stamp,
-    pub tags: OnceTags,
+    pub tags: DedupKeys,
     pub resends: Resends,
     /// The sum of the changes to the registry.
     pub policy: Policy,
@@ -38,7 +38,7 @@ pub struct History {
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
     /// Of the segments before those.
-    pub spare: Spare,
+    pub spare: HintedHandoff,
     closed_weight: usize,
     pub written: Written,
     /// As that was where each segment in memory begins, the open one included.
@@ -49,13 +49,13 @@ pub struct History {
 
 impl History {
     pub fn new(base: Base) -> Self {
-        let mut tags = OnceTags::default();
+        let mut tags = DedupKeys::default();
         base.tags.into_iter().for_each(|tagged| tags.insert(tagged));
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
         base.registry.iter().for_each(|change| policy.amend(&change.submission));
-        let mut spare = Spare::default();
+        let mut spare = HintedHandoff::default();
         // A crash may have left its file ahead of the base, or on a history that has been given up.
         let place = |position| lineage::place(&base.epochs, &base.checkpoint.stamp, position);
         let on_log = base.spare.into_iter().filter(|it| place(it.position) == Placement::OnLog);

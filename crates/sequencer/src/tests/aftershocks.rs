@@ -117,8 +117,11 @@ impl Storm {
     fn trade(&mut self) {
         self.sent += 1;
         let text = format!("{} {}", self.sent, "x".repeat(self.world.rng.random_range(0..700)));
-        let _ =
-            self.world.members[self.sent % 2].outbox.send(submission(Class::Starts, text, &[2, 3]));
+        let _ = self.world.members[self.sent % 2].outbox.send(submission(
+            Class::NewWork,
+            text,
+            &[2, 3],
+        ));
     }
 
     fn copy_disks(&mut self) {

@@ -21,7 +21,7 @@ use crate::{ConnectionId, Retention};
 /// Member 2 fills a segment for itself, and backs it up, each tenth of a second.
 pub fn trade(world: &mut World, member: usize, seconds: u64) {
     for _ in 0..10 * seconds {
-        world.send(member, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+        world.send(member, submission(Class::NewWork, vec![0; 4 << 10], &[2]));
         world.run_ms(100);
         let position = world.members[member].position;
         world.members[member].outbox.synced(position.offset);
@@ -96,7 +96,7 @@ fn a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_
 fn after_a_gap_only_a_member_that_needs_what_was_lost_stops_and_pruning_goes_on() {
     let mut world = World::new(3, SMALL, 0);
     let [active, idle] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
-    world.send(active, submission(Class::Starts, "early", &[4]));
+    world.send(active, submission(Class::NewWork, "early", &[4]));
     world.until("it is read", |world| world.members[idle].has_read("early"));
     let stopped_at = world.members[idle].position;
     world.members[idle].is_frozen = true;
@@ -178,14 +178,14 @@ fn spare_envelopes_whose_file_was_damaged_are_read_back_from_the_archive() {
     let mut world = World::new(3, LITTLE_SPARE, 0);
     let active = world.join_from_the_beginning(2, 0);
     for text in ["first", "second"] {
-        world.send(active, submission(Class::Starts, text, &[3, 4]));
+        world.send(active, submission(Class::NewWork, text, &[3, 4]));
         trade(&mut world, active, 12);
     }
     for replica in 0..3 {
         world.restart(replica, |disk, _| crate::Disk::truncate(disk, "spare", 5).unwrap());
         world.all_ready();
     }
-    world.send(active, submission(Class::Starts, "third", &[3, 4]));
+    world.send(active, submission(Class::NewWork, "third", &[3, 4]));
     trade(&mut world, active, 35);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.store = InMemory::new();
@@ -204,11 +204,11 @@ fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_a
     let mut world = World::new(3, LITTLE_SPARE, 0);
     let [active, flooder] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
     for _ in 0..100 {
-        world.send(flooder, submission(Class::Finishes, vec![0; 100 << 10], &[3]));
+        world.send(flooder, submission(Class::Completion, vec![0; 100 << 10], &[3]));
         world.run_ms(100);
     }
     world.say(active, "from another");
-    world.send(flooder, submission(Class::Starts, "to another", &[2]));
+    world.send(flooder, submission(Class::NewWork, "to another", &[2]));
     world.until("it is read", |world| world.members[active].has_read("to another"));
     trade(&mut world, active, 12);
     assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 3 << 20));
@@ -219,7 +219,7 @@ fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_a
     world.members[stopped].outbox.synced(position.offset);
     trade(&mut world, active, 3);
     assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 1 << 20));
-    world.send(flooder, submission(Class::Starts, "again", &[3]));
+    world.send(flooder, submission(Class::NewWork, "again", &[3]));
     world.until("it is read", |world| world.members[stopped].has_read("again"));
 }
 
@@ -230,7 +230,7 @@ fn a_leader_that_passes_submissions_over_for_lack_of_spare_room_names_who_is_beh
     world.run_ms(1_000);
     assert_eq!(alarm(&mut world, "SPARE_FULL"), None);
     for _ in 0..30 {
-        world.send(flooder, submission(Class::Finishes, vec![0; 100 << 10], &[3]));
+        world.send(flooder, submission(Class::Completion, vec![0; 100 << 10], &[3]));
         world.run_ms(100);
     }
     assert!(alarm(&mut world, "SPARE_FULL").is_some_and(|it| it.ends_with("by member-3")));
@@ -242,7 +242,7 @@ fn a_leader_that_passes_submissions_over_for_lack_of_spare_room_names_who_is_beh
 fn a_reader_that_was_sent_nothing_while_it_was_stopped_goes_on_without_the_object_store() {
     let mut world = World::new(3, SMALL, 0);
     let [active, idle] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
-    world.send(active, submission(Class::Starts, "early", &[4]));
+    world.send(active, submission(Class::NewWork, "early", &[4]));
     world.until("it is read", |world| world.members[idle].has_read("early"));
     let stopped_at = world.members[idle].position;
     world.members[idle].is_frozen = true;
@@ -250,7 +250,7 @@ fn a_reader_that_was_sent_nothing_while_it_was_stopped_goes_on_without_the_objec
 
     world.store = InMemory::new();
     let returned = world.join(4, Start::After(stopped_at), 0);
-    world.send(active, submission(Class::Starts, "late", &[4]));
+    world.send(active, submission(Class::NewWork, "late", &[4]));
     world.until("it is read", |world| world.members[returned].has_read("late"));
 }
 
@@ -258,7 +258,7 @@ fn a_reader_that_was_sent_nothing_while_it_was_stopped_goes_on_without_the_objec
 pub fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Checkpoint) {
     let mut draft = Draft::new(after.stamp.in_new_epoch(epoch), Timestamp::ZERO);
     let origin = Origin { sender: MemberId(9), outbox: 0, number: 0 };
-    draft.push(origin, &submission(Class::Starts, recipient.to_string(), &[recipient]));
+    draft.push(origin, &submission(Class::NewWork, recipient.to_string(), &[recipient]));
     let (stamp, data) = draft.finish(true);
     let entry = Entry { id: Default::default(), data: data.into() };
     let mut segment = Segment::new(after, Boundary { at: after.offset(), ..Boundary::default() });
@@ -306,7 +306,7 @@ fn what_several_recipients_have_in_common_is_archived_once_and_read_back_by_each
         // Some are empty, and some are for others.
         let common = vec![number as u8; if number % 50 == 0 { 0 } else { 600 }];
         let recipients: &[_] = if number % 3 == 0 { &[2, 4, 5, 6] } else { &[2, 3, 4, 5] };
-        world.send(sender, submission(Class::Finishes, common, recipients));
+        world.send(sender, submission(Class::Completion, common, recipients));
         world.run_ms(1);
     }
     world.until("all is read", |world| world.members[live].read.len() == 1 + 2000);
@@ -336,7 +336,7 @@ fn a_log_that_outgrows_the_spare_room_between_two_backups_refuses_nothing() {
     let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
     let active = world.join_from_the_beginning(2, 0);
     for tenth in 1..=120 {
-        world.send(active, submission(Class::Finishes, vec![0; 50 << 10], &[2]));
+        world.send(active, submission(Class::Completion, vec![0; 50 << 10], &[2]));
         world.run_ms(100);
         if tenth % 100 == 0 {
             let position = world.members[active].position;
@@ -384,7 +384,7 @@ fn a_quiet_log_keeps_the_last_of_its_archive_however_old_that_is() {
     let [active, covered] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
     trade(&mut world, active, 8);
     world.say(covered, "covered");
-    world.send(active, submission(Class::Starts, vec![0; 256 << 10], &[2]));
+    world.send(active, submission(Class::NewWork, vec![0; 256 << 10], &[2]));
     world.run_ms(1_000);
     for member in [active, covered] {
         let position = world.members[member].position;

@@ -70,7 +70,7 @@ pub fn with_a_stopped_member() -> (World, usize, Path) {
     let active = world.join_from_the_beginning(2, 0);
     trade(&mut world, active, 1);
     for (text, recipient) in [("commit", 3), ("reject", 4)] {
-        world.send(active, submission(Class::Starts, text, &[recipient]));
+        world.send(active, submission(Class::NewWork, text, &[recipient]));
     }
     trade(&mut world, active, 3);
     let mut segments = names(&world, "segments").into_iter();

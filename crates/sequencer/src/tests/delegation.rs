@@ -36,7 +36,7 @@ fn sources(world: &World) -> [usize; 3] {
 fn carry(world: &mut World, span_ms: usize, bytes: usize) -> Vec<usize> {
     world.uploaders.clear();
     for sender in (0..3).cycle().take(span_ms) {
-        let submission = submission(Class::Finishes, vec![0; bytes], &[2 + sender as u16]);
+        let submission = submission(Class::Completion, vec![0; bytes], &[2 + sender as u16]);
         world.members[sender].outbox.send(submission).unwrap();
         world.run_ms(1);
         let member = &mut world.members[sender];

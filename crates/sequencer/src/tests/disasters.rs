@@ -24,7 +24,7 @@ fn trade_through_failovers(world: &mut World, members: [usize; 2]) -> Vec<FakeDi
     for step in 0..world.rng.random_range(20..200) {
         let text = format!("{step} {}", "x".repeat(world.rng.random_range(0..500)));
         let _ =
-            world.members[members[step % 2]].outbox.send(submission(Class::Starts, text, &[2, 3]));
+            world.members[members[step % 2]].outbox.send(submission(Class::NewWork, text, &[2, 3]));
         let span_ms = world.rng.random_range(1..60);
         world.run_ms(span_ms);
         let any = world.rng.random_range(0..count);

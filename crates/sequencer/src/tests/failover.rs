@@ -111,7 +111,7 @@ fn old_entries_that_bring_a_follower_up_to_date_do_not_set_its_time_back() {
     let (mut world, member) = super::lost_disks::running(3, Retention::default());
     world.lose_power(0);
     for _ in 0..20 {
-        world.send(member, super::submission(stream::Class::Starts, vec![0; 200 << 10], &[2]));
+        world.send(member, super::submission(stream::Class::NewWork, vec![0; 200 << 10], &[2]));
         world.run_ms(20);
     }
     world.say(member, "before");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use stream::{Class, ONCE_WINDOW, OnceTag, Submission};
+use stream::{Class, DedupKey, ONCE_WINDOW, Submission};
 
 use super::disk::FakeDisk;
 use super::world::World;
@@ -28,7 +28,7 @@ fn nothing_is_delivered_until_a_majority_has_synced_it() {
     for follower in (0..3).filter(|replica| *replica != leader) {
         world.machines[follower].sync_ms = 150;
     }
-    world.send(member, submission(Class::Starts, "slow", &[2]));
+    world.send(member, submission(Class::NewWork, "slow", &[2]));
     let wait = world.until("it is read", |world| world.members[member].has_read("slow"));
     assert!(wait >= Duration::from_millis(150));
 }
@@ -49,7 +49,7 @@ fn every_member_is_served_within_a_second_of_any_replica_failing() {
             world.run_ms(3000);
             fault(&mut world, victim);
             for member in 0..=count {
-                world.send(member, submission(Class::Starts, format!("{member}"), &[2, 3]));
+                world.send(member, submission(Class::NewWork, format!("{member}"), &[2, 3]));
             }
             let wait = world.until("all read all", |world| {
                 world.members.iter().all(|member| member.read.len() == count + 3)
@@ -70,7 +70,7 @@ fn one_slow_disk_soon_slows_nobody() {
         world.run_ms(2000);
         for round in 0..50 {
             let text = format!("{round}");
-            world.send(0, submission(Class::Starts, text.clone(), &[2, 3]));
+            world.send(0, submission(Class::NewWork, text.clone(), &[2, 3]));
             let wait =
                 world.until("all read it", |it| it.members.iter().all(|m| m.has_read(&text)));
             assert!(wait < Duration::from_millis(20), "{wait:?} with {victim} slow");
@@ -166,9 +166,11 @@ fn a_leader_with_a_full_disk_makes_way_and_all_disks_full_refuses_work_but_loses
     assert!(world.is_waiting_for(leader, "its disk"));
 
     world.machines.iter().for_each(|machine| machine.disk.0.borrow_mut().is_full = true);
-    world.send(member, submission(Class::Starts, "all are full", &[2, 3]));
+    world.send(member, submission(Class::NewWork, "all are full", &[2, 3]));
     world.run_ms(5000);
-    assert!(world.members[member].outbox.send(submission(Class::Starts, "refused", &[2])).is_err());
+    assert!(
+        world.members[member].outbox.send(submission(Class::NewWork, "refused", &[2])).is_err()
+    );
     assert!(!world.members[member].has_read("all are full"));
 
     world.machines.iter().for_each(|machine| machine.disk.0.borrow_mut().is_full = false);
@@ -184,15 +186,15 @@ fn a_leader_with_a_full_disk_makes_way_and_all_disks_full_refuses_work_but_loses
 fn while_the_store_is_away_work_may_finish_but_not_start_and_not_without_bound() {
     let (mut world, member, leader) = running(3);
     world.store_is_away = true;
-    let trade = submission(Class::Starts, vec![0; 64 << 10], &[2]);
+    let trade = submission(Class::NewWork, vec![0; 64 << 10], &[2]);
     world.until("new work is refused", |world| {
         world.run_ms(50);
         world.members[member].outbox.send(trade.clone()).is_err()
     });
     assert!(world.is_waiting_for(leader, "the object store"));
-    world.send(member, submission(Class::Finishes, "vote", &[2]));
+    world.send(member, submission(Class::Completion, "vote", &[2]));
     world.until("the vote is read", |world| world.members[member].has_read("vote"));
-    let flood = Submission { class: Class::Finishes, ..trade };
+    let flood = Submission { class: Class::Completion, ..trade };
     while world.members[member].outbox.send(flood.clone()).is_ok() {}
     world.run_ms(3000);
     assert!(world.machines[leader].disk.bytes() < 2 * SMALL.backlog_bytes);
@@ -212,7 +214,7 @@ fn a_leader_that_cannot_archive_gives_way_only_if_its_own_clock_is_the_wrong_one
         world.run_ms(1000);
         assert_eq!(world.leader(), leader);
         world.store_is_away = true;
-        world.send(member, submission(Class::Starts, vec![0; 64 << 10], &[2]));
+        world.send(member, submission(Class::NewWork, vec![0; 64 << 10], &[2]));
         world.run_ms(3000);
         assert_eq!(world.leader() != leader, gives_way, "{errors_s:?}");
     }
@@ -240,10 +242,10 @@ fn storm_with(
         let span_ms = world.rng.random_range(1..100);
         world.run_ms(span_ms);
         let text = format!("{step} {}", "x".repeat(world.rng.random_range(0..500)));
-        let plain = submission(Class::Starts, text.clone(), &[2, 3]);
+        let plain = submission(Class::NewWork, text.clone(), &[2, 3]);
         taken.extend(world.members[members[step % 3]].outbox.send(plain).map(|()| text));
-        let once = Some(OnceTag([step as u8 % 50; 16]));
-        let tagged = submission(Class::Finishes, format!("tag {}", step as u8 % 50), &[2, 3]);
+        let once = Some(DedupKey([step as u8 % 50; 16]));
+        let tagged = submission(Class::Completion, format!("tag {}", step as u8 % 50), &[2, 3]);
         world.send(members[step % 2], Submission { once, ..tagged });
 
         damaged.take_if(|replica| world.health(*replica).ready);
@@ -337,7 +339,7 @@ fn disks_that_filled_while_the_object_store_was_away_free_themselves_when_it_is_
             let used = machine.disk.all_bytes();
             machine.disk.0.borrow_mut().room_bytes = Some(used);
         }
-        world.send(member, submission(Class::Finishes, "all are full", &[2]));
+        world.send(member, submission(Class::Completion, "all are full", &[2]));
         world.run_ms(3_000);
         assert!(!world.members[member].has_read("all are full"));
 
@@ -370,8 +372,8 @@ fn disks_that_filled_within_seconds_free_themselves_and_forget_no_tag() {
     let member = world.join_from_the_beginning(2, 0);
     world.store_is_away = true;
     let tagged = |text| Submission {
-        once: Some(OnceTag([7; 16])),
-        ..submission(Class::Finishes, text, &[2])
+        once: Some(DedupKey([7; 16])),
+        ..submission(Class::Completion, text, &[2])
     };
     world.send(member, tagged("first"));
     super::archive::trade(&mut world, member, 2);
@@ -379,14 +381,14 @@ fn disks_that_filled_within_seconds_free_themselves_and_forget_no_tag() {
         let used = machine.disk.all_bytes();
         machine.disk.0.borrow_mut().room_bytes = Some(used);
     }
-    world.send(member, submission(Class::Finishes, "all are full", &[2]));
+    world.send(member, submission(Class::Completion, "all are full", &[2]));
     world.run_ms(500);
     world.store_is_away = false;
     world.until("it is read", |world| world.members[member].has_read("all are full"));
 
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.send(member, tagged("second"));
-    world.send(member, submission(Class::Finishes, "end", &[2]));
+    world.send(member, submission(Class::Completion, "end", &[2]));
     world.until("it is read", |world| world.members[member].has_read("end"));
     assert!(world.members[member].has_read("first") && !world.members[member].has_read("second"));
 }

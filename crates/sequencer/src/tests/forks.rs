@@ -40,7 +40,7 @@ fn copies_from_a_failover((mut world, member): (World, usize)) -> (World, usize,
     world.say(member, "shared");
     world.run_ms(500);
     world.machines[deposed].is_cut_off = true;
-    world.send(bystander, submission(Class::Starts, "late", &[2]));
+    world.send(bystander, submission(Class::NewWork, "late", &[2]));
     world.run_ms(100);
     let copies = Copies::of(&world);
     world.until("it is sent again", |it| it.members[member].has_read("late"));

@@ -48,7 +48,7 @@ fn alarmed(world: &World) -> Vec<usize> {
 /// How long it takes until member 2 has read back what it says now.
 pub fn round_trip(world: &mut World) -> Duration {
     let text = format!("{:?}", world.now);
-    world.send(0, submission(Class::Starts, text.clone(), &[2]));
+    world.send(0, submission(Class::NewWork, text.clone(), &[2]));
     world.until("it is read", |world| world.members[0].has_read(&text))
 }
 
@@ -168,7 +168,7 @@ fn a_leader_that_is_slow_only_while_the_log_carries_all_that_it_can_keeps_the_le
     for _ in 0..1000 {
         for member in [1, 2] {
             let outbox = &mut world.members[member].outbox;
-            (0..20).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+            (0..20).for_each(|_| _ = outbox.send(submission(Class::NewWork, "", &[2])));
         }
         world.run_ms(10);
         assert_eq!(world.leader(), leader);
@@ -194,7 +194,7 @@ fn carry(world: &mut World, span_ms: u64, bytes_in: impl Fn(u64) -> usize) -> Du
         let mut text = (world.now.as_millis() as u64).to_be_bytes().to_vec();
         text.resize(bytes_in(now_ms), 0);
         let sender = now_ms as u16 % 4;
-        let submission = submission(Class::Finishes, text, &[2 + sender]);
+        let submission = submission(Class::Completion, text, &[2 + sender]);
         world.members[usize::from(sender)].outbox.send(submission).unwrap();
         world.run_ms(1);
         let read = world.members.iter_mut().flat_map(|member| member.read.drain(..));
@@ -225,7 +225,7 @@ fn a_lasting_overload_excuses_the_leader_through_a_lull() {
     for step in 0..1300 {
         let outbox = &mut world.members[1].outbox;
         let count = if step < 800 { 40 } else { 4 };
-        (0..count).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+        (0..count).for_each(|_| _ = outbox.send(submission(Class::NewWork, "", &[2])));
         if step == 800 {
             // The backlog goes too, as it does when clients give up.
             world.members[0].reads_per_s = None;

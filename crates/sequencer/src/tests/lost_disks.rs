@@ -108,7 +108,7 @@ fn two_empty_disks_of_five_are_repaired() {
 fn a_disk_that_has_only_partly_caught_up_is_still_suspect_after_a_restart() {
     let (mut world, member) = running(3, Retention::default());
     for _ in 0..40 {
-        world.send(member, submission(Class::Starts, vec![0; 200 << 10], &[2]));
+        world.send(member, submission(Class::NewWork, vec![0; 200 << 10], &[2]));
         world.run_ms(20);
     }
     world.say(member, "all of it");
@@ -516,7 +516,7 @@ fn a_resumption_that_never_took_effect_gives_way_to_the_real_disks_whenever_it_t
     for (after_ms, clock_error_s) in [(0, 0), (400, 0), (700, 0), (3000, 0), (3000, -3600)] {
         let (mut world, member, stray) = with_a_stray_disk(|_| true);
         (world.machines[1].clock_error_s, world.members[member].is_frozen) = (clock_error_s, false);
-        world.send(member, submission(Class::Starts, "paid", &[2]));
+        world.send(member, submission(Class::NewWork, "paid", &[2]));
         world.run_ms(after_ms);
         world.restart(0, |disk, _| *disk = stray);
         world.run_ms(3000);

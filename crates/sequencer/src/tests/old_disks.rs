@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base::Fingerprint;
 use stream::wire::{Request, Resumption};
-use stream::{Class, MemberId, Policy, Start, Submission, Terms, Timestamp};
+use stream::{Class, MemberId, MemberPolicy, Policy, Start, Submission, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -20,7 +20,7 @@ pub fn copy_disks(world: &World) -> Vec<FakeDisk> {
 /// The member that has read nothing since the copies were made, and would gladly go on from them.
 pub fn join_a_latecomer(world: &mut World) -> usize {
     let latecomer = world.join_from_the_beginning(3, 0);
-    world.send(latecomer, submission(Class::Starts, "forked", &[3]));
+    world.send(latecomer, submission(Class::NewWork, "forked", &[3]));
     latecomer
 }
 
@@ -74,7 +74,7 @@ fn an_old_disk_stays_suspect_until_it_has_caught_up_though_it_has_passed_its_mar
     world.run_ms(500);
     world.lose_power(victim);
     for _ in 0..40 {
-        world.send(member, submission(Class::Starts, vec![0; 200 << 10], &[2]));
+        world.send(member, submission(Class::NewWork, vec![0; 200 << 10], &[2]));
         world.run_ms(20);
     }
     world.say(member, "all of it");
@@ -348,7 +348,7 @@ fn a_disk_that_is_put_back_keeps_its_last_commit_until_the_leaders_log_has_been_
 
 /// It lists members 2 and 3 for the replicas, which wait only for members that they know.
 fn admission(policy: Policy) -> Submission {
-    let terms = [2, 3].map(|member| (MemberId(member), Terms::default())).into();
+    let terms = [2, 3].map(|member| (MemberId(member), MemberPolicy::default())).into();
     let policy = postcard::to_stdvec(&Policy { terms, ..policy }).unwrap();
     let mut admission = submission(Class::Registry, "admission", &[2, 3]);
     admission.parts.push((MemberId::SEQUENCER, policy.into()));
@@ -475,7 +475,7 @@ fn a_real_disk_that_is_slow_to_take_the_order_is_not_overtaken_by_old_ones() {
         world.run_ms(1100);
         // It ends in entries that were never committed, and if a note shows that, the order takes the place of one.
         world.machines[leader].is_cut_off = true;
-        world.send(member, submission(Class::Starts, "never committed", &[2]));
+        world.send(member, submission(Class::NewWork, "never committed", &[2]));
         world.run_ms(100);
         world.members[member].is_frozen = true;
         if has_successor {

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
 use stream::wire::{Request, Resumption};
-use stream::{Class, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
+use stream::{Class, DedupKey, MemberId, ONCE_WINDOW, Start, Submission, Timestamp};
 
 use super::disk::FakeDisk;
 use super::world::World;
@@ -17,7 +17,7 @@ use crate::{ConnectionId, Retention};
 const HOUR_S: i64 = 3600;
 
 fn tagged(text: &'static str) -> Submission {
-    Submission { once: Some(OnceTag([1; 16])), ..submission(Class::Finishes, text, &[2]) }
+    Submission { once: Some(DedupKey([1; 16])), ..submission(Class::Completion, text, &[2]) }
 }
 
 fn archived_segments(world: &World) -> usize {
@@ -228,7 +228,7 @@ fn what_expires_on_its_way_to_the_leader_is_never_sequenced() {
     let leader = world.leader();
     let expires_at = world.true_time().plus(Duration::from_millis(50));
     world.machines[leader].is_frozen = true;
-    world.send(member, Submission { expires_at, ..submission(Class::Starts, "late", &[2]) });
+    world.send(member, Submission { expires_at, ..submission(Class::NewWork, "late", &[2]) });
     world.run_ms(100);
     world.machines[leader].is_frozen = false;
     world.say(member, "last");
@@ -263,14 +263,14 @@ fn a_tag_holds_for_its_sender_and_window_even_under_leaders_that_have_it_from_a_
 
 #[test]
 fn a_flood_of_either_class_delays_no_other_member_by_more_than_a_few_entries() {
-    for class in [Class::Starts, Class::Finishes] {
+    for class in [Class::NewWork, Class::Completion] {
         let mut world = World::new(3, Retention::default(), 0);
         world.machines.iter_mut().for_each(|machine| machine.sync_ms = 20);
         let honest = world.join_from_the_beginning(2, 0);
         let flooders: Vec<_> = (10..30).map(|id| world.join_from_the_beginning(id, 0)).collect();
         world.say(honest, "ready");
         let junk = submission(class, vec![0; 16 << 10], &[9]);
-        for (text, class) in [("trade", Class::Starts), ("vote", Class::Finishes)] {
+        for (text, class) in [("trade", Class::NewWork), ("vote", Class::Completion)] {
             for flooder in &flooders {
                 while world.members[*flooder].outbox.send(junk.clone()).is_ok() {}
             }
@@ -290,8 +290,8 @@ fn finishes_overtake_the_starts_that_were_waiting() {
     let [starter, finisher] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
     world.say(starter, "ready");
     world.run_ms(500);
-    world.send(starter, submission(Class::Starts, "trade", &[2]));
-    world.send(finisher, submission(Class::Finishes, "a much, much longer vote", &[2]));
+    world.send(starter, submission(Class::NewWork, "trade", &[2]));
+    world.send(finisher, submission(Class::Completion, "a much, much longer vote", &[2]));
     world.say(starter, "end");
     assert_eq!(world.members[starter].texts()[2..4], ["a much, much longer vote", "trade"]);
 }
@@ -337,7 +337,7 @@ fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
     for _ in 0..20 {
-        world.send(active, submission(Class::Starts, vec![0; 400 << 10], &[2]));
+        world.send(active, submission(Class::NewWork, vec![0; 400 << 10], &[2]));
         world.say(active, &format!("at {:?}", world.now));
     }
     world.until("all is archived", |world| archived_segments(world) >= 20);
@@ -360,12 +360,12 @@ fn a_recent_reader_gets_the_whole_registry_and_only_the_recent_past() {
     let [governance, member] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
     let everyone: Vec<_> = (1..100).collect();
     let bulky = "registry ".repeat(1000);
-    world.send(member, submission(Class::Starts, "old", &[1]));
+    world.send(member, submission(Class::NewWork, "old", &[1]));
     world.send(governance, submission(Class::Registry, bulky.clone(), &everyone));
     world.run_ms(20_000);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.run_ms(3000);
-    world.send(member, submission(Class::Starts, "recent", &[1]));
+    world.send(member, submission(Class::NewWork, "recent", &[1]));
     (0..8).for_each(|n| world.say(member, &format!("{n} {}", "x".repeat(4 << 10))));
     let mediator = world.join(1, Start::Recent(Duration::from_secs(2)), 1);
     world.until("it catches up", |world| world.members[mediator].has_read("recent"));
@@ -380,8 +380,8 @@ fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelo
         let mut expected = vec!["founding".to_owned()];
         for number in 0..30 {
             let (note, change) = (format!("note {number}"), format!("change {number}"));
-            world.send(member, submission(Class::Starts, vec![0; 2 << 10], &[3]));
-            world.send(member, submission(Class::Starts, note.clone(), &[2, 77]));
+            world.send(member, submission(Class::NewWork, vec![0; 2 << 10], &[3]));
+            world.send(member, submission(Class::NewWork, note.clone(), &[2, 77]));
             world.until("it is read", |world| world.members[member].has_read(&note));
             world.send(governance, submission(Class::Registry, change.clone(), &[]));
             world.until("it is read", |world| world.members[member].has_read(&change));
@@ -398,14 +398,15 @@ fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelo
 fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_after_it() {
     let mut world = World::new(3, Retention { archive_ms: 5000, ..SMALL }, 0);
     let [governance, thief] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
-    (0..20).for_each(|_| world.send(thief, submission(Class::Starts, vec![0; 4 << 10], &[2])));
+    (0..20).for_each(|_| world.send(thief, submission(Class::NewWork, vec![0; 4 << 10], &[2])));
     world.until("some is archived", |world| archived_segments(world) >= 3);
     let position = world.members[thief].position;
     world.members[thief].outbox.backed_up(position.offset);
     world.run_ms(200);
 
     world.members[thief].is_frozen = true;
-    let passes = stream::PassHashes::from([(MemberId(2), stream::Pass([7; 32]).hash())]);
+    let passes =
+        stream::RotationHashes::from([(MemberId(2), stream::RotationSecret([7; 32]).hash())]);
     let policy = stream::Policy { passes, ..Default::default() };
     let mut rotation = submission(Class::Registry, "rotation", &[]);
     rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
@@ -419,7 +420,7 @@ fn a_large_common_part_for_many_is_archived_once_and_read_by_each() {
     let mut world = World::new(3, SMALL, 0);
     let sender = world.join_from_the_beginning(2, 0);
     let (bulky, everyone) = ("x".repeat(100 << 10), (2..200).collect::<Vec<_>>());
-    world.send(sender, submission(Class::Starts, bulky.clone(), &everyone));
+    world.send(sender, submission(Class::NewWork, bulky.clone(), &everyone));
     world.run_ms(2000);
     let objects = block_on(world.store.list(None).map(Result::unwrap).collect::<Vec<_>>());
     let of_the_log = objects.iter().filter(|it| !it.location.prefix_matches(&"reserve".into()));
@@ -436,7 +437,7 @@ fn when_a_round_is_long_new_work_does_not_wait_for_earlier_rounds_to_end() {
     world.say(member, "first");
     world.machines.iter_mut().for_each(|machine| machine.sync_ms = SYNC_MS);
     for number in 0..200 {
-        world.send(member, submission(Class::Finishes, number.to_string(), &[2]));
+        world.send(member, submission(Class::Completion, number.to_string(), &[2]));
         world.run_ms(1);
     }
     world.until("all are read", |world| world.members[member].has_read("199"));

@@ -1,4 +1,4 @@
-//! What the door lets in when a reader cannot keep up, and how long that then waits.
+//! Whadmission control lets in when a reader cannot keep up, and how long that then waits.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,8 +8,8 @@ use bytes::Buf;
 use rand::RngExt;
 use stream::wire::Request;
 use stream::{
-    Class, MemberId, OnceTag, Outline, OverloadMark, Quota, Shut, Submission, Terms, Timestamp,
-    Work,
+    AdmissionError, AdmissionRequest, Class, DedupKey, MemberId, MemberPolicy, OverloadMark, Quota,
+    Submission, Timestamp, Work,
 };
 
 use super::submission;
@@ -30,7 +30,7 @@ struct Trade {
     sender: usize,
     needs_busy: bool,
     due_ms: u64,
-    /// How often the door stopped it, and how often its client was told so.
+    /// How often admission control stopped it, and how often its client was told so.
     stops: u64,
     refusals: u64,
     /// When its latest call began.
@@ -39,7 +39,7 @@ struct Trade {
     read_ms: Option<u64>,
 }
 
-/// Nodes that hold a call when the door says so, and clients that try again when they are told to.
+/// Nodes that hold a call when admission control says so, and clients that try again when they are told to.
 struct Market {
     world: World,
     now_ms: u64,
@@ -73,8 +73,8 @@ impl Market {
         let trade = &mut self.trades[number];
         let recipients: &[u16] = if trade.needs_busy { &[2, 3] } else { &[3] };
         let request = Submission {
-            once: Some(OnceTag((number as u128).to_le_bytes())),
-            ..submission(Class::Starts, (number as u64).to_be_bytes().to_vec(), recipients)
+            once: Some(DedupKey((number as u128).to_le_bytes())),
+            ..submission(Class::NewWork, (number as u64).to_be_bytes().to_vec(), recipients)
         };
         let outbox = &mut self.world.members[trade.sender].outbox;
         let Err(shut) = outbox.admit(self.world.now, &request, Work::New) else {
@@ -82,7 +82,7 @@ impl Market {
             return outbox.send(request).unwrap();
         };
         trade.stops += 1;
-        self.silences += usize::from(matches!(shut, Shut::Silent(_)));
+        self.silences += usize::from(matches!(shut, AdmissionError::Silent(_)));
         let (age, rng) =
             (Duration::from_millis(self.now_ms - trade.called_ms), &mut self.world.rng);
         let held = shut.hold_for(age, rng);
@@ -240,7 +240,7 @@ fn a_sender_that_ignores_its_pace_starves_nobody() {
     market.offer(1000, 0..10_000, SENDERS, true);
     for step in 1..=120 {
         let outbox = &mut market.world.members[flooder].outbox;
-        (0..500).for_each(|_| _ = outbox.send(submission(Class::Finishes, "", &[2])));
+        (0..500).for_each(|_| _ = outbox.send(submission(Class::Completion, "", &[2])));
         market.run_until(step * 100);
     }
     let late = market.trades.iter().filter(|trade| trade.wait_ms() > 1000).count();
@@ -258,7 +258,7 @@ fn a_flood_does_not_silence_a_reader_however_slow_its_machine() {
         market.offer(100, settled_ms..settled_ms + 10_000, SENDERS, true);
         for step in 1..=settled_ms / 100 + 120 {
             let outbox = &mut market.world.members[flooder].outbox;
-            (0..500).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+            (0..500).for_each(|_| _ = outbox.send(submission(Class::NewWork, "", &[2])));
             market.run_until(step * 100);
         }
         assert_eq!(market.silences, 0, "at {reads_per_s} a second");
@@ -274,8 +274,10 @@ fn work_that_others_have_prepared_goes_before_new_work_and_that_before_retries()
     let now = market.world.now + Duration::from_secs(1);
     let outbox = &mut market.world.members[WITNESS + 1].outbox;
     let mut admits = |number: u128, work| {
-        let once = Some(OnceTag((!number).to_le_bytes()));
-        outbox.admit(now, &Submission { once, ..submission(Class::Starts, "", &[2]) }, work).is_ok()
+        let once = Some(DedupKey((!number).to_le_bytes()));
+        outbox
+            .admit(now, &Submission { once, ..submission(Class::NewWork, "", &[2]) }, work)
+            .is_ok()
     };
     let refused = (0..10_000).find(|number| !admits(*number, Work::New)).unwrap();
     assert!(admits(10_000, Work::Prepared) && admits(10_001, Work::Preparing));
@@ -290,11 +292,14 @@ fn a_glance_uses_up_no_room_and_stops_only_what_the_door_would() {
     let now = market.world.now + Duration::from_secs(1);
     let outbox = &mut market.world.members[WITNESS + 1].outbox;
     let passes = |outbox: &mut stream::Outbox, reader, number: u128| {
-        let (recipients, mark) = (vec![stream::MemberId(reader)], OnceTag((!number).to_le_bytes()));
-        outbox.glance(now, || Some(stream::Outline { recipients, mark, work: Work::New })).is_ok()
+        let (recipients, mark) =
+            (vec![stream::MemberId(reader)], DedupKey((!number).to_le_bytes()));
+        outbox
+            .glance(now, || Some(stream::AdmissionRequest { recipients, mark, work: Work::New }))
+            .is_ok()
     };
     assert!((0..10_000).all(|number| passes(outbox, 2, number)));
-    while outbox.admit(now, &submission(Class::Starts, "", &[2]), Work::New).is_ok() {}
+    while outbox.admit(now, &submission(Class::NewWork, "", &[2]), Work::New).is_ok() {}
     assert!(!passes(outbox, 2, 0) && passes(outbox, 3, 1));
 }
 
@@ -370,7 +375,7 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
     assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
     assert!(overload.end.since(overload.start) > Duration::from_millis(1900), "{overload:?}");
 
-    let request = submission(Class::Starts, "instruction", &[2]);
+    let request = submission(Class::NewWork, "instruction", &[2]);
     let mut is_taken = |member: usize, left_ms| {
         let settle_by = overload.end.plus(Duration::from_millis(left_ms));
         let work = Work::Waiting { rank: 0, settle_by };
@@ -392,12 +397,12 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
 fn a_report_of_overload_passes_the_work_that_is_held_up_and_holds_up_no_vote() {
     let Market { mut world, .. } = Market::new();
     world.members[BUSY].reads_per_s = Some(10);
-    (0..2000).for_each(|_| world.send(BUSY, submission(Class::Starts, "instruction", &[2])));
+    (0..2000).for_each(|_| world.send(BUSY, submission(Class::NewWork, "instruction", &[2])));
     world.run_ms(500);
-    let report = submission(Class::Finishes, "report", &[2]);
+    let report = submission(Class::Completion, "report", &[2]);
     assert_eq!(world.members[BUSY].outbox.admit(world.now, &report, Work::Unpaced), Ok(()));
     world.send(BUSY, report);
-    world.send(BUSY, submission(Class::Finishes, "what follows it", &[3]));
+    world.send(BUSY, submission(Class::Completion, "what follows it", &[3]));
     world.run_ms(50);
     let read = world.members[WITNESS].read.iter().filter(|it| OverloadMark::of(it).is_none());
     assert_eq!(read.count(), 1);
@@ -426,7 +431,7 @@ fn a_reader_behind_a_slow_link_gets_none_of_a_senders_other_trades_turned_away()
     market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
     // They shrink the sender's window at that reader, which never reads soon enough for it to grow again.
     for _ in 0..6 {
-        market.world.send(WITNESS + 1, submission(Class::Starts, vec![0xff; 500 << 10], &[2]));
+        market.world.send(WITNESS + 1, submission(Class::NewWork, vec![0xff; 500 << 10], &[2]));
     }
     market.world.run_ms(8_000);
     market.world.members[BUSY].read.clear();
@@ -445,7 +450,7 @@ fn large_envelopes_for_a_reader_that_lags_get_none_of_a_senders_other_trades_tur
         market.world.members[BUSY].reads_late_by = Duration::from_millis(late_by_ms);
         // By then, those that were sent before there was a pace have gone.
         market.offer(10 * 15, 25_000..40_000, 1, false);
-        let mut large = submission(Class::Starts, "large", &[2]);
+        let mut large = submission(Class::NewWork, "large", &[2]);
         large.parts[0].1 = vec![0; 290 << 10].into();
         let mut sent = 0;
         for now_ms in (0..42_000).step_by(50) {
@@ -480,7 +485,8 @@ fn call_late(world: &mut World, quarters: u32, members: usize, each: u32) -> boo
         for member in &mut world.members[..members] {
             for _ in 0..each {
                 let work = Work::Waiting { rank: 0, settle_by: Timestamp(1) };
-                let outline = Outline { recipients: Vec::new(), mark: OnceTag([0; 16]), work };
+                let outline =
+                    AdmissionRequest { recipients: Vec::new(), mark: DedupKey([0; 16]), work };
                 member.outbox.glance(world.now, || Some(outline)).unwrap();
             }
         }
@@ -614,7 +620,7 @@ fn an_overload_is_marked_from_its_first_sign() {
 fn a_burst_for_a_reader_that_lags_gets_none_of_a_senders_other_trades_turned_away() {
     let mut market = Market::new();
     market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
-    let mut large = submission(Class::Starts, "large", &[2]);
+    let mut large = submission(Class::NewWork, "large", &[2]);
     large.parts[0].1 = vec![0; 290 << 10].into();
     (0..20).for_each(|_| market.world.send(WITNESS + 1, large.clone()));
     market.offer(10 * 8, 0..8_000, 1, false);
@@ -634,7 +640,7 @@ fn a_burst_for_a_reader_that_lags_or_is_paused_delays_no_other_trade_and_arrives
         market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
         market.world.members[BUSY].is_frozen = is_frozen;
         for number in 0..count {
-            let mut burst = submission(Class::Starts, number.to_be_bytes().to_vec(), &[2, 5]);
+            let mut burst = submission(Class::NewWork, number.to_be_bytes().to_vec(), &[2, 5]);
             burst.parts[0].1 = vec![0; bytes].into();
             market.world.send(WITNESS + 1, burst);
         }
@@ -686,14 +692,17 @@ fn work_that_waits_for_a_strangers_quota_makes_no_overload_of_a_slow_leader() {
         let mut market = Market::new();
         let (world, mut policy) = (&mut market.world, stream::Policy::default());
         let stranger = MemberId(3 + SENDERS as u16);
-        policy.terms.extend((2..stranger.0).map(|id| (MemberId(id), Terms::default())));
-        policy.terms.insert(stranger, Terms { quota: Quota::new(1, 10_000), ..Terms::default() });
+        policy.terms.extend((2..stranger.0).map(|id| (MemberId(id), MemberPolicy::default())));
+        policy.terms.insert(
+            stranger,
+            MemberPolicy { quota: Quota::new(1, 10_000), ..MemberPolicy::default() },
+        );
         let mut change = submission(Class::Registry, "terms", &[]);
         change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
         let governance = world.join(0, stream::Start::Recent(Duration::ZERO), 0);
         world.send(governance, change);
         world.run_ms(500);
-        let junk = submission(Class::Starts, vec![0; 1_000], &[stranger.0]);
+        let junk = submission(Class::NewWork, vec![0; 1_000], &[stranger.0]);
         (0..300).for_each(|_| world.send(SENDERS + 1, junk.clone()));
         world.run_ms(slow_after_ms);
 

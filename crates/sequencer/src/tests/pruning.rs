@@ -146,8 +146,8 @@ fn a_member_that_stays_down_holds_only_its_own_envelopes_and_loses_none() {
     world.say(active, "request");
     let requested_at = world.members[active].read.last().unwrap().timestamp;
     trade(&mut world, active, 1);
-    world.send(down, submission(Class::Finishes, "vote", &[MemberId::MEDIATOR.0]));
-    world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+    world.send(down, submission(Class::Completion, "vote", &[MemberId::MEDIATOR.0]));
+    world.send(active, submission(Class::Completion, "another's vote", &[MemberId::MEDIATOR.0]));
     trade(&mut world, active, 1);
     world.members[down].is_frozen = true;
     let mut texts = vec!["founding".to_owned(), "request".to_owned()];
@@ -275,9 +275,9 @@ pub fn with_something_to_keep_in_every_segment() -> (World, usize) {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
     for _ in 0..30 {
-        world.send(active, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+        world.send(active, submission(Class::NewWork, vec![0; 4 << 10], &[2]));
         world.say(active, "unread");
-        world.send(active, submission(Class::Starts, "unread", &[3]));
+        world.send(active, submission(Class::NewWork, "unread", &[3]));
         world.run_ms(100);
     }
     (world, active)
@@ -309,7 +309,7 @@ fn a_full_archive_keeps_no_envelope_twice() {
     let active = world.join_from_the_beginning(2, 0);
     for _ in 0..30 {
         for (id, bytes) in [(2, 8 << 10), (3, 4 << 10), (4, 4 << 10)] {
-            world.send(active, submission(Class::Starts, vec![0; bytes], &[id]));
+            world.send(active, submission(Class::NewWork, vec![0; bytes], &[id]));
         }
         world.run_ms(100);
     }
@@ -335,7 +335,7 @@ fn the_reserve_is_whole_before_another_segment_is_uploaded() {
     let (mut world, active) = with_something_to_keep_in_every_segment();
     let (reserve, segments) = (names(&world, "reserve"), names(&world, "segments"));
     delete(&world, &reserve);
-    world.send(active, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+    world.send(active, submission(Class::NewWork, vec![0; 4 << 10], &[2]));
     world.until("it is uploaded", |world| names(world, "segments").last() > segments.last());
     assert!(!reserve.is_empty() && names(&world, "reserve") == reserve);
 }
@@ -351,11 +351,12 @@ fn segments_that_go_out_of_turn_leave_no_hole_where_a_member_may_read_back_its_v
     world.say(active, "request");
     let requested_at = world.members[active].read.last().unwrap().timestamp;
     trade(&mut world, active, 1);
-    world.send(late, submission(Class::Finishes, "vote", &[MemberId::MEDIATOR.0]));
-    world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+    world.send(late, submission(Class::Completion, "vote", &[MemberId::MEDIATOR.0]));
+    world.send(active, submission(Class::Completion, "another's vote", &[MemberId::MEDIATOR.0]));
     for _ in 0..2 {
         trade(&mut world, active, 1);
-        world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+        world
+            .send(active, submission(Class::Completion, "another's vote", &[MemberId::MEDIATOR.0]));
     }
     world.say(active, "verdict");
     let decided_at = world.members[active].read.last().unwrap().timestamp;

@@ -266,7 +266,7 @@ fn refill_a_deposed_leader(world: &mut World, member: usize) {
     world.say(member, &format!("{:?}", world.now));
     world.machines[deposed].is_cut_off = true;
     for _ in 0..150 {
-        world.send(member, submission(Class::Starts, "tail", &[2]));
+        world.send(member, submission(Class::NewWork, "tail", &[2]));
         world.run_ms(1);
     }
     world.leader();
@@ -323,7 +323,7 @@ fn cut_off_with_a_tail(world: &mut World, member: usize) -> usize {
     let deposed = world.leader();
     world.say(member, "before the tail");
     world.machines[deposed].is_cut_off = true;
-    world.send(member, submission(Class::Starts, "tail", &[2]));
+    world.send(member, submission(Class::NewWork, "tail", &[2]));
     world.run_ms(20);
     deposed
 }

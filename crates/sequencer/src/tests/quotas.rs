@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use stream::{Class, MemberId, Policy, Quota, Shut, Submission, Terms, Timestamp, Work};
+use stream::{
+    AdmissionError, Class, MemberId, MemberPolicy, Policy, Quota, Submission, Timestamp, Work,
+};
 
 use super::archive::{alarm, pruned_through, trade};
 use super::world::World;
@@ -14,9 +16,9 @@ const BURST_BYTES: u64 = 200_000;
 const JUNK_BYTES: usize = 2_000;
 
 /// Members 2 to 4 are all there are, and member 3 has these terms. Returns their sender.
-fn send_terms(world: &mut World, terms: Terms) -> usize {
+fn send_terms(world: &mut World, terms: MemberPolicy) -> usize {
     let mut policy = Policy::default();
-    policy.terms.extend([2, 4].map(|id| (MemberId(id), Terms::default())));
+    policy.terms.extend([2, 4].map(|id| (MemberId(id), MemberPolicy::default())));
     policy.terms.insert(MemberId(3), terms);
     let mut change = submission(Class::Registry, "terms", &[]);
     change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
@@ -25,7 +27,7 @@ fn send_terms(world: &mut World, terms: Terms) -> usize {
     governance
 }
 
-fn govern(world: &mut World, terms: Terms) {
+fn govern(world: &mut World, terms: MemberPolicy) {
     let governance = send_terms(world, terms);
     world.until("the terms are in the log", |world| world.members[governance].outbox.is_empty());
     world.members[governance].is_frozen = true;
@@ -34,7 +36,7 @@ fn govern(world: &mut World, terms: Terms) {
 pub fn with_a_small_quota() -> World {
     let mut world = World::new(3, SMALL, 0);
     let quota = Quota::new(BYTES_PER_S, BURST_BYTES);
-    govern(&mut world, Terms { quota, ..Terms::default() });
+    govern(&mut world, MemberPolicy { quota, ..MemberPolicy::default() });
     world
 }
 
@@ -43,11 +45,11 @@ pub fn with_a_small_quota() -> World {
 fn a_member_cannot_have_its_stream_sent_again_without_end() {
     const MIB: usize = 1 << 20;
     let mut world = World::new(3, Retention::default(), 0);
-    govern(&mut world, Terms { quota: Quota::new(1, 10_000), ..Terms::default() });
+    govern(&mut world, MemberPolicy { quota: Quota::new(1, 10_000), ..MemberPolicy::default() });
     let [sender, live, twin] = [2, 3, 3].map(|id| world.join_from_the_beginning(id, 0));
-    (0..32).for_each(|_| world.send(sender, submission(Class::Starts, vec![0; MIB / 4], &[3])));
+    (0..32).for_each(|_| world.send(sender, submission(Class::NewWork, vec![0; MIB / 4], &[3])));
     let say = |world: &mut World, text: &'static str| {
-        world.send(sender, submission(Class::Starts, text, &[3]));
+        world.send(sender, submission(Class::NewWork, text, &[3]));
         world.until("its nodes have it", |it| {
             [live, twin].iter().all(|at| it.members[*at].has_read(text))
         })
@@ -82,7 +84,7 @@ fn flood(world: &mut World, member: usize, junk: &Submission) {
 fn a_member_that_waits_for_its_own_quota_is_not_marked_as_overloaded() {
     let mut world = with_a_small_quota();
     let [member, reader] = [3, 2].map(|id| world.join_from_the_beginning(id, 0));
-    flood(&mut world, member, &submission(Class::Starts, vec![0; JUNK_BYTES], &[2]));
+    flood(&mut world, member, &submission(Class::NewWork, vec![0; JUNK_BYTES], &[2]));
     world.run_ms(6_000);
     assert!(!world.members[member].outbox.is_empty());
     assert!(world.members[reader].read.iter().all(|it| it.sender != MemberId::SEQUENCER));
@@ -90,7 +92,8 @@ fn a_member_that_waits_for_its_own_quota_is_not_marked_as_overloaded() {
 
 #[test]
 fn a_member_keeps_to_its_quota_whatever_it_calls_its_bytes_and_whoever_leads() {
-    for (class, recipient) in [(Class::Starts, 2), (Class::Finishes, 2), (Class::Finishes, 1)] {
+    for (class, recipient) in [(Class::NewWork, 2), (Class::Completion, 2), (Class::Completion, 1)]
+    {
         let mut world = with_a_small_quota();
         let [hostile, reader] = [3, recipient].map(|id| world.join_from_the_beginning(id, 0));
         let began = world.now;
@@ -116,11 +119,11 @@ fn a_quota_stays_used_up_after_a_restart_even_if_what_used_it_has_left_the_disks
     // From here on, a discard has no reason to write the base again.
     trade(&mut world, active, 15);
     let large = vec![0; (BURST_BYTES + 60 * BYTES_PER_S) as usize];
-    world.send(member, submission(Class::Starts, large, &[3]));
+    world.send(member, submission(Class::NewWork, large, &[3]));
     trade(&mut world, active, 15);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();
-    world.send(member, submission(Class::Starts, "beyond the quota", &[3]));
+    world.send(member, submission(Class::NewWork, "beyond the quota", &[3]));
     trade(&mut world, active, 3);
     assert!(!world.members[member].has_read("beyond the quota"));
     world.run_ms(45_000);
@@ -131,19 +134,22 @@ fn a_quota_stays_used_up_after_a_restart_even_if_what_used_it_has_left_the_disks
 fn a_member_that_is_over_its_quota_is_told_how_long_and_still_votes_on_every_request() {
     let mut world = with_a_small_quota();
     let [mediator, submitter, voter] = [1, 2, 3].map(|id| world.join_from_the_beginning(id, 0));
-    let large = submission(Class::Starts, vec![0; (BURST_BYTES + 50 * BYTES_PER_S) as usize], &[3]);
+    let large =
+        submission(Class::NewWork, vec![0; (BURST_BYTES + 50 * BYTES_PER_S) as usize], &[3]);
     world.send(voter, large.clone());
     world.until("it has settled", |world| world.members[voter].outbox.is_empty());
     let answer = world.members[voter].outbox.admit(world.now, &large, Work::New);
-    assert!(matches!(answer, Err(Shut::OverQuota(wait)) if (49..=50).contains(&wait.as_secs())));
+    assert!(
+        matches!(answer, Err(AdmissionError::OverQuota(wait)) if (49..=50).contains(&wait.as_secs()))
+    );
 
     for _ in 0..400 {
-        world.send(submitter, submission(Class::Starts, "request", &[1, 3]));
+        world.send(submitter, submission(Class::NewWork, "request", &[1, 3]));
     }
     world.until("the requests have settled", |world| world.members[submitter].outbox.is_empty());
     // Both replicas vote, and one of them does again after a restart.
     for _ in 0..3 * 400 {
-        world.send(voter, submission(Class::Finishes, vec![0; 72], &[1]));
+        world.send(voter, submission(Class::Completion, vec![0; 72], &[1]));
     }
     world.run_ms(500);
     let votes = world.members[mediator].read.iter().filter(|it| it.sender == MemberId(3));
@@ -154,8 +160,8 @@ fn a_member_that_is_over_its_quota_is_told_how_long_and_still_votes_on_every_req
 fn nothing_is_sequenced_for_somebody_who_is_no_member() {
     let mut world = with_a_small_quota();
     let member = world.join_from_the_beginning(2, 0);
-    world.send(member, submission(Class::Starts, "for a stranger", &[2, 5]));
-    world.send(member, submission(Class::Starts, "for the sequencer", &[2, u16::MAX]));
+    world.send(member, submission(Class::NewWork, "for a stranger", &[2, 5]));
+    world.send(member, submission(Class::NewWork, "for the sequencer", &[2, u16::MAX]));
     trade(&mut world, member, 3);
     assert!(!world.members[member].texts().iter().any(|text| text.starts_with("for")));
     assert!(pruned_through(&world) > Timestamp::ZERO);
@@ -171,7 +177,7 @@ fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has
     assert!(alarm(&mut world, "PRUNING_HELD").unwrap().ends_with("by member-3"));
     assert!(pruned_through(&world) < sent_at);
 
-    govern(&mut world, Terms { is_archive_released: true, ..Terms::default() });
+    govern(&mut world, MemberPolicy { is_archive_released: true, ..MemberPolicy::default() });
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     trade(&mut world, active, 4);
     assert!(pruned_through(&world) > sent_at);
@@ -181,7 +187,7 @@ fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has
     world.until("it is told", |world| world.members[released].lost_through == Some(sent_at));
     assert!(world.members[released].position.offset < sent_at);
 
-    govern(&mut world, Terms::default());
+    govern(&mut world, MemberPolicy::default());
     world.say(active, "kept");
     let sent_at = world.members[active].read.last().unwrap().timestamp;
     trade(&mut world, active, 4);
@@ -199,9 +205,9 @@ fn a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_wo
     world.slow_uploader = Some(leader);
     for _ in 0..200 {
         let _ =
-            world.members[flooder].outbox.send(submission(Class::Starts, vec![0; 64 << 10], &[2]));
+            world.members[flooder].outbox.send(submission(Class::NewWork, vec![0; 64 << 10], &[2]));
         world.run_ms(20);
-        let sent = world.members[other].outbox.send(submission(Class::Starts, "trade", &[3]));
+        let sent = world.members[other].outbox.send(submission(Class::NewWork, "trade", &[3]));
         let alarms = world.health(leader).alarms;
         assert!(sent.is_ok(), "{sent:?}, with the alarms {alarms:?}");
     }
@@ -210,7 +216,7 @@ fn a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_wo
 
 #[test]
 fn nor_in_another_lane_and_it_goes_on_once_the_store_has_caught_up() {
-    for class in [Class::Starts, Class::Finishes, Class::Urgent] {
+    for class in [Class::NewWork, Class::Completion, Class::Urgent] {
         let mut world = World::new(3, Retention { backlog_bytes: 2 << 20, ..SMALL }, 0);
         let [flooder, other] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
         world.say(flooder, "ready");
@@ -221,7 +227,7 @@ fn nor_in_another_lane_and_it_goes_on_once_the_store_has_caught_up() {
         assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().ends_with("from member-2"));
         world.say(other, "trade");
         assert!(!world.members[flooder].outbox.is_empty(), "{class:?}");
-        if class == Class::Starts {
+        if class == Class::NewWork {
             world.send(flooder, submission(Class::Urgent, "cancellation", &[2]));
             world
                 .until("it has cancelled", |world| world.members[flooder].has_read("cancellation"));
@@ -242,7 +248,8 @@ fn an_urgent_submission_that_is_over_its_share_of_the_backlog_waits_and_is_not_p
     world.all_ready();
     let leader = world.leader();
     world.slow_uploader = Some(leader);
-    (0..40).for_each(|_| world.send(grantor, submission(Class::Finishes, vec![0; 64 << 10], &[2])));
+    (0..40)
+        .for_each(|_| world.send(grantor, submission(Class::Completion, vec![0; 64 << 10], &[2])));
     world.run_ms(2_000);
     let mut revocation = submission(Class::Urgent, "revocation", &[2, 3]);
     revocation.parts[0].1 = vec![0; 128 << 10].into();
@@ -259,12 +266,12 @@ fn an_urgent_submission_that_is_over_its_share_of_the_backlog_waits_and_is_not_p
 fn work_that_has_waited_for_a_quota_is_no_overload_once_that_is_raised() {
     let mut world = with_a_small_quota();
     let [member, reader] = [3, 2].map(|id| world.join_from_the_beginning(id, 0));
-    flood(&mut world, member, &submission(Class::Starts, vec![0; JUNK_BYTES], &[2]));
+    flood(&mut world, member, &submission(Class::NewWork, vec![0; JUNK_BYTES], &[2]));
     world.run_ms(3_000);
-    let governance = send_terms(&mut world, Terms::default());
+    let governance = send_terms(&mut world, MemberPolicy::default());
     for _ in 0..1_000 {
         world.run_ms(1);
-        let barrier = submission(Class::Starts, "barrier", &[3]);
+        let barrier = submission(Class::NewWork, "barrier", &[3]);
         let outbox = &mut world.members[member].outbox;
         assert!(!outbox.congestion().is_own);
         outbox.send(barrier).unwrap();

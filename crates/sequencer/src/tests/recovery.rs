@@ -24,7 +24,7 @@ fn entries(term: u64, indices: std::ops::RangeInclusive<u64>) -> Vec<Entry> {
     let entry = |index: u64| {
         let previous = Stamp { registry_count: u64::from(index > 1), ..Stamp::default() };
         let mut draft = Draft::new(previous, Timestamp(index * 6_000_000));
-        let class = if index == 1 { Class::Registry } else { Class::Starts };
+        let class = if index == 1 { Class::Registry } else { Class::NewWork };
         let origin = Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: index };
         draft.push(origin, &submission(class, "text", &[2]));
         Entry { id: LogId { term, index }, data: draft.finish(index.is_multiple_of(3)).1.into() }
@@ -351,7 +351,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
 fn each_record_reads_back_with_its_own_time_and_expiry() {
     let (mut draft, mut pushed) = (Draft::new(Stamp::default(), Timestamp(1_000)), Vec::new());
     for expires_at in [Timestamp::ZERO, Timestamp(1_001), Timestamp(9_000), Timestamp::MAX] {
-        let sent = stream::Submission { expires_at, ..submission(Class::Starts, "text", &[2, 3]) };
+        let sent = stream::Submission { expires_at, ..submission(Class::NewWork, "text", &[2, 3]) };
         pushed.push((draft.next_timestamp(), sent.clone()));
         draft.push(Origin { sender: MemberId(2), outbox: 0, number: 0 }, &sent);
     }
@@ -363,7 +363,7 @@ fn each_record_reads_back_with_its_own_time_and_expiry() {
 #[test]
 fn too_many_recipients_do_not_even_decode() {
     for (count, decodes) in [(stream::MAX_RECIPIENTS, true), (stream::MAX_RECIPIENTS + 1, false)] {
-        let bytes = postcard::to_stdvec(&submission(Class::Starts, "", &vec![2; count])).unwrap();
+        let bytes = postcard::to_stdvec(&submission(Class::NewWork, "", &vec![2; count])).unwrap();
         assert_eq!(postcard::from_bytes::<stream::Submission>(&bytes).is_ok(), decodes);
     }
 }

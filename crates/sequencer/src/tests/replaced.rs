@@ -24,7 +24,7 @@ fn replaced() -> (World, Machine) {
 
 fn orders_nothing(world: &mut World) {
     let member = world.join_from_the_beginning(3, 1);
-    world.send(member, submission(Class::Starts, "paid again", &[3]));
+    world.send(member, submission(Class::NewWork, "paid again", &[3]));
     world.run_ms(10_000);
     assert!(!world.members[member].has_read("paid again"));
 }

@@ -124,7 +124,7 @@ fn copies_from_just_after_an_order_do_not_vouch_for_themselves() {
     (world.members[payer].is_frozen, world.store_is_away) = (true, true);
     roll_back(&mut world, &copies, 0..3);
     let latecomer = world.join_from_the_beginning(3, 0);
-    world.send(latecomer, submission(Class::Starts, "forked", &[3]));
+    world.send(latecomer, submission(Class::NewWork, "forked", &[3]));
     world.run_ms(10_000);
     assert!(!world.members[latecomer].has_read("forked"));
 }
@@ -300,7 +300,7 @@ fn nothing_that_a_member_has_sent_before_an_order_gets_into_the_resumed_log() {
     for replica in (0..3).filter(|replica| *replica != survivor) {
         world.restart(replica, |disk, _| *disk = FakeDisk::default());
     }
-    world.send(member, Submission { expires_at, ..submission(Class::Starts, "grant", &[2]) });
+    world.send(member, Submission { expires_at, ..submission(Class::NewWork, "grant", &[2]) });
     world.members[member].is_frozen = false;
     world.resume_log();
     world.say(member, "after");
@@ -351,7 +351,7 @@ fn a_disk_with_half_of_an_order_is_repaired_or_refused() {
     world.run_ms(500);
     world.machines[deposed].is_cut_off = true;
     for number in 0..20 {
-        world.send(bystander, submission(Class::Starts, format!("{number}"), &[3]));
+        world.send(bystander, submission(Class::NewWork, format!("{number}"), &[3]));
         world.run_ms(5);
     }
     world.members[bystander].is_frozen = true;
@@ -648,7 +648,7 @@ fn agrees_after_copies_from_a_failover(
     let bystander = world.join_from_the_beginning(3, deposed);
     world.run_ms(500);
     world.machines[deposed].is_cut_off = true;
-    world.send(bystander, submission(Class::Starts, "late", &[2]));
+    world.send(bystander, submission(Class::NewWork, "late", &[2]));
     world.run_ms(100);
     let (copies, copy) = (copy_disks(&world), world.store.fork());
     world.until("it is sent again", |it| it.members[member].has_read("late"));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stream::{Class, Shut, Work};
+use stream::{AdmissionError, Class, Work};
 
 use super::world::World;
 use super::{SMALL, submission};
@@ -21,9 +21,9 @@ fn idle(replica_count: usize, twins: usize) -> World {
 }
 
 fn is_silent(world: &mut World, member: u16) -> bool {
-    let request = submission(Class::Starts, "", &[member]);
+    let request = submission(Class::NewWork, "", &[member]);
     let answer = world.members[WATCHER].outbox.admit(world.now, &request, Work::New);
-    matches!(answer, Err(Shut::Silent(_)))
+    matches!(answer, Err(AdmissionError::Silent(_)))
 }
 
 #[track_caller]
@@ -159,7 +159,7 @@ fn a_quiet_member_is_seldom_woken_and_yet_gets_its_envelopes_and_is_missed_as_so
         assert!(world.members[1].wake_ups <= 14, "{}", world.members[1].wake_ups);
 
         let text = format!("{phase_ms}");
-        world.send(WATCHER, submission(Class::Starts, text.clone(), &[3]));
+        world.send(WATCHER, submission(Class::NewWork, text.clone(), &[3]));
         let wait = world.until("it is read", |world| world.members[1].has_read(&text));
         assert!(wait < Duration::from_millis(10), "{wait:?}");
 
@@ -197,7 +197,7 @@ fn a_flood_reaches_its_reader_in_small_batches_even_from_a_replica_that_has_stal
         world.members[reader].reads_per_s = Some(0);
         world.machines[source].is_frozen = true;
         for _ in 0..4 * most {
-            world.send(sender, submission(Class::Starts, vec![0; bytes], &[3]));
+            world.send(sender, submission(Class::NewWork, vec![0; bytes], &[3]));
         }
         world.run_ms(100);
         world.machines[source].is_frozen = false;

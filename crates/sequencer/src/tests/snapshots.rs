@@ -53,7 +53,7 @@ fn trade_in_a_burst(world: &mut World, member: usize, victim: usize) {
     }
     for _ in 0..world.rng.random_range(1..25) {
         let text = format!("{:?}", world.now);
-        let _ = world.members[member].outbox.send(submission(Class::Starts, text, &[2, 3]));
+        let _ = world.members[member].outbox.send(submission(Class::NewWork, text, &[2, 3]));
         world.run_ms(3);
     }
 }
@@ -64,7 +64,7 @@ fn trade_amid_faults(world: &mut World, member: usize, most_steps: u32, may_rest
         let span_ms = world.rng.random_range(1..200);
         world.run_ms(span_ms);
         let text = format!("{:?} {}", world.now, "x".repeat(world.rng.random_range(0..300)));
-        let _ = world.members[member].outbox.send(submission(Class::Starts, text, &[2, 3]));
+        let _ = world.members[member].outbox.send(submission(Class::NewWork, text, &[2, 3]));
         let any = world.rng.random_range(0..count);
         let leader = (0..count).find(|it| world.health(*it).leader).unwrap_or(any);
         let victim = if world.rng.random() { any } else { leader };

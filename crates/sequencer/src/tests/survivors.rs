@@ -58,7 +58,7 @@ fn survive(seed: u64) {
         let span_ms = world.rng.random_range(1..200);
         pauses.run_ms(&mut world, span_ms);
         let text = format!("{step} {}", "x".repeat(world.rng.random_range(0..900)));
-        let _ = world.members[member].outbox.send(submission(Class::Starts, text, &[2]));
+        let _ = world.members[member].outbox.send(submission(Class::NewWork, text, &[2]));
         let any = world.rng.random_range(0..count);
         let leader = (0..count).find(|it| world.health(*it).leader).unwrap_or(any);
         let victim = if world.rng.random() { any } else { leader };

@@ -30,7 +30,7 @@ fn leaders_during(
 }
 
 fn offer_4_kib(world: &mut World) {
-    let _ = world.members[0].outbox.send(submission(Class::Starts, vec![0; 4 << 10], &[2]));
+    let _ = world.members[0].outbox.send(submission(Class::NewWork, vec![0; 4 << 10], &[2]));
 }
 
 fn with_a_short_backlog() -> World {
@@ -152,7 +152,7 @@ fn a_wiped_follower_catches_up_from_one_snapshot_that_takes_longer_than_a_segmen
     world.join_from_the_beginning(2, 0);
     // Member 4 never says how far its disk reaches, so these stay spare.
     for _ in 0..200 {
-        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.send(0, submission(Class::NewWork, vec![0; 4 << 10], &[2, 4]));
         world.run_ms(10);
     }
     let busy = |world: &mut World| {
@@ -193,7 +193,7 @@ fn a_leader_stays_while_its_only_follower_takes_a_slow_snapshot() {
     let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
     world.machines[follower].is_cut_off = true;
     for _ in 0..200 {
-        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.send(0, submission(Class::NewWork, vec![0; 4 << 10], &[2, 4]));
         world.run_ms(10);
     }
     trade(&mut world, 0, 12);
@@ -219,7 +219,7 @@ fn a_leader_whose_large_messages_are_lost_steps_down_though_the_one_follower_it_
         let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
         world.machines[follower].is_cut_off = true;
         for _ in 0..200 {
-            world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+            world.send(0, submission(Class::NewWork, vec![0; 4 << 10], &[2, 4]));
             world.run_ms(10);
         }
         trade(&mut world, 0, 12);
@@ -264,7 +264,7 @@ fn with_a_follower_behind(count: usize) -> (World, usize, usize) {
     let follower = (leader + 1) % 3;
     world.machines[follower].is_cut_off = true;
     for _ in 0..count {
-        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.send(0, submission(Class::NewWork, vec![0; 4 << 10], &[2, 4]));
         world.run_ms(10);
     }
     (world, leader, follower)

@@ -47,7 +47,7 @@ fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool 
     }
     dead.iter().for_each(|it| world.close_connections_of(*it));
     let latecomer = world.join_from_the_beginning(3, victim);
-    world.send(latecomer, submission(Class::Starts, "later", &[2, 3]));
+    world.send(latecomer, submission(Class::NewWork, "later", &[2, 3]));
     world.run_ms(5000);
     if !world.members[latecomer].has_read("later") {
         dead.iter().for_each(|it| world.start(*it));
@@ -110,7 +110,7 @@ impl Branches {
                 world.say(sender, "paid");
             }
             for _ in 0..if is_paid == is_paid_longer { 20 } else { 2 * u32::from(!is_paid) } {
-                world.send(sender, submission(Class::Starts, "filler", &[3]));
+                world.send(sender, submission(Class::NewWork, "filler", &[3]));
                 world.run_ms(3);
             }
             world.members[sender].is_frozen = true;
@@ -187,14 +187,14 @@ fn a_late_acknowledgement_of_a_forgotten_entry_commits_no_other_with_its_id() {
         let leader = world.leader();
         (1..4).for_each(|turn| world.machines[(leader + turn) % 4].sync_ms = sync_ms);
         for _ in 0..5 {
-            world.send(member, submission(Class::Starts, "forgotten", &[2]));
+            world.send(member, submission(Class::NewWork, "forgotten", &[2]));
             world.run_ms(2);
         }
         world.members[member].is_frozen = true;
         world.revert(leader, &mut earlier);
         world.machines[leader].may_end = true;
         let latecomer = world.join_from_the_beginning(3, leader);
-        world.send(latecomer, submission(Class::Starts, "paid", &[2, 3]));
+        world.send(latecomer, submission(Class::NewWork, "paid", &[2, 3]));
         let position = |world: &World| world.replica(leader).map(|it| it.position());
         let before = position(&world);
         for _ in 0..200 {

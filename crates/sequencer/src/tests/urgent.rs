@@ -1,6 +1,6 @@
 //! Cancellations and revocations, which nothing may block, and which are bounded all the same.
 
-use stream::{Class, MemberId, OnceTag, Quota, Submission};
+use stream::{Class, DedupKey, MemberId, Quota, Submission};
 
 use super::archive::trade;
 use super::quotas::with_a_small_quota;
@@ -16,7 +16,7 @@ fn urgent_bytes(world: &World, reader: usize, length: usize) -> usize {
 fn withdraw(world: &mut World, member: usize, me: u16, other: u16, number: u8) -> bool {
     let [whole, alone] = ["whole", "alone"].map(|it| format!("{it} {number}"));
     for (text, recipients) in [(&whole, &[me.min(other), me.max(other)][..]), (&alone, &[me])] {
-        let once = Some(OnceTag([number; 16]));
+        let once = Some(DedupKey([number; 16]));
         world.send(
             member,
             Submission { once, ..submission(Class::Urgent, text.clone(), recipients) },
@@ -32,8 +32,8 @@ fn withdraw(world: &mut World, member: usize, me: u16, other: u16, number: u8) -
 fn over_its_quota_a_member_still_withdraws_and_what_it_tells_others_cannot_use_that_up() {
     let mut world = with_a_small_quota();
     let [reader, member] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
-    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
-    world.send(member, submission(Class::Starts, "held", &[3]));
+    world.send(member, submission(Class::NewWork, vec![0; 3 << 20], &[3]));
+    world.send(member, submission(Class::NewWork, "held", &[3]));
     world.run_ms(1_000);
     assert!(withdraw(&mut world, member, 3, 2, 1));
 
@@ -53,9 +53,9 @@ fn a_flood_of_urgent_submissions_ends_with_the_overdraft_and_holds_up_no_vote() 
     world.run_ms(2_000);
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
     world.all_ready();
-    world.send(submitter, submission(Class::Starts, "request", &[1, 3]));
+    world.send(submitter, submission(Class::NewWork, "request", &[1, 3]));
     world.until("the request is read", |world| world.members[member].has_read("request"));
-    world.send(member, submission(Class::Finishes, "vote", &[1]));
+    world.send(member, submission(Class::Completion, "vote", &[1]));
     world.run_ms(300);
     assert!(world.members[mediator].has_read("vote"));
     let bytes = urgent_bytes(&world, member, 10_000);
@@ -68,8 +68,8 @@ fn a_reader_that_does_not_report_holds_up_no_withdrawal() {
     let mut world = World::new(3, SMALL, 0);
     let member = world.join_from_the_beginning(2, 0);
     world.say(member, "first");
-    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
-    world.send(member, submission(Class::Starts, "held", &[3]));
+    world.send(member, submission(Class::NewWork, vec![0; 3 << 20], &[3]));
+    world.send(member, submission(Class::NewWork, "held", &[3]));
     world.run_ms(200);
     withdraw(&mut world, member, 2, 3, 1);
     assert!(!world.members[member].has_read("held"));
@@ -80,7 +80,7 @@ fn a_withdrawal_goes_alone_if_a_reader_has_no_room_even_for_what_is_urgent() {
     let mut world = World::new(3, SMALL, 0);
     let member = world.join_from_the_beginning(2, 0);
     world.say(member, "first");
-    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
+    world.send(member, submission(Class::NewWork, vec![0; 3 << 20], &[3]));
     world.run_ms(100);
     (0..3).for_each(|_| world.send(member, submission(Class::Urgent, vec![0; 100 << 10], &[3])));
     assert!(!withdraw(&mut world, member, 2, 3, 1));
@@ -96,8 +96,8 @@ fn a_member_that_fills_the_spare_room_blocks_no_withdrawal_and_is_kept_only_so_m
             trade(world, member, 1);
         }
     };
-    fill(&mut world, Class::Finishes, 100 << 10);
-    world.send(member, submission(Class::Starts, "refused", &[2, 3]));
+    fill(&mut world, Class::Completion, 100 << 10);
+    world.send(member, submission(Class::NewWork, "refused", &[2, 3]));
     assert!(withdraw(&mut world, member, 2, 3, 1));
     assert!(!world.members[member].has_read("refused"));
     fill(&mut world, Class::Urgent, 30_000);

@@ -15,7 +15,7 @@ use harbourline_sequencer::{Retention, inspect};
 use shell::tls::Tls;
 use shell::{Identity, frame};
 use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request, Status};
-use stream::{Class, MemberId, OnceTag, Position, Start, StreamError, Submission, Timestamp};
+use stream::{Class, DedupKey, MemberId, Position, Start, StreamError, Submission, Timestamp};
 
 const SMALL: Retention = Retention {
     segment_bytes: 8 << 10,
@@ -28,7 +28,7 @@ const SMALL: Retention = Retention {
 
 /// Sends `text` to members 2 and 3, and waits to read it back.
 async fn say(member: &mut Member, text: &str) {
-    member.send(submission(Class::Starts, text.to_owned(), &[2, 3])).await;
+    member.send(submission(Class::NewWork, text.to_owned(), &[2, 3])).await;
     member.read_until(text).await.unwrap();
 }
 
@@ -43,8 +43,8 @@ async fn fill_segments(member: &mut Member, label: &str) {
 async fn each_member_reads_its_own_envelopes_and_nothing_else() {
     let consortium = Consortium::started(3, Retention::default()).await;
     let mut members = [1, 2, 3, 4].map(|id| consortium.member_from_the_beginning(id));
-    members[1].send(submission(Class::Starts, "trade", &[1, 2, 3])).await;
-    members[1].send(submission(Class::Starts, "end", &[1, 2, 3, 4])).await;
+    members[1].send(submission(Class::NewWork, "trade", &[1, 2, 3])).await;
+    members[1].send(submission(Class::NewWork, "end", &[1, 2, 3, 4])).await;
     for member in &mut members {
         member.read_until("end").await.unwrap();
     }
@@ -58,7 +58,7 @@ async fn each_member_reads_its_own_envelopes_and_nothing_else() {
 
     let leader = consortium.leader().await;
     let held = inspect(&consortium.configs[leader].data_dir).unwrap();
-    assert_eq!(held[1].submission, submission(Class::Starts, "trade", &[1, 2, 3]));
+    assert_eq!(held[1].submission, submission(Class::NewWork, "trade", &[1, 2, 3]));
     until("bytes are counted", || consortium.health(leader).sequenced_bytes > 0).await;
 }
 
@@ -108,8 +108,8 @@ async fn twins_get_one_verdict_through_even_across_a_restart_of_everything() {
     let twins = [1, 1].map(|id| consortium.member_from_the_beginning(id));
     let mut reader = consortium.member_from_the_beginning(2);
     let verdict = |text: &'static str| Submission {
-        once: Some(OnceTag([7; 16])),
-        ..submission(Class::Finishes, text, &[2])
+        once: Some(DedupKey([7; 16])),
+        ..submission(Class::Completion, text, &[2])
     };
     twins[0].send(verdict("commit")).await;
     reader.read_until("commit").await.unwrap();
@@ -119,7 +119,7 @@ async fn twins_get_one_verdict_through_even_across_a_restart_of_everything() {
     (0..3).for_each(|replica| consortium.start(replica));
     let expires_at = first.plus(stream::ONCE_WINDOW);
     twins[1].send(Submission { expires_at, ..verdict("abort") }).await;
-    twins[1].send(submission(Class::Finishes, "end", &[2])).await;
+    twins[1].send(submission(Class::Completion, "end", &[2])).await;
     reader.read_until("end").await.unwrap();
     assert!(!reader.texts().contains(&"abort".to_owned()));
 }
@@ -243,8 +243,8 @@ async fn a_member_that_breaks_the_rules_is_hung_up_on_and_changes_nothing() {
     let huge = vec![0; stream::MAX_SUBMISSION_BYTES];
     for (bad, refusal) in [
         (submission(Class::Registry, "bad", &[2]), Refusal::NotGovernance),
-        (submission(Class::Starts, "bad", &[2, 2]), Refusal::BadRecipients),
-        (submission(Class::Starts, huge, &[2]), Refusal::TooLarge),
+        (submission(Class::NewWork, "bad", &[2, 2]), Refusal::BadRecipients),
+        (submission(Class::NewWork, huge, &[2]), Refusal::TooLarge),
     ] {
         // An election may end a connection before it is refused.
         let refused = eventually("it is refused", async {
@@ -269,7 +269,7 @@ async fn an_unreachable_store_refuses_new_work_and_loses_nothing() {
     let (mut member, mut taken) = (consortium.member_from_the_beginning(2), BTreeSet::new());
     until("new work is refused for the store's sake", || {
         let text = format!("{} {}", taken.len(), "x".repeat(4 << 10));
-        let sent = member.sender.send(submission(Class::Starts, text.clone(), &[2]));
+        let sent = member.sender.send(submission(Class::NewWork, text.clone(), &[2]));
         taken.extend(sent.map(|()| text));
         let blames_store = |it: String| it.starts_with("the object store");
         sent.is_err() && consortium.health(0).waiting_for.is_some_and(blames_store)
@@ -295,7 +295,7 @@ async fn nothing_is_lost_or_reordered_when_the_replica_in_a_site_freezes_and_the
             _ => {}
         }
         sent.push(format!("number {number}"));
-        member.send(submission(Class::Finishes, sent[number].clone(), &[2])).await;
+        member.send(submission(Class::Completion, sent[number].clone(), &[2])).await;
         if number % 100 == 50 {
             member.read_until(&sent[number]).await.unwrap();
         }

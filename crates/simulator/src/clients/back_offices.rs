@@ -10,7 +10,7 @@ use ledger::{
     Code, Coordination, Instruction, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle,
     Offset, Party, Problem, Term, TradeKey, TradeState,
 };
-use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
+use participant::{CallError, Cancellation, Holdings, LedgerSnapshot, SubmitCommand};
 use workload::check::{self, Answer, Request, Said};
 use workload::trace::{ParticipantId, PartyId, Trade, TradeIndex};
 
@@ -70,7 +70,7 @@ struct Chore {
 }
 
 enum ChoreCall {
-    HandIn(Call<HandIn>),
+    SubmitCommand(Call<SubmitCommand>),
     /// With the time at which it began.
     Cancel(Call<Cancellation>, Duration),
 }
@@ -128,8 +128,9 @@ impl Chore {
         let (Task::Instruct(_, own) | Task::Coordinate(_, own)) = &self.task else {
             return Ok(false);
         };
-        let shown =
-            node.ask(|desk| Ok((desk.offset(), desk.instruction(party, key, &|_| false)?)))?;
+        let shown = node.ask(|snapshot| {
+            Ok((snapshot.offset(), snapshot.instruction(party, key, &|_| false)?))
+        })?;
         Ok(shown.is_ok_and(|(now, other)| {
             *party == key.submitter
                 && own.end() <= now
@@ -142,14 +143,14 @@ impl Chore {
 impl ChoreCall {
     fn process(&self) -> ProcessId {
         match self {
-            Self::HandIn(call) => call.process,
+            Self::SubmitCommand(call) => call.process,
             Self::Cancel(call, _) => call.process,
         }
     }
 
     fn is_alive(&self, env: &Environment) -> bool {
         match self {
-            Self::HandIn(call) => call.is_alive(env),
+            Self::SubmitCommand(call) => call.is_alive(env),
             Self::Cancel(call, _) => call.is_alive(env),
         }
     }
@@ -334,19 +335,19 @@ impl Clients {
         let mut patience = env.dice.span(millis(1), millis(300));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let party = env.consortium.names.party(chore.party);
-            let begin = |desk: &Desk| {
-                let errand = match &chore.task {
-                    Task::Instruct(side, term) => desk.instruct(side.clone(), *term)?,
-                    Task::Coordinate(sides, term) => desk.coordinate(sides.clone(), *term)?,
+            let begin = |snapshot: &LedgerSnapshot| {
+                let trade_command = match &chore.task {
+                    Task::Instruct(side, term) => snapshot.instruct(side.clone(), *term)?,
+                    Task::Coordinate(sides, term) => snapshot.coordinate(sides.clone(), *term)?,
                     Task::Submit(trade, expires_at) => {
-                        let (registry, key) = (desk.context().registry(), &self.sealing_key);
+                        let (registry, key) = (snapshot.context().registry(), &self.sealing_key);
                         let rng = &mut env.dice.0;
                         let sealed =
                             seal::seal(trade, *expires_at, &registry, key, &self.channels, rng)?;
-                        desk.submit_sealed(&party, sealed)?
+                        snapshot.submit_sealed(&party, sealed)?
                     }
                     Task::Look => {
-                        let state = desk.instruction(&party, &plan.key, &|_| false)?.state;
+                        let state = snapshot.instruction(&party, &plan.key, &|_| false)?.state;
                         plan.is_over |= state.is_final() && state != InstructionState::Settled;
                         return Ok(None);
                     }
@@ -358,11 +359,15 @@ impl Clients {
                         )));
                     }
                 };
-                Ok(Some(ChoreCall::HandIn(Call::new(env, process, HandIn::new(errand, false)))))
+                Ok(Some(ChoreCall::SubmitCommand(Call::new(
+                    env,
+                    process,
+                    SubmitCommand::new(trade_command, false),
+                ))))
             };
             let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
             let asked = match &mut call {
-                Ok(Some(ChoreCall::HandIn(call))) => {
+                Ok(Some(ChoreCall::SubmitCommand(call))) => {
                     let answer = call.poll(env, node)?;
                     if let Ok(Some(it)) = &answer
                         && it.is_complete
@@ -419,7 +424,7 @@ impl Clients {
                 Err(problem) if problem.code == Code::UnknownInstruction => {
                     let last_chance = plan.mixed_until.unwrap_or(plan.settle_by);
                     chore.is_done = matches!(chore.task, Task::Look)
-                        || answer(node, |desk| Ok(desk.offset()))? > last_chance;
+                        || answer(node, |snapshot| Ok(snapshot.offset()))? > last_chance;
                     patience = patience.min(millis(5));
                 }
                 Err(problem)
@@ -476,7 +481,8 @@ impl Clients {
         if any(InstructionState::InFlight) || shown.iter().any(|(_, it)| is_stranded(it)) {
             return Ok(false);
         } else if let Some(until) = plan.mixed_until {
-            let offsets = nodes.participants.iter().map(|it| answer(it, |desk| Ok(desk.offset())));
+            let offsets =
+                nodes.participants.iter().map(|it| answer(it, |snapshot| Ok(snapshot.offset())));
             return Ok(offsets.collect::<Checked<Vec<_>>>()?.into_iter().all(|now| until < now));
         } else if any(InstructionState::Settled) {
             return Ok(shown.iter().all(|(_, it)| it.state == InstructionState::Settled));
@@ -490,7 +496,8 @@ impl Clients {
                     instrument: Some(instrument.clone()),
                     as_issuer: false,
                 };
-                let held = answer(node, |desk| desk.balances(&holdings, desk.offset()))?;
+                let held =
+                    answer(node, |snapshot| snapshot.balances(&holdings, snapshot.offset()))?;
                 let paid = status.legs.iter().filter(|leg| {
                     (&leg.sender, &leg.instrument) == (&status.party, instrument) && !leg.is_issue()
                 });
@@ -503,7 +510,7 @@ impl Clients {
             || plan.is_cancelled
             || self.deals[plan.deal.index()].is_forbidden
             || nodes.participants.iter().all(|node| {
-                answer(node, |desk| Ok(desk.offset())).is_ok_and(|now| plan.settle_by < now)
+                answer(node, |snapshot| Ok(snapshot.offset())).is_ok_and(|now| plan.settle_by < now)
             })
             || shown.iter().any(|(_, it)| matches!(it.state, InstructionState::Failed(_))))
     }
@@ -519,7 +526,7 @@ impl Clients {
                 .participants
                 .iter()
                 .find(|it| it.node.participant == env.consortium.host(party));
-            let status = |desk: &Desk| desk.status(&key.submitter, key, None);
+            let status = |snapshot: &LedgerSnapshot| snapshot.status(&key.submitter, key, None);
             if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
                 deal.outcome = Some((0, update.outcome));
                 deal.offsets = (update.requested_at, update.offset);
@@ -631,7 +638,7 @@ fn with_term(
 
 fn answer<T>(
     node: &ParticipantNode,
-    question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
 ) -> Checked<T> {
     node.ask(question)?.map_err(|problem| Breach(format!("an answer, and has: {problem}")))
 }
@@ -646,7 +653,7 @@ fn statuses<'a>(
     for party in &plan.parties {
         let (name, host) = (env.consortium.names.party(*party), env.consortium.host(*party));
         for node in nodes.participants.iter().filter(|it| it.node.participant == host) {
-            match node.ask(|desk| desk.instruction(&name, &plan.key, &|_| false))? {
+            match node.ask(|snapshot| snapshot.instruction(&name, &plan.key, &|_| false))? {
                 Ok(status) => shown.push((node, status)),
                 Err(problem) => require!(problem.code == Code::UnknownInstruction, "{problem}"),
             }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{Amount, Instruction, Party, Sides, Term, TradeKey};
-use participant::HandIn;
+use participant::SubmitCommand;
 use rand::seq::SliceRandom;
 use workload::trace::{InstrumentId, PartyId, Trade};
 
@@ -126,9 +126,10 @@ pub(super) fn instruct_once(
 ) -> Checked {
     let process = pick_node(env, nodes, side);
     if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process))
-        && let Ok(errand) = node.ask(|desk| desk.instruct(instruction, term))?
+        && let Ok(trade_command) = node.ask(|snapshot| snapshot.instruct(instruction, term))?
     {
-        let _ = Call::new(env, process, HandIn::new(errand, false)).poll(env, node)?;
+        let _ =
+            Call::new(env, process, SubmitCommand::new(trade_command, false)).poll(env, node)?;
     }
     Ok(())
 }

@@ -135,8 +135,9 @@ impl Mandates {
         }
         let process = pick_node(env, nodes, request.change.grantor);
         let node = nodes.participant(process).filter(|_| is_running(env, process));
-        let asked =
-            node.map(|it| it.ask(|desk| Ok(desk.context().directory.clone()))).transpose()?;
+        let asked = node
+            .map(|it| it.ask(|snapshot| Ok(snapshot.context().directory.clone())))
+            .transpose()?;
         let Some(Ok(directory)) = asked else {
             Event::AttemptMandate(index).after(env, millis(40));
             return Ok(());
@@ -198,7 +199,8 @@ impl Mandates {
         for grantor in consortium.world.party_ids() {
             let (name, host) = (consortium.names.party(grantor), consortium.host(grantor));
             for node in nodes.participants.iter().filter(|it| it.node.participant == host) {
-                let asked = node.ask(|desk| Ok((desk.mandates(&name, None)?, desk.offset())))?;
+                let asked =
+                    node.ask(|snapshot| Ok((snapshot.mandates(&name, None)?, snapshot.offset())))?;
                 let (listed, at) = asked.map_err(|it| Breach(format!("a listing failed: {it}")))?;
                 model.judge_listing(grantor, &from_ledger(env, &listed), at)?;
             }

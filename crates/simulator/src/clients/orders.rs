@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledger::{Code, Coordination, Instruction, Problem, TradeState, TradeStatus};
-use participant::{Desk, DeskError, HandIn};
+use participant::{CallError, LedgerSnapshot, SubmitCommand};
 use workload::check::{self, Answer, Request, Said};
 use workload::driver::names::outcome;
 use workload::trace::{Leg, PartyId, Trade, TradeIndex};
@@ -45,7 +45,7 @@ pub struct Call {
     deal: TradeIndex,
     life: Life,
     /// `None` until the node has taken the call.
-    pending: Option<calls::Call<HandIn>>,
+    pending: Option<calls::Call<SubmitCommand>>,
     /// Whether it waits for the outcome, rather than return once the node has done what it can.
     waits: bool,
 }
@@ -192,19 +192,20 @@ impl Clients {
         let Some(node) = nodes.participant(call.life.process) else { return Ok(()) };
         let order = &self.orders[call.order];
         let expires_at = self.deals[order.deal.index()].expires_at;
-        let begin = |desk: &Desk| -> Result<_, DeskError> {
-            let (way, errand) = match &order.kind {
+        let begin = |snapshot: &LedgerSnapshot| -> Result<_, CallError> {
+            let (way, trade_command) = match &order.kind {
                 Kind::Instruction(side) => {
-                    ("instructions", desk.instruct(side.clone(), expires_at))
+                    ("instructions", snapshot.instruct(side.clone(), expires_at))
                 }
                 Kind::Coordination(it) => {
-                    ("coordinations", desk.coordinate(it.clone(), expires_at))
+                    ("coordinations", snapshot.coordinate(it.clone(), expires_at))
                 }
-                Kind::Whole(trade) if is_all_for(desk, trade) && env.dice.chance(70) => {
-                    ("plain submissions", desk.submit(trade, expires_at, &mut env.dice.0))
+                Kind::Whole(trade) if is_all_for(snapshot, trade) && env.dice.chance(70) => {
+                    ("plain submissions", snapshot.submit(trade, expires_at, &mut env.dice.0))
                 }
                 Kind::Whole(trade) => {
-                    let registry = self.registry.get_or_insert_with(|| desk.context().registry());
+                    let registry =
+                        self.registry.get_or_insert_with(|| snapshot.context().registry());
                     let key = &self.sealing_key;
                     let sealed = seal::seal(
                         trade,
@@ -214,15 +215,15 @@ impl Clients {
                         &self.channels,
                         &mut env.dice.0,
                     )?;
-                    ("sealed submissions", desk.submit_sealed(&trade.key.submitter, sealed))
+                    ("sealed submissions", snapshot.submit_sealed(&trade.key.submitter, sealed))
                 }
             };
             env.tally.count(Group::Calls, way);
-            errand
+            trade_command
         };
         match node.ask(begin)? {
-            Ok(errand) => {
-                let command = HandIn::new(errand, call.waits);
+            Ok(trade_command) => {
+                let command = SubmitCommand::new(trade_command, call.waits);
                 call.pending = Some(calls::Call::new(env, call.life.process, command));
                 self.advance(env, nodes, id)
             }
@@ -385,8 +386,8 @@ fn may_be_silent(env: &Environment, nodes: &Nodes, trade: &Trade) -> bool {
 }
 
 /// Whether the node may see every leg, and so may be left to do the sealing.
-fn is_all_for(desk: &Desk, trade: &ledger::Trade) -> bool {
-    let context = desk.context();
+fn is_all_for(snapshot: &LedgerSnapshot, trade: &ledger::Trade) -> bool {
+    let context = snapshot.context();
     trade
         .legs
         .iter()

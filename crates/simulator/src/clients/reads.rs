@@ -1,7 +1,7 @@
 //! Following updates, and reading holdings now and as of earlier offsets.
 
 use ledger::{Offset, Outcome, Party, Problem, TradeKey, TradeState};
-use participant::{Desk, DeskError, Holdings};
+use participant::{CallError, Holdings, LedgerSnapshot};
 use workload::check::{self, Answer, Batch, Fingerprint, Found, Read, Request, Stream, Update};
 use workload::driver::names::{Ids, Stranger, each, outcome};
 use workload::trace::{PartyId, TradeIndex};
@@ -33,7 +33,7 @@ fn pruned_through<T>(
     answer: &Result<T, Problem>,
 ) -> Checked<Option<Offset>> {
     let Err(Problem { earliest_offset: Some(earliest), .. }) = *answer else { return Ok(None) };
-    let now = node.ask(|desk| Ok(desk.offset()))?.unwrap_or_default();
+    let now = node.ask(|snapshot| Ok(snapshot.offset()))?.unwrap_or_default();
     // A history that would begin among abandoned offsets begins at their end.
     let pruned = env.witness.log.start_of_gap_before(earliest);
     require!(
@@ -132,14 +132,14 @@ impl Clients {
         party: PartyId,
     ) -> Checked<Option<Batch>> {
         let name = env.consortium.names.party(party);
-        let answer = node.ask(|desk| desk.updates(&name, Offset::ZERO))?;
+        let answer = node.ask(|snapshot| snapshot.updates(&name, Offset::ZERO))?;
         let Some(through) = pruned_through(env, node, Some(Offset::ZERO), &answer)? else {
             return Ok(None);
         };
         let unpruned = node.unpruned(env)?;
         let db = unpruned.state().snapshot();
-        let all =
-            Desk::new(&*db, unpruned.context()).and_then(|it| it.updates(&name, Offset::ZERO));
+        let all = LedgerSnapshot::new(&*db, unpruned.context())
+            .and_then(|it| it.updates(&name, Offset::ZERO));
         let (mut updates, _) = all.map_err(|error| Breach(error.to_string()))?;
         updates.retain(|update| update.offset <= through);
         self.batch(env, node, updates, through).map(Some)
@@ -154,7 +154,7 @@ impl Clients {
         after: Offset,
     ) -> Checked<Option<Batch>> {
         let name = env.consortium.names.party(party);
-        let answer = node.ask(|desk| desk.updates(&name, after))?;
+        let answer = node.ask(|snapshot| snapshot.updates(&name, after))?;
         if pruned_through(env, node, Some(after), &answer)?.is_some() {
             return Ok(None);
         }
@@ -236,7 +236,8 @@ fn check_receipt(
     key: &TradeKey,
     state: &TradeState,
 ) -> Checked {
-    let answer = node.ask(|desk| Ok((desk.receipt(party, key)?, desk.public_keys()?)))?;
+    let answer =
+        node.ask(|snapshot| Ok((snapshot.receipt(party, key)?, snapshot.public_keys()?)))?;
     // The node has just given the trade's state, so it can lack only a part of its backup.
     if node.is_restoring() && answer.as_ref().is_err_and(|it| it.code == ledger::Code::NotReady) {
         env.tally.count(Group::Calls, "receipts put off by a restore");
@@ -269,16 +270,16 @@ fn read(env: &Environment, node: &ParticipantNode, query: Query) -> Checked<Opti
     let ids = Ids(&env.consortium.world);
     let holdings =
         Holdings { party: env.consortium.names.party(party), instrument: None, as_issuer };
-    let find = |desk: &Desk| -> Result<_, DeskError> {
-        let at = at.unwrap_or(desk.offset());
+    let find = |snapshot: &LedgerSnapshot| -> Result<_, CallError> {
+        let at = at.unwrap_or(snapshot.offset());
         let Some(page_size) = page_size else {
-            let balances = each(desk.balances(&holdings, at)?, |it| ids.balance(it));
+            let balances = each(snapshot.balances(&holdings, at)?, |it| ids.balance(it));
             return Ok((at, balances.map(Found::Balances)));
         };
-        let mut page = desk.contracts(&holdings, at, None, page_size)?;
+        let mut page = snapshot.contracts(&holdings, at, None, page_size)?;
         let mut contracts = page.contracts;
         while let Some(cursor) = page.next {
-            page = desk.contracts(&holdings, at, Some(&cursor), page_size)?;
+            page = snapshot.contracts(&holdings, at, Some(&cursor), page_size)?;
             contracts.append(&mut page.contracts);
         }
         let contracts = each(contracts, |it| ids.contract(it));

@@ -3,7 +3,7 @@
 use ledger::{
     Code, Instruction, InstructionState, InstructionStatus, Party, Problem, Term, TradeKey,
 };
-use participant::{Desk, DeskError, Errand};
+use participant::{CallError, LedgerSnapshot, TradeCommand};
 
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, require};
@@ -16,10 +16,12 @@ pub fn try_another_time(
     node: &ParticipantNode,
     (party, key): (&Party, &TradeKey),
     term: Term,
-    make: impl FnOnce(&Desk, Term) -> Result<Errand, DeskError>,
+    make: impl FnOnce(&LedgerSnapshot, Term) -> Result<TradeCommand, CallError>,
 ) -> Checked {
     // A trade that came first is pending too, and then nothing has been filed.
-    if !node.ask(|desk| desk.instruction(party, key, &|_| false))?.is_ok_and(|it| it.term.is_some())
+    if !node
+        .ask(|snapshot| snapshot.instruction(party, key, &|_| false))?
+        .is_ok_and(|it| it.term.is_some())
     {
         return Ok(());
     }
@@ -27,7 +29,7 @@ pub fn try_another_time(
     let later = term.end().plus(env.dice.span(micros(1), millis(5_000)));
     let end = env.dice.pick(&[later, ledger::Offset(1)]);
     let other = if term.retries() { Term::SettleBy(end) } else { Term::Once(end) };
-    let problem = problem_of(env, node, |desk| make(desk, other))?;
+    let problem = problem_of(env, node, |snapshot| make(snapshot, other))?;
     let standing = problem.as_ref().and_then(|it| it.standing_deadline);
     require!(
         standing.is_some_and(|it| term.end() <= it.at),
@@ -50,7 +52,7 @@ pub fn try_other_terms(
     let end = status.offset.plus(millis(1_000));
     let term = env.dice.pick(&[Term::Once(end), Term::SettleBy(end)]);
     let side = Instruction { party, key, legs, sides: None };
-    let code = problem_of(env, node, |desk| desk.instruct(side, term))?.map(|it| it.code);
+    let code = problem_of(env, node, |snapshot| snapshot.instruct(side, term))?.map(|it| it.code);
     require!(code == Some(Code::Cancelled), "other terms met {code:?} after {status:?}");
     env.tally.count(Group::Instructions, "corrected after a cancellation");
     Ok(())
@@ -75,7 +77,7 @@ pub fn waits_in_vain(open: &InstructionStatus, ended: &InstructionStatus) -> boo
 fn problem_of(
     env: &mut Environment,
     node: &ParticipantNode,
-    make: impl FnOnce(&Desk) -> Result<Errand, DeskError>,
+    make: impl FnOnce(&LedgerSnapshot) -> Result<TradeCommand, CallError>,
 ) -> Checked<Option<Problem>> {
-    Ok(node.ask(|desk| desk.advance(&mut make(desk)?, &mut env.dice.0))?.err())
+    Ok(node.ask(|snapshot| snapshot.advance(&mut make(snapshot)?, &mut env.dice.0))?.err())
 }

@@ -35,7 +35,7 @@ impl Timelines {
         }
         for party in parties(env, node) {
             let (changes, after) = self.followed.entry(party.clone()).or_default();
-            match node.ask(|desk| desk.news(&party, *after, CHANGES))? {
+            match node.ask(|snapshot| snapshot.news(&party, *after, CHANGES))? {
                 Ok(news) if *after <= news.through => {
                     let is_within =
                         |it: &InstructionChange| *after < it.offset && it.offset <= news.through;
@@ -105,7 +105,7 @@ fn everything(
 ) -> Checked<(Vec<InstructionChange>, Offset, Offset)> {
     let (mut all, mut began, mut after) = (Vec::new(), Offset::ZERO, Offset::ZERO);
     loop {
-        match node.ask(|desk| desk.news(party, after, CHANGES))? {
+        match node.ask(|snapshot| snapshot.news(party, after, CHANGES))? {
             Ok(news) if news.through == after => return Ok((all, began, after)),
             Ok(news) => {
                 all.extend(news.instructions);
@@ -120,7 +120,7 @@ fn everything(
 }
 
 fn check_end(node: &ParticipantNode, party: &Party, last: &InstructionChange) -> Checked {
-    let status = node.ask(|desk| desk.instruction(party, &last.key, &|_| false))?;
+    let status = node.ask(|snapshot| snapshot.instruction(party, &last.key, &|_| false))?;
     let status = status.map_err(|problem| Breach(format!("{last:?} is of nothing: {problem}")))?;
     require!(status.state == last.state, "{party} was last told {last:?} of {status:?}");
     let sends = |instrument: &ledger::Instrument| {

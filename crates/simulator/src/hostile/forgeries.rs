@@ -6,7 +6,7 @@ use commit::{Ballot, Decision, Message, Reason, Root, Verdict, Vote};
 use ledger::{Amount, Mandate, MandateTerms, Revocation, Rights};
 use participant::Notice;
 use rand::RngExt;
-use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
+use stream::{Class, DedupKey, MemberId, Submission, Timestamp};
 
 use super::requests::sides;
 use super::{Aim, Hostile};
@@ -70,7 +70,7 @@ impl Hostile {
         let grantors = grantors.filter(|party| !directory.is_hosted_by(party, self.keyring.me()));
         let notices = grantors.map(|grantor| {
             let (revoke, grant) = (revoke.clone(), vec![mandate.clone()]);
-            Notice::Mandates { grantor, revoke, grant, tag: OnceTag([0; 16]) }
+            Notice::Mandates { grantor, revoke, grant, tag: DedupKey([0; 16]) }
         });
         let submissions = self.tell_everybody(notices.collect(), aim).into_iter();
         submissions.map(|it| it.with_copies_for(self.keyring.me())).collect()
@@ -91,7 +91,7 @@ impl Hostile {
         for notice in notices {
             for author in [&self.keyring, &victim] {
                 let copies = members.iter().map(|member| (*member, notice.clone()));
-                let once = OnceTag(self.rng.random());
+                let once = DedupKey(self.rng.random());
                 submissions.extend(Notice::submission(copies, once, aim.expires_at, author));
             }
         }
@@ -107,7 +107,7 @@ impl Hostile {
         registry.roster.members.values_mut().for_each(|member| member.keys = keys.public());
         forged.push(registry.publish(keys).expect("its own keys are sound").remove(0));
         let parts = Vec::from_iter(self.members().into_iter().map(|it| (it, Bytes::new())));
-        let disguised = |it| Submission { class: Class::Finishes, parts: parts.clone(), ..it };
+        let disguised = |it| Submission { class: Class::Completion, parts: parts.clone(), ..it };
         forged.into_iter().map(disguised).collect()
     }
 
@@ -118,7 +118,7 @@ impl Hostile {
         let recipients =
             [&[MemberId::GOVERNANCE], &*self.members(), &[MemberId(u16::MAX)]].concat();
         let submissions = commons.map(|common| Submission {
-            class: if self.rng.random() { Class::Starts } else { Class::Finishes },
+            class: if self.rng.random() { Class::NewWork } else { Class::Completion },
             expires_at: aim.expires_at,
             once: None,
             common,

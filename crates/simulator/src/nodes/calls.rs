@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
-use participant::{Command, Desk, DeskError, HandIn, HandedIn, Node, PendingCommand, Poll};
+use participant::{
+    CallError, Command, LedgerSnapshot, Node, PendingCommand, Poll, SubmitCommand, SubmitResult,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use stream::{MemberId, OnceTag, Shut, Submission, Work};
+use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
 
 use super::ParticipantNode;
 use crate::environment::{Breach, Checked, Environment, require};
@@ -53,7 +55,7 @@ impl<C: Command> Call<C> {
         let on_its_way_until = &mut self.on_its_way_until;
         let mut host = Host { env, node, now, on_its_way_until, shut: None, failure: None };
         let polled = self.command.poll(&mut host, now, &mut rng);
-        self.met_silence = matches!(host.shut, Some(Shut::Silent(_)));
+        self.met_silence = matches!(host.shut, Some(AdmissionError::Silent(_)));
         host.failure.map_or(Ok(()), Err)?;
         if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
             require!(
@@ -70,9 +72,9 @@ impl<C: Command> Call<C> {
     }
 }
 
-impl Call<HandIn> {
+impl Call<SubmitCommand> {
     /// What the node goes on with after this answer, if anything.
-    pub fn remainder(self, env: &Environment, answer: &HandedIn) -> Option<Self> {
+    pub fn remainder(self, env: &Environment, answer: &SubmitResult) -> Option<Self> {
         let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
         Some(Self { command, ..self })
     }
@@ -83,18 +85,18 @@ struct Host<'a, 'e> {
     node: &'a mut ParticipantNode,
     now: Duration,
     on_its_way_until: &'a mut Option<Offset>,
-    shut: Option<Shut>,
+    shut: Option<AdmissionError>,
     failure: Option<Breach>,
 }
 
 impl Node for Host<'_, '_> {
     fn ask<T>(
         &mut self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Result<T, Problem> {
-        let asked = self.node.ask(|desk| {
-            self.on_its_way_until.take_if(|until| *until <= desk.offset());
-            question(desk)
+        let asked = self.node.ask(|snapshot| {
+            self.on_its_way_until.take_if(|until| *until <= snapshot.offset());
+            question(snapshot)
         });
         asked.unwrap_or_else(|breach| {
             self.failure = Some(breach);
@@ -102,17 +104,17 @@ impl Node for Host<'_, '_> {
         })
     }
 
-    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
         let admitted = self.node.link().map_or(Ok(()), |it| it.admit(self.now, submission, work));
         admitted.inspect_err(|shut| self.shut = Some(*shut))
     }
 
-    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError> {
         let heard = self.node.link().map_or(Ok(()), |link| link.hears(self.now, members));
         heard.inspect_err(|shut| self.shut = Some(*shut))
     }
 
-    fn is_sending(&mut self, tag: OnceTag) -> bool {
+    fn is_sending(&mut self, tag: DedupKey) -> bool {
         self.node.link().is_some_and(|link| link.is_sending(tag))
     }
 

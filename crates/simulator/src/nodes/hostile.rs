@@ -158,7 +158,7 @@ fn tamper(
 fn flood(env: &mut Environment, now: Timestamp) -> Vec<Submission> {
     let bytes = env.dice.pick(&[20 << 10, 200 << 10, 700 << 10]);
     let junk = Submission {
-        class: env.dice.pick(&[Class::Starts, Class::Finishes]),
+        class: env.dice.pick(&[Class::NewWork, Class::Completion]),
         expires_at: now.plus(millis(5_000)),
         once: None,
         common: vec![u8::MAX; bytes].into(),

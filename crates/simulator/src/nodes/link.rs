@@ -7,8 +7,8 @@ use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::wire::Request;
 use stream::{
-    Batch, Busy, EpochHistory, Event, MemberId, Outbox, Premise, Preview, Route, Shut, Start,
-    Submission, Subscription, TICK, Timestamp, Work,
+    AdmissionError, Batch, Busy, EpochHistory, Event, MemberId, Outbox, Premise, Preview, Route,
+    Start, Submission, Subscription, TICK, Timestamp, Work,
 };
 
 use crate::environment::Environment;
@@ -108,11 +108,11 @@ impl Link {
         now: Duration,
         submission: &Submission,
         work: Work,
-    ) -> Result<(), Shut> {
+    ) -> Result<(), AdmissionError> {
         self.outbox.admit(now, submission, work)
     }
 
-    pub fn is_sending(&self, tag: stream::OnceTag) -> bool {
+    pub fn is_sending(&self, tag: stream::DedupKey) -> bool {
         self.outbox.is_sending(tag)
     }
 
@@ -120,7 +120,7 @@ impl Link {
         self.outbox.congestion()
     }
 
-    pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {
+    pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), AdmissionError> {
         self.outbox.hears(now, members)
     }
 
@@ -238,7 +238,7 @@ impl Link {
         env.schedule.step_after(delay, self.process, Step::Work);
     }
 
-    fn passes(&self, env: &Environment) -> Vec<stream::Pass> {
+    fn passes(&self, env: &Environment) -> Vec<stream::RotationSecret> {
         env.seed_files.get(&self.member).map(commit::passes).unwrap_or_default()
     }
 

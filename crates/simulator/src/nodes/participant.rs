@@ -5,13 +5,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use backup::{
-    AbandonedHistories, BackupError, Damage, Holder, Inline, Keeper, Need, RENEW_EVERY, Restored,
-    Turn, Vault,
+    AbandonedHistories, BackupError, BackupStore, Damage, Holder, Inline, Keeper, Need,
+    RENEW_EVERY, Restored, Turn,
 };
 use commit::Keyring;
 use envelope::SecretKeys;
 use ledger::{Code, Problem};
-use participant::{Context, Desk, DeskError, Fault, Participant, Reconciler, Sweep, Topic};
+use participant::{
+    CallError, Context, Fault, LedgerSnapshot, Participant, Reconciler, Sweep, Topic,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use store::{LsmStore, MemoryDisk, Row, Store, StoreError};
@@ -24,7 +26,7 @@ use super::{Loss, Process};
 use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
-use crate::objects::{Bucket, Errands, LEDGER, Stall};
+use crate::objects::{Bucket, LEDGER, Stall, TradeCommands};
 use crate::schedule::{ProcessId, Step};
 use crate::stage::own_votes;
 use crate::tally::Group;
@@ -139,7 +141,7 @@ pub struct ParticipantNode {
     /// Whether it checks every part of a backup before it uses any, having met one that was damaged.
     distrusts_backups: bool,
     backups: Bucket,
-    vault: Vault,
+    backup_store: BackupStore,
     /// `None` while it is at work.
     holder: Option<Holder>,
     /// The node has said that it waits for its operator, who knows that no backup here is forged.
@@ -160,7 +162,7 @@ pub struct ParticipantNode {
     backed_up_through: Timestamp,
     /// When its last restore ended, or the end of time while one is under way.
     pub restored_at: Duration,
-    errands: Errands<Done>,
+    trade_commands: TradeCommands<Done>,
     /// For what the node seals by itself.
     salts: ChaCha8Rng,
     /// For the clients to take.
@@ -177,8 +179,13 @@ impl ParticipantNode {
             disk_full_until: Duration::ZERO,
             distrusts_backups: false,
             backups: backups.clone(),
-            vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member))
-                .drawing_from(crate::objects::serial_numbers()),
+            backup_store: BackupStore::new(
+                Arc::new(backups),
+                member,
+                node.replica,
+                env.consortium.keys(member),
+            )
+            .drawing_from(crate::objects::serial_numbers()),
             holder: None,
             operator_vouches: false,
             phase: Phase::Down,
@@ -189,7 +196,7 @@ impl ParticipantNode {
             has_an_old_disk: false,
             backed_up_through: Timestamp::ZERO,
             restored_at: Duration::ZERO,
-            errands: Errands::new(process),
+            trade_commands: TradeCommands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
             touched: Vec::new(),
         }
@@ -198,18 +205,18 @@ impl ParticipantNode {
     /// The outer error is the node's failure, and the inner one is its answer.
     pub fn ask<T>(
         &self,
-        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
     ) -> Checked<Result<T, Problem>> {
         let reading = match &self.phase {
             Phase::Reading(reading) if reading.core.has_caught_up() => reading,
             _ => return Ok(Err(Code::NotReady.into())),
         };
         let (snapshot, context) = reading.core.state().view();
-        match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
+        match LedgerSnapshot::new(&*snapshot, &context).and_then(|snapshot| question(&snapshot)) {
             Ok(answer) => Ok(Ok(answer)),
-            Err(DeskError::Problem(problem)) => Ok(Err(problem)),
-            Err(DeskError::Store(_)) if !reading.store.is_whole() => Ok(Err(Code::NotReady.into())),
-            Err(DeskError::Store(error)) => Err(self.halted(error)),
+            Err(CallError::Problem(problem)) => Ok(Err(problem)),
+            Err(CallError::Store(_)) if !reading.store.is_whole() => Ok(Err(Code::NotReady.into())),
+            Err(CallError::Store(error)) => Err(self.halted(error)),
         }
     }
 
@@ -280,15 +287,16 @@ impl ParticipantNode {
 
     /// Whether the object store has every backup that the member ever reported, or a later one.
     pub fn check_backups(&self, env: &Environment) -> Checked {
-        env.witness
-            .promises
-            .check_kept(member_of(self.node.participant), &self.vault(env).vouching_for(|_| true))
+        env.witness.promises.check_kept(
+            member_of(self.node.participant),
+            &self.backup_store(env).vouching_for(|_| true),
+        )
     }
 
-    fn vault(&self, env: &Environment) -> Vault {
+    fn backup_store(&self, env: &Environment) -> BackupStore {
         let member = member_of(self.node.participant);
         let with_keys = |keyring: &Keyring| {
-            self.vault
+            self.backup_store
                 .clone()
                 .with_keys(&env.seed_files[&member], keyring.secret(), keyring.key_epoch())
                 .under(keyring.protocol())
@@ -298,7 +306,7 @@ impl ParticipantNode {
             _ if env.witness.log.roster.members.contains_key(&member) => {
                 with_keys(&env.keyring(member))
             }
-            _ => self.vault.clone(),
+            _ => self.backup_store.clone(),
         }
     }
 
@@ -314,7 +322,7 @@ impl ParticipantNode {
         let member = member_of(self.node.participant);
         let (keys, governance) =
             (env.seed_files[&member].clone(), env.consortium.governance.public());
-        let remote = Arc::new(Inline(self.vault(env)));
+        let remote = Arc::new(Inline(self.backup_store(env)));
         let store = LsmStore::open(files, env.scenario.store_limits, Some(remote));
         let store = match store {
             Ok(store) => Arc::new(store),
@@ -368,7 +376,7 @@ impl ParticipantNode {
         let Fault::Store(error) = &fault else { return Err(self.halted(fault)) };
         narrate!(env, "{} closes its store: {error}", self.name());
         env.begin_again(self.process);
-        self.errands = Errands::new(self.process);
+        self.trade_commands = TradeCommands::new(self.process);
         self.begin_holding(env);
         match error {
             StoreError::Unavailable(_) if env.now() < self.disk_full_until => {
@@ -405,17 +413,18 @@ impl ParticipantNode {
     }
 
     fn visit_backups(&mut self, env: &mut Environment) -> Checked {
-        let (vault, abandoned) = (self.vault(env), self.abandoned.clone());
+        let (backup_store, abandoned) = (self.backup_store(env), self.abandoned.clone());
         match &mut self.phase {
             &mut Phase::Restoring(at_least) => {
                 let is_vouched_for = std::mem::take(&mut self.operator_vouches);
                 let vouchers =
                     Vec::from_iter(self.vouchers.iter().filter_map(|it| it.0.clone())).join("\n");
-                let vault = vault.with_vouchers(&vouchers).vouching_for(move |_| is_vouched_for);
+                let backup_store =
+                    backup_store.with_vouchers(&vouchers).vouching_for(move |_| is_vouched_for);
                 let (stall, restore_time) = (Stall::default(), env.scenario.restore_time);
                 let limits = env.scenario.backup_limits;
                 let limits = if self.distrusts_backups { limits.thorough() } else { limits };
-                self.errands.start_with_stalls(env, stall.clone(), async move {
+                self.trade_commands.start_with_stalls(env, stall.clone(), async move {
                     // The time passes after it has chosen a backup, and before it has read any of it.
                     let empty_disk = || {
                         stall.set(restore_time);
@@ -423,7 +432,7 @@ impl ParticipantNode {
                     };
                     Done::Restore(
                         backup::restore(
-                            &vault.without(abandoned.ranges()),
+                            &backup_store.without(abandoned.ranges()),
                             at_least,
                             limits,
                             empty_disk,
@@ -461,10 +470,11 @@ impl ParticipantNode {
                     let later = added.iter().rev();
                     later.filter(|it| !announced.contains(&&it.public())).cloned().collect()
                 };
-                let vault = vault.with_next_keys(next_keys).without(abandoned);
+                let backup_store = backup_store.with_next_keys(next_keys).without(abandoned);
                 reading.reports.turn_began_at = now;
-                self.errands.start(env, async move {
-                    let turn = keeper.take_turn(now, Ok(&vault), &store, decided_through).await;
+                self.trade_commands.start(env, async move {
+                    let turn =
+                        keeper.take_turn(now, Ok(&backup_store), &store, decided_through).await;
                     Done::Backup(keeper.into(), turn)
                 });
             }
@@ -489,9 +499,9 @@ impl ParticipantNode {
             }
         };
         let mut holder = self.holder.take().expect("a hold is renewed once at a time");
-        let vault = self.vault.clone();
-        self.errands.start(env, async move {
-            let _ = holder.renew(&vault, need).await;
+        let backup_store = self.backup_store.clone();
+        self.trade_commands.start(env, async move {
+            let _ = holder.renew(&backup_store, need).await;
             Done::Hold(holder)
         });
     }
@@ -608,7 +618,7 @@ impl ParticipantNode {
                 narrate!(env, "{} finds the log pruned through {through}", self.name());
                 env.tally.count(Group::Recovery, "stores older than the log");
                 env.begin_again(self.process);
-                self.errands = Errands::new(self.process);
+                self.trade_commands = TradeCommands::new(self.process);
                 self.begin_holding(env);
                 self.restore(env, through);
             }
@@ -618,7 +628,7 @@ impl ParticipantNode {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());
                 env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
                 env.begin_again(self.process);
-                (self.errands, self.disk.files) = (Errands::new(self.process), None);
+                (self.trade_commands, self.disk.files) = (TradeCommands::new(self.process), None);
                 self.abandoned.add(range);
                 self.restore(env, Timestamp::ZERO);
             }
@@ -626,7 +636,7 @@ impl ParticipantNode {
             Some(Event::Broken(StreamError::Fork { .. })) if env.witness.log.is_in_a_disaster() => {
                 env.tally.count(Group::Recovery, "members that found the log forked");
                 env.begin_again(self.process);
-                self.errands = Errands::new(self.process);
+                self.trade_commands = TradeCommands::new(self.process);
                 self.flush()?;
                 self.open(env)?;
             }
@@ -694,7 +704,8 @@ impl ParticipantNode {
         let followed = core.follow_up(&mut self.salts, |submission, work| {
             env.tally.count(Group::Instructions, "sends by the nodes themselves");
             link.admit(now, &submission, work)?;
-            link.send(env, submission).map_err(|busy| stream::Shut::Overloaded(busy.retry_after))
+            link.send(env, submission)
+                .map_err(|busy| stream::AdmissionError::Overloaded(busy.retry_after))
         });
         link.set_quiet(env, !core.waits_for_time());
         followed.or_else(|fault| self.recover_from(env, fault, store.is_whole()))
@@ -707,7 +718,7 @@ impl Process for ParticipantNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
-        self.vault = self.vault.clone().guarded(LEDGER);
+        self.backup_store = self.backup_store.clone().guarded(LEDGER);
         self.disk.set_full(env.now() < self.disk_full_until);
         self.begin_holding(env);
         self.open(env).map(|()| true)
@@ -719,8 +730,8 @@ impl Process for ParticipantNode {
             (Step::Backups, _) => self.visit_backups(env)?,
             (Step::Reopen, _) => self.open(env)?,
             (Step::Hold, _) => self.renew_hold(env),
-            (Step::Objects(errand), _) => {
-                if let Some(done) = self.errands.advance(env, errand) {
+            (Step::Objects(trade_command), _) => {
+                if let Some(done) = self.trade_commands.advance(env, trade_command) {
                     self.come_back(env, done)?;
                 }
             }
@@ -743,7 +754,7 @@ impl Process for ParticipantNode {
     }
 
     fn crash(&mut self, env: &mut Environment, loss: Loss) {
-        (self.phase, self.errands) = (Phase::Down, Errands::new(self.process));
+        (self.phase, self.trade_commands) = (Phase::Down, TradeCommands::new(self.process));
         (self.abandoned, self.distrusts_backups) = (AbandonedHistories::default(), false);
         self.has_an_old_disk |= loss == Loss::Recent;
         self.disk.suffer(loss, &mut env.dice);

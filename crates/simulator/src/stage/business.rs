@@ -10,12 +10,12 @@ use ledger::{
     TradeState, Update,
 };
 use participant::{
-    Cancellation, ChangeMandates, Context, Desk, DeskError, Errand, HandIn, Holdings,
-    MandateChange, PendingCommand, Poll, Subscription, admission,
+    CallError, Cancellation, ChangeMandates, Context, Holdings, LedgerSnapshot, MandateChange,
+    PendingCommand, Poll, SubmitCommand, Subscription, TradeCommand, admission,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use stream::Outline;
+use stream::AdmissionRequest;
 
 use super::Stage;
 
@@ -58,8 +58,10 @@ pub fn trade(name: &str, text: &str) -> Trade {
     Trade { key: key(name), legs: legs(text) }
 }
 
-fn term(span: Option<Duration>, desk: &Desk) -> Term {
-    span.map_or(desk.default_expiry().into(), |span| Term::SettleBy(desk.offset().plus(span)))
+fn term(span: Option<Duration>, snapshot: &LedgerSnapshot) -> Term {
+    span.map_or(snapshot.default_expiry().into(), |span| {
+        Term::SettleBy(snapshot.offset().plus(span))
+    })
 }
 
 impl Stage {
@@ -68,16 +70,16 @@ impl Stage {
     pub fn submit(&mut self, trade: &Trade) -> Result<TradeState, Problem> {
         let (submitter, registry) = (&trade.key.submitter, self.registry.clone());
         let sealing_key = super::seed(stream::MemberId(u16::MAX));
-        self.call(submitter, |desk, rng| {
+        self.call(submitter, |snapshot, rng| {
             let sealed = seal::seal(
                 trade,
-                desk.default_expiry(),
+                snapshot.default_expiry(),
                 &registry,
                 &sealing_key,
                 &Default::default(),
                 rng,
             )?;
-            desk.submit_sealed(submitter, sealed)
+            snapshot.submit_sealed(submitter, sealed)
         })
     }
 
@@ -106,13 +108,13 @@ impl Stage {
         side: Instruction,
         span: Option<Duration>,
     ) -> Result<TradeState, Problem> {
-        let term = self.ask(&side.party, |desk| Ok(term(span, desk)))?;
+        let term = self.ask(&side.party, |snapshot| Ok(term(span, snapshot)))?;
         self.instruct_until(side, term)
     }
 
     pub fn instruct_until(&mut self, side: Instruction, term: Term) -> Result<TradeState, Problem> {
         self.glance(&side.party, |context| admission::of_instruction(&side, term, context))?;
-        self.call(&side.party.clone(), |desk, _| desk.instruct(side, term))
+        self.call(&side.party.clone(), |snapshot, _| snapshot.instruct(side, term))
     }
 
     pub fn coordinate_within(
@@ -124,17 +126,17 @@ impl Stage {
         let sides = sides.iter().copied().map(party).collect();
         let coordination = Coordination { key: key(name), sides };
         let coordinator = &key(name).submitter;
-        let term = self.ask(coordinator, |desk| Ok(term(span, desk)))?;
+        let term = self.ask(coordinator, |snapshot| Ok(term(span, snapshot)))?;
         self.glance(coordinator, |it| admission::of_coordination(&coordination, term, it))?;
-        self.call(coordinator, |desk, _| desk.coordinate(coordination, term))
+        self.call(coordinator, |snapshot, _| snapshot.coordinate(coordination, term))
     }
 
     fn glance(
         &mut self,
         party: &Party,
-        outline: impl FnOnce(&Context) -> Option<Outline>,
+        outline: impl FnOnce(&Context) -> Option<AdmissionRequest>,
     ) -> Result<(), Problem> {
-        let outline = self.ask(party, |desk| Ok(outline(desk.context())))?;
+        let outline = self.ask(party, |snapshot| Ok(outline(snapshot.context())))?;
         let passed = self.doors.of(self.host(party), self.now).glance(outline);
         passed.map_err(|shut| admission::refusal(shut, &mut self.rng))
     }
@@ -152,17 +154,17 @@ impl Stage {
     /// A node that is paused counts as silent.
     pub fn instruction(&self, asker: &str, name: &str) -> Result<InstructionStatus, Problem> {
         let (asker, is_silent) = (party(asker), |member| self.paused.contains(&member));
-        self.ask(&asker, |desk| desk.instruction(&asker, &key(name), &is_silent))
+        self.ask(&asker, |snapshot| snapshot.instruction(&asker, &key(name), &is_silent))
     }
 
     fn call(
         &mut self,
         party: &Party,
-        begin: impl FnOnce(&Desk, &mut ChaCha8Rng) -> Result<Errand, DeskError>,
+        begin: impl FnOnce(&LedgerSnapshot, &mut ChaCha8Rng) -> Result<TradeCommand, CallError>,
     ) -> Result<TradeState, Problem> {
         let host = self.host(party);
-        let errand = self.nodes[&host].ask(|desk| begin(desk, &mut self.rng))?;
-        let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
+        let trade_command = self.nodes[&host].ask(|snapshot| begin(snapshot, &mut self.rng))?;
+        let mut call = PendingCommand::new(SubmitCommand::new(trade_command, true), Duration::ZERO);
         if let Poll::Ready(answer) = self.poll(host, &mut call)? {
             return Ok(answer.status.state);
         }
@@ -221,7 +223,8 @@ impl Stage {
 
     pub fn state(&self, asker: &str, name: &str) -> Result<TradeState, Problem> {
         let asker = party(asker);
-        self.ask(&asker, |desk| desk.status(&asker, &key(name), None)).map(|status| status.state)
+        self.ask(&asker, |snapshot| snapshot.status(&asker, &key(name), None))
+            .map(|status| status.state)
     }
 
     /// `None` if the party shows none.
@@ -234,7 +237,7 @@ impl Stage {
 
     pub fn updates(&self, asker: &str, after: Offset) -> Vec<Update> {
         let asker = party(asker);
-        self.ask(&asker, |desk| desk.updates(&asker, after)).expect("the node answers").0
+        self.ask(&asker, |snapshot| snapshot.updates(&asker, after)).expect("the node answers").0
     }
 
     /// Every change of the party's instructions that the node has left.
@@ -244,7 +247,7 @@ impl Stage {
         let (mut changes, mut after) = (Vec::new(), Offset::ZERO);
         while after < self.now() {
             let news = self
-                .ask(&asker, |desk| desk.news(&asker, after, wanted))
+                .ask(&asker, |snapshot| snapshot.news(&asker, after, wanted))
                 .expect("the node answers");
             changes.extend(news.instructions);
             after = news.through;
@@ -256,7 +259,8 @@ impl Stage {
     pub fn balance(&self, owner: &str, instrument: &str, witness: &str) -> u64 {
         let (instrument, as_issuer) = (Some(parse(instrument)), witness != owner);
         let holdings = Holdings { party: party(witness), instrument, as_issuer };
-        let balances = self.ask(&holdings.party, |desk| desk.balances(&holdings, desk.offset()));
+        let balances =
+            self.ask(&holdings.party, |snapshot| snapshot.balances(&holdings, snapshot.offset()));
         let balances = balances.expect("the node answers").into_iter();
         let owned = balances.filter(|balance| balance.owner == party(owner));
         owned.map(|balance| balance.amount + balance.amount_in_lots).sum()

@@ -1,19 +1,22 @@
-//! Admission control on the stage: each node's real door, behind paces that the test sets.
+//! Admission control on the stage: each node's real admission control, behind paces that the test sets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stream::wire::{Pace, Reply, Status};
-use stream::{Attendance, MemberId, Outbox, Outline, Route, Shut, Submission, Timestamp, Work};
+use stream::wire::{RateLimit, Reply, Status};
+use stream::{
+    AdmissionError, AdmissionRequest, Liveness, MemberId, Outbox, Route, Submission, Timestamp,
+    Work,
+};
 
 use super::{NODES, Stage, member};
 
 #[derive(Default)]
 pub struct Doors {
     /// By sender.
-    paces: BTreeMap<MemberId, Vec<Pace>>,
+    paces: BTreeMap<MemberId, Vec<RateLimit>>,
     outboxes: BTreeMap<MemberId, Outbox>,
-    attendance: Option<Attendance>,
+    liveness: Option<Liveness>,
 }
 
 /// One node's, at one moment.
@@ -31,13 +34,13 @@ impl Doors {
             ..Status::default()
         };
         outbox.receive(now, Reply::Status(status));
-        self.attendance.iter().for_each(|it| outbox.receive(now, Reply::Attendance(it.clone())));
+        self.liveness.iter().for_each(|it| outbox.receive(now, Reply::Liveness(it.clone())));
         Door(outbox, now)
     }
 }
 
 impl Door<'_> {
-    pub fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+    pub fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError> {
         self.0.admit(self.1, submission, work)
     }
 
@@ -45,7 +48,7 @@ impl Door<'_> {
         self.0.congestion()
     }
 
-    pub fn glance(&mut self, outline: Option<Outline>) -> Result<(), Shut> {
+    pub fn glance(&mut self, outline: Option<AdmissionRequest>) -> Result<(), AdmissionError> {
         self.0.glance(self.1, || outline)
     }
 }
@@ -59,12 +62,12 @@ impl Stage {
     /// The leader strikes this node off, or takes it back. The node itself carries on.
     pub fn silence(&mut self, name: &str, is_silent: bool) {
         let present = NODES.into_iter().filter(|it| !is_silent || *it != name).map(member);
-        self.doors.attendance = Some(present.chain([MemberId::MEDIATOR]).collect());
+        self.doors.liveness = Some(present.chain([MemberId::MEDIATOR]).collect());
     }
 
     /// As when a node's own share of the log is full, which no other is told.
     pub fn pace_one(&mut self, sender: &str, name: &str, per_s: Option<u32>) {
-        let pace = per_s.map(|per_s| Pace { reader: member(name), per_s, is_swamped: false });
+        let pace = per_s.map(|per_s| RateLimit { reader: member(name), per_s, is_swamped: false });
         self.doors.paces.insert(member(sender), Vec::from_iter(pace));
     }
 }

@@ -13,7 +13,9 @@ use commit::{Message, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Log, Seat, Sequenced, Stamp};
-use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Premise, Timestamp};
+use stream::{
+    DedupKey, MemberId, ONCE_WINDOW, Position, Premise, RotationHash, RotationHashes, Timestamp,
+};
 
 use super::clocks::Clocks;
 use crate::disk::SimulatedDisk;
@@ -97,12 +99,12 @@ pub struct TrueLog {
     /// The ends of the committed entries, after the beginning of the log.
     positions: Vec<Position>,
     pub submissions: Vec<Sequenced>,
-    tags: BTreeMap<(MemberId, OnceTag), Timestamp>,
+    tags: BTreeMap<(MemberId, DedupKey), Timestamp>,
     /// When the mediator's first verdict on each request was sequenced.
     verdicts: BTreeMap<Timestamp, Timestamp>,
     /// Each from when it was sequenced.
     decision_timeouts: BTreeMap<Timestamp, Duration>,
-    passes: BTreeMap<Timestamp, PassHashes>,
+    passes: BTreeMap<Timestamp, RotationHashes>,
     governance: PublicKeys,
     pub roster: Roster,
     /// Each with when it was replaced.
@@ -424,7 +426,7 @@ impl TrueLog {
 
     /// Those of which a member must have shown one to be sent what is sequenced at `time`. None if
     /// its keys had not been rotated by then.
-    pub fn passes_for(&self, member: MemberId, time: Timestamp) -> Vec<PassHash> {
+    pub fn passes_for(&self, member: MemberId, time: Timestamp) -> Vec<RotationHash> {
         let then = self.passes.range(..=time).next_back();
         let Some((since, _)) = then.filter(|(_, it)| it.contains_key(&member)) else {
             return Vec::new();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Class, MemberId, Pass, Position, Timestamp};
+use stream::{Class, MemberId, Position, RotationSecret, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Checked, require};
@@ -11,7 +11,7 @@ use crate::objects::Bucket;
 
 pub struct Reader {
     pub member: MemberId,
-    pub shown: Vec<Pass>,
+    pub shown: Vec<RotationSecret>,
     /// What had been committed when it subscribed.
     least_head: Timestamp,
     after: Position,
@@ -102,7 +102,7 @@ impl Reader {
                 require!(member == MemberId::MEDIATOR, "{member} was sent what is not committed");
                 self.check_pass(log.known_to(preview.epoch, preview.through), log)?;
             }
-            Reply::Attendance(_)
+            Reply::Liveness(_)
             | Reply::Abandoned(_)
             | Reply::Epochs(_)
             | Reply::Prefer(_)

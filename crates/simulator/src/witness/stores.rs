@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{Limits, Vault};
+use backup::{BackupStore, Limits};
 use futures::executor::block_on;
 use participant::{Participant, Sweep};
 use store::{MemoryDisk, MemoryStore, Read, Row, Store, StoreError, Transaction};
@@ -159,10 +159,10 @@ impl Promises {
     }
 
     /// The object store must be reachable.
-    pub fn check_kept(&self, member: MemberId, vault: &Vault) -> Checked {
+    pub fn check_kept(&self, member: MemberId, backup_store: &BackupStore) -> Checked {
         let reach = self.reach(member);
         let restored =
-            block_on(backup::restore(vault, reach, Limits::default().thorough(), || {
+            block_on(backup::restore(backup_store, reach, Limits::default().thorough(), || {
                 Ok(MemoryDisk::default())
             }));
         let restored =

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{Advanced, Limits, Vault, Writer};
+use backup::{Advanced, BackupStore, Limits, Writer};
 use commit::codec::{decode, encode};
 use futures::TryStreamExt;
 use futures::executor::block_on;
@@ -97,10 +97,10 @@ impl Digests {
             }
         }
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
-        let vault = Vault::new(objects.clone(), me, 0, &keys(me))
+        let backup_store = BackupStore::new(objects.clone(), me, 0, &keys(me))
             .under(core.context().protocol())
             .drawing_from(|| 0);
-        while block_on(writer.advance(&vault, &store)).unwrap() == Advanced::Partly {}
+        while block_on(writer.advance(&backup_store, &store)).unwrap() == Advanced::Partly {}
         // The name of a catalog holds the hash of its bytes, and so of every table's.
         for object in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {
             self.add("backups", object.location.as_ref().as_bytes());

@@ -11,7 +11,7 @@ use ledger::{InstructionState, Leg, Offset, Term};
 use participant::{InstructionQuery, Notice, SharedLegs};
 use seal::Change;
 use store::{MemoryStore, Read, Rows, Store, StoreError};
-use stream::OnceTag;
+use stream::DedupKey;
 
 use crate::Scene;
 
@@ -23,7 +23,7 @@ fn tell(scene: &mut Scene, node: &str, notice: Notice) {
     let (once, author) = (u128::from(scene.stage.now().0), scene.stage.keyring(member("mallory")));
     let notices = [(member(node), notice)];
     scene.send(
-        Notice::submission(notices, OnceTag(once.to_be_bytes()), Offset::MAX, &author).unwrap(),
+        Notice::submission(notices, DedupKey(once.to_be_bytes()), Offset::MAX, &author).unwrap(),
     );
 }
 
@@ -54,7 +54,8 @@ fn listed(scene: &Scene) -> usize {
         InstructionQuery { party: party("a"), include_finished: true, first: None, page_size: 7 };
     let mut count = 0;
     loop {
-        let page = scene.stage.ask(&party("a"), |desk| desk.instructions(&listing, &|_| false));
+        let page =
+            scene.stage.ask(&party("a"), |snapshot| snapshot.instructions(&listing, &|_| false));
         let (page, next) = page.unwrap();
         (count, listing.first) = (count + page.len(), next);
         if listing.first.is_none() {

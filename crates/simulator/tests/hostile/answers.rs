@@ -10,7 +10,7 @@ use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
 use ledger::{
     Code, Instruction, InstructionState, InstructionStatus, Offset, Outcome, Term, TradeState,
 };
-use participant::{Desk, Participant};
+use participant::{LedgerSnapshot, Participant};
 use store::{MemoryStore, Store};
 use stream::{Batch, MemberId, Position};
 
@@ -28,7 +28,7 @@ fn side(of: &str) -> Instruction {
 /// As `GetTrade` asks, with an expiry that has passed.
 fn is_refused(stage: &Stage, name: &str) -> bool {
     let (asker, expires_at) = (party("a"), Some(stage.now()));
-    let status = stage.ask(&asker, |desk| desk.status(&asker, &key(name), expires_at));
+    let status = stage.ask(&asker, |snapshot| snapshot.status(&asker, &key(name), expires_at));
     status.unwrap().state == TradeState::Refused
 }
 
@@ -148,8 +148,8 @@ fn shown_as_of(stage: &Stage, at: Offset) -> Option<InstructionStatus> {
         .unwrap();
     core.state().flush().unwrap();
     let snapshot = store.snapshot();
-    let desk = Desk::new(&*snapshot, core.context()).unwrap();
-    desk.instruction(&party("b"), &key("a/t1"), &|_| false).ok()
+    let snapshot = LedgerSnapshot::new(&*snapshot, core.context()).unwrap();
+    snapshot.instruction(&party("b"), &key("a/t1"), &|_| false).ok()
 }
 
 #[test]

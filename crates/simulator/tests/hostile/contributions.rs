@@ -8,7 +8,7 @@ use harbourline_simulator::stage::{member, party, trade};
 use ledger::{Instruction, MAX_LEGS, MAX_MEMO_BYTES, Offset, Outcome, Trade};
 use participant::Notice;
 use seal::{Contribution, Release};
-use stream::{MemberId, OnceTag};
+use stream::{DedupKey, MemberId};
 
 use crate::Scene;
 
@@ -34,7 +34,7 @@ fn attempts(inner: fn(Offset) -> (Offset, Option<Offset>), spoil: fn(&mut Contri
     let mut sent = Contribution { expires_at: Offset::MAX, release, ..sealed.unwrap() };
     spoil(&mut sent);
     let notices = [(member("a"), Notice::Contribution(sent))];
-    scene.send(Notice::submission(notices, OnceTag([1; 16]), Offset::MAX, &keyring).unwrap());
+    scene.send(Notice::submission(notices, DedupKey([1; 16]), Offset::MAX, &keyring).unwrap());
 
     let sent = scene.stage.log.iter().filter(|it| it.sender == member("a"));
     let attempts = sent.filter(|it| matches!(decode(&it.submission.common), Ok(Message::Request)));

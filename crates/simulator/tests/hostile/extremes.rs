@@ -72,9 +72,12 @@ fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
     scene.attack(Attack::AsItIs, "mallory/t1", &to_itself);
     assert_eq!(scene.shown(), ["mint: mallory/t1 committed"]);
     let all = Holdings { party: party("mint"), instrument: None, as_issuer: true };
-    let balances = scene.stage.ask(&all.party, |desk| desk.balances(&all, desk.offset()));
+    let balances =
+        scene.stage.ask(&all.party, |snapshot| snapshot.balances(&all, snapshot.offset()));
     assert_eq!(balances.unwrap_err().code, Code::BalanceOverflow);
-    let page = scene.stage.ask(&all.party, |desk| desk.contracts(&all, desk.offset(), None, 9));
+    let page = scene
+        .stage
+        .ask(&all.party, |snapshot| snapshot.contracts(&all, snapshot.offset(), None, 9));
     let held = page.unwrap().contracts.into_iter().filter(|it| it.owner == party("mallory"));
     assert_eq!(Vec::from_iter(held.map(|it| it.amount.get())), [MAX; 3]);
     scene.assert_unharmed();
@@ -175,7 +178,7 @@ fn the_largest_honest_messages_are_still_read() {
     };
     let grant = vec![mandate("c"); MAX_MANDATE_CHANGES];
     let change = stage.mandate_change("a", Vec::new(), grant);
-    let submission = stage.ask(&party("a"), |desk| desk.change_mandates(&change));
+    let submission = stage.ask(&party("a"), |snapshot| snapshot.change_mandates(&change));
     stage.send(member("a"), submission.unwrap()).unwrap();
     stage.trust("b", "c", Amount::MAX);
 

@@ -151,7 +151,7 @@ fn a_member_cannot_bring_back_a_registry_that_governance_once_signed() {
     old.directory.parties.clear();
     for copy in old.publish(&keys(MemberId::GOVERNANCE)).unwrap() {
         let parts = scene.stage.registry.roster.members.keys().map(|it| (*it, Default::default()));
-        scene.send(Submission { class: Class::Starts, parts: parts.collect(), ..copy });
+        scene.send(Submission { class: Class::NewWork, parts: parts.collect(), ..copy });
     }
     scene.assert_unharmed();
 }

@@ -5,11 +5,11 @@ use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{member, party};
 use ledger::{Amount, Mandate, MandateTerms, Offset, Revocation, Right};
 use participant::Notice;
-use stream::{OnceTag, Submission};
+use stream::{DedupKey, Submission};
 
 use crate::Scene;
 
-const TAG: OnceTag = OnceTag([1; 16]);
+const TAG: DedupKey = DedupKey([1; 16]);
 
 fn change(revoke: Vec<Revocation>, grant: Vec<Mandate>) -> Notice {
     Notice::Mandates { grantor: party("a"), revoke, grant, tag: TAG }
@@ -28,7 +28,7 @@ fn under_stolen_keys(scene: &Scene, notices: &[(&str, Notice)]) -> Submission {
 
 fn is_listed(scene: &Scene) -> bool {
     let (a, mallory) = (party("a"), party("mallory"));
-    !scene.stage.ask(&a, |desk| desk.mandates(&a, Some(&mallory))).unwrap().is_empty()
+    !scene.stage.ask(&a, |snapshot| snapshot.mandates(&a, Some(&mallory))).unwrap().is_empty()
 }
 
 /// Whether the issuer's node looks at the balance of 100 for the grantee.
@@ -44,7 +44,7 @@ fn can_measure(scene: &mut Scene, name: &str) -> bool {
 fn revoke_all(scene: &mut Scene) {
     let all = Revocation { grantee: party("mallory"), instruments: vec![] };
     let change = scene.stage.mandate_change("a", vec![all], vec![]);
-    let revocation = scene.stage.ask(&party("a"), |desk| desk.change_mandates(&change));
+    let revocation = scene.stage.ask(&party("a"), |snapshot| snapshot.change_mandates(&change));
     scene.stage.send(member("a"), revocation.unwrap()).unwrap();
 }
 

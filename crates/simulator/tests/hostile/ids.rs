@@ -252,8 +252,8 @@ fn a_coordination_is_not_refused_while_the_coordinators_own_instruction_stands()
     let mut answer_at = |seconds| {
         stage.pass_to(at(seconds));
         let mut rng = stage.rng.clone();
-        let progress = stage.ask(&party("a"), |desk| {
-            desk.advance(&mut desk.coordinate(coordination.clone(), at(10))?, &mut rng)
+        let progress = stage.ask(&party("a"), |snapshot| {
+            snapshot.advance(&mut snapshot.coordinate(coordination.clone(), at(10))?, &mut rng)
         });
         progress.map(|it| it.status.state).map_err(|it| it.code)
     };
@@ -272,12 +272,12 @@ fn nor_is_either_of_its_roles_with_a_settle_by_time_while_the_other_stands() {
         let coordination = ledger::Coordination { key, sides: ["a", "b"].map(party).into() };
         let progress = |stage: &Stage, instructs, seconds| {
             let (mut rng, term) = (stage.rng.clone(), ledger::Term::SettleBy(at(seconds)));
-            stage.ask(&party("a"), |desk| {
-                let mut errand = match instructs {
-                    true => desk.instruct(side.clone(), term)?,
-                    false => desk.coordinate(coordination.clone(), term)?,
+            stage.ask(&party("a"), |snapshot| {
+                let mut trade_command = match instructs {
+                    true => snapshot.instruct(side.clone(), term)?,
+                    false => snapshot.coordinate(coordination.clone(), term)?,
                 };
-                desk.advance(&mut errand, &mut rng)
+                snapshot.advance(&mut trade_command, &mut rng)
             })
         };
         let first = progress(&stage, has_instructed, 60).unwrap().send.unwrap();
@@ -305,14 +305,14 @@ fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
     core.on_abandoned(vec![stream::Abandoned::between(after, stage.now())]);
 
     let (db, context) = core.state().view();
-    let desk = participant::Desk::new(&*db, &context).unwrap();
+    let snapshot = participant::LedgerSnapshot::new(&*db, &context).unwrap();
     let own = participant::Holdings { party: party("a"), instrument: None, as_issuer: false };
-    let Err(participant::DeskError::Problem(pruned)) = desk.balances(&own, after) else {
+    let Err(participant::CallError::Problem(pruned)) = snapshot.balances(&own, after) else {
         panic!("the history is still there");
     };
     let earliest = pruned.earliest_offset.unwrap();
     assert_eq!(context.check_not_abandoned(earliest), Ok(()));
-    assert_eq!(desk.balances(&own, earliest).unwrap().len(), 1);
+    assert_eq!(snapshot.balances(&own, earliest).unwrap().len(), 1);
 }
 
 /// Bug 626. Once it has been sent back, it must be able to follow through those offsets and fetch its receipts.

@@ -4,18 +4,22 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, member, party, trade};
 use ledger::{Code, Outcome, Problem, TradeState};
-use participant::{HandIn, PendingCommand, Poll};
+use participant::{PendingCommand, Poll, SubmitCommand};
 
 use crate::Scene;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-type Call = PendingCommand<HandIn>;
+type Call = PendingCommand<SubmitCommand>;
 
 fn call(stage: &Stage) -> Call {
     let (payment, mut rng) = (trade("a/t1", "a pays b 10 EUR"), stage.rng.clone());
-    let errand = stage.ask(&party("a"), |it| it.submit(&payment, it.default_expiry(), &mut rng));
-    PendingCommand::new(HandIn::new(errand.unwrap(), true).with_default_expiry(), Duration::ZERO)
+    let trade_command =
+        stage.ask(&party("a"), |it| it.submit(&payment, it.default_expiry(), &mut rng));
+    PendingCommand::new(
+        SubmitCommand::new(trade_command.unwrap(), true).with_default_expiry(),
+        Duration::ZERO,
+    )
 }
 
 fn answer(stage: &mut Stage, call: &mut Call, age: u32) -> Result<Option<TradeState>, Problem> {
@@ -95,8 +99,9 @@ fn a_trade_that_a_paused_node_has_called_pending_reaches_the_log() {
     stage.pass_to(stage.now().plus(20 * SECOND));
     let (payment, mut rng) = (trade("a/t1", "a pays b 10 EUR"), stage.rng.clone());
     let expires_at = stage.now().plus(60 * SECOND);
-    let errand = stage.ask(&party("a"), |it| it.submit(&payment, expires_at, &mut rng));
-    let mut call = PendingCommand::new(HandIn::new(errand.unwrap(), false), Duration::ZERO);
+    let trade_command = stage.ask(&party("a"), |it| it.submit(&payment, expires_at, &mut rng));
+    let mut call =
+        PendingCommand::new(SubmitCommand::new(trade_command.unwrap(), false), Duration::ZERO);
     let Ok(Poll::Ready(taken)) = stage.poll_at(member("a"), &mut call, Duration::ZERO) else {
         panic!("the trade is not taken");
     };

@@ -11,7 +11,7 @@ use ledger::{
 };
 use participant::{CommitOffsets, Notice, SurveyId};
 use seal::{Change, Contents, Draft, Excerpt, Subject};
-use stream::OnceTag;
+use stream::DedupKey;
 use tree::Blinding;
 
 use crate::instructions::contributions;
@@ -106,7 +106,7 @@ fn offsets(stage: &Stage, witness: &str, name: &str) -> CommitOffsets {
 
 fn tell(stage: &mut Stage, from: &str, to: &[&str], notice: &Notice) {
     let notices = to.iter().map(|it| (member(it), notice.clone()));
-    let once = OnceTag(u128::from(stage.now().0).to_le_bytes());
+    let once = DedupKey(u128::from(stage.now().0).to_le_bytes());
     let submission = Notice::submission(notices, once, Offset::MAX, &stage.keyring(member(from)));
     stage.send(member(from), submission.unwrap()).unwrap();
 }
@@ -138,10 +138,11 @@ fn a_commit_is_shown_whole_at_its_own_offset_whatever_the_node_was_sent() {
         assert_eq!(stage.state("a", "mallory/decoy"), stage.state("a", "mallory/never-sent"));
         assert_eq!(alarmed(stage), ["a"]);
 
-        let receipt = stage.ask(&party("a"), |desk| desk.receipt(&party("a"), &key("mallory/t1")));
+        let receipt =
+            stage.ask(&party("a"), |snapshot| snapshot.receipt(&party("a"), &key("mallory/t1")));
         receipt
             .unwrap()
-            .verify(&stage.ask(&party("a"), |desk| desk.public_keys()).unwrap())
+            .verify(&stage.ask(&party("a"), |snapshot| snapshot.public_keys()).unwrap())
             .unwrap();
         stage.submit(&trade("a/after", "a pays b 91 EUR")).unwrap();
         assert_committed(stage, "a/after", &["a", "b", "mint"]);

@@ -105,7 +105,8 @@ fn groups_that_name_the_sides_settle_together_and_have_receipts() {
 
         let (mint, stage) = (party("mint"), &dvp.scene.stage);
         let key = key("c/t1");
-        let asked = stage.ask(&mint, |desk| Ok((desk.receipt(&mint, &key)?, desk.public_keys()?)));
+        let asked = stage
+            .ask(&mint, |snapshot| Ok((snapshot.receipt(&mint, &key)?, snapshot.public_keys()?)));
         let (receipt, keys) = asked.unwrap();
         receipt.verify(&keys).unwrap();
     }
@@ -225,7 +226,7 @@ fn other_sides_under_the_same_id_are_other_terms() {
         let mut dvp = Dvp::new("c", BONDS[0], within);
         dvp.instruct_alike();
         let (a, key) = (party("a"), dvp.instruction("a", None).key);
-        let filed = dvp.scene.stage.ask(&a, |desk| desk.instruction(&a, &key, &|_| false));
+        let filed = dvp.scene.stage.ask(&a, |snapshot| snapshot.instruction(&a, &key, &|_| false));
         let term = filed.unwrap().term.unwrap();
         for is_settled in [false, true] {
             if is_settled {

@@ -193,7 +193,8 @@ fn a_commit_that_a_thief_approved_uses_a_mandates_total_like_any_other() {
     assert_committed(&stage, "a/forced", &["a", "mint"]);
     stage.shut_out_thieves();
 
-    let listed = stage.ask(&party("mint"), |desk| desk.mandates(&party("mint"), None)).unwrap();
+    let listed =
+        stage.ask(&party("mint"), |snapshot| snapshot.mandates(&party("mint"), None)).unwrap();
     assert_eq!(listed.iter().filter_map(|it| it.used).map(|it| it.sent).sum::<u64>(), 60);
     stage.submit(&trade("a/more", "mint issues a 50 EUR")).unwrap();
     assert_eq!(stage.outcome("a", "a/more"), Some(Outcome::Aborted(Code::NoMandate)));

@@ -28,7 +28,7 @@ fn later_roster(stage: &Stage, signer: MemberId, readers: &[MemberId]) -> Submis
     assert_eq!(common[0], b'G', "the heading stays the same");
     let mut parts = Vec::from_iter(readers.iter().map(|reader| (*reader, Default::default())));
     parts.sort();
-    let (class, expires_at) = (Class::Starts, Offset::MAX);
+    let (class, expires_at) = (Class::NewWork, Offset::MAX);
     Submission { class, expires_at, once: None, common, parts }
 }
 

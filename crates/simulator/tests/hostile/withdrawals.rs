@@ -28,7 +28,7 @@ fn assert_a_falls_quiet(scene: &mut Scene) {
 }
 
 fn mandates(scene: &Scene) -> usize {
-    scene.stage.ask(&party("a"), |desk| desk.mandates(&party("a"), None)).unwrap().len()
+    scene.stage.ask(&party("a"), |snapshot| snapshot.mandates(&party("a"), None)).unwrap().len()
 }
 
 #[test]

@@ -5,18 +5,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::MemberId;
 
-/// The members that are keeping up. Every other is *silent*. It is advice for the door, and is not in
+/// The members that are keeping up. Every other is *silent*. It is advice for admission control, and is not in
 /// the log, so nothing that is voted or decided may depend on it.
 ///
 /// One bit a member, since every change goes to all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attendance {
+pub struct Liveness {
     present: Bytes,
     /// From a new leader, which has yet to hear from everybody. It says nothing of the other members.
     is_partial: bool,
 }
 
-impl Attendance {
+impl Liveness {
     pub fn partial(self, is_partial: bool) -> Self {
         Self { is_partial, ..self }
     }
@@ -48,7 +48,7 @@ impl Attendance {
     }
 }
 
-impl FromIterator<MemberId> for Attendance {
+impl FromIterator<MemberId> for Liveness {
     fn from_iter<I: IntoIterator<Item = MemberId>>(members: I) -> Self {
         let mut bytes = Vec::new();
         for (byte, bit) in members.into_iter().map(place) {

@@ -22,13 +22,13 @@ const SMOOTH_OVER: Duration = Duration::from_millis(300);
 const RELEASE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct OwnPace {
+pub(crate) struct OwnRateLimit {
     judged_at: Timestamp,
     taken_per_s: f64,
     paced_until: Timestamp,
 }
 
-impl OwnPace {
+impl OwnRateLimit {
     /// The leader has `taken` this many since its last status, which leaves some `waiting`.
     pub fn judge(&mut self, status: &Status, taken: u64, waiting: usize) -> Option<u32> {
         let elapsed = status.time.since(std::mem::replace(&mut self.judged_at, status.time));

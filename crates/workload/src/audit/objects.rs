@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use backup::Vault;
+use backup::BackupStore;
 use cluster::{Cluster, Node, NodeFile, RoleConfig};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
@@ -52,14 +52,15 @@ impl Auditor {
         }
         let Some(config) = participant else { return Ok(()) };
         let keys = link::read_keys(&folder.join(config.seed))?;
-        let vault = Vault::new(store.open()?, config.member, config.backup.replica, keys.first());
-        let vault = vault.with_keys(&keys, keys.first(), 0);
+        let backup_store =
+            BackupStore::new(store.open()?, config.member, config.backup.replica, keys.first());
+        let backup_store = backup_store.with_keys(&keys, keys.first(), 0);
         let place = || format!("{}'s backups", node.name);
         let search = |piece| match piece {
             Ok(rows) => self.owned_by(&node.name, Source::Backups, place(), rows),
             Err(damage) => self.could_not_search(place(), damage),
         };
-        Ok(vault.for_each_object(search).await?)
+        Ok(backup_store.for_each_object(search).await?)
     }
 
     async fn raw(&self, store: &ObjectStoreConfig) -> Searched {

@@ -9,11 +9,11 @@ use store::StoreError;
 use stream::{Delivery, MemberId};
 
 use crate::core::{Step, Topic};
-use crate::matching::Dossier;
+use crate::matching::MatchState;
 use crate::notice::SharedLegs;
 use crate::state::schema::{
-    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, Case, LAST_ALLEGED_AT, TRADES, Timer,
-    WITHDRAWALS,
+    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, InstructionKey, LAST_ALLEGED_AT, TRADES,
+    Timer, WITHDRAWALS,
 };
 use crate::state::table::{self, Table};
 
@@ -24,13 +24,13 @@ const ROW_BYTES: u32 = 512;
 const LEG_BYTES: u32 = 256;
 
 /// To whom, about what, and from whom.
-type Key = (Case, Party);
+type Key = (InstructionKey, Party);
 
 impl Step<'_> {
     /// The first stands. One that finds no room is sent again if its party here instructs, and asks.
     pub(crate) fn file_allegement(
         &mut self,
-        case @ (to, key): &Case,
+        case @ (to, key): &InstructionKey,
         from: &Party,
         term: Term,
         SharedLegs { legs, names_sides, asks }: &SharedLegs,
@@ -64,7 +64,7 @@ impl Step<'_> {
     /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.
     pub(crate) fn file_withdrawal(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         from: &Party,
         term: Term,
         delivery: &Delivery,
@@ -90,7 +90,7 @@ impl Step<'_> {
     }
 
     /// The id has its outcome.
-    pub(crate) fn forget_allegements(&mut self, case: &Case) -> Result<(), StoreError> {
+    pub(crate) fn forget_allegements(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
         for from in ALLEGERS.get(&self.db, case)?.unwrap_or_default() {
             self.forget_allegement(&(case.clone(), from))?;
         }
@@ -112,7 +112,12 @@ impl Step<'_> {
         self.amend(&key.0, now, |life| life.lapsed.extend(asked_for))
     }
 
-    fn is_addressed_here(&self, (to, key): &Case, term: Term, delivery: &Delivery) -> bool {
+    fn is_addressed_here(
+        &self,
+        (to, key): &InstructionKey,
+        term: Term,
+        delivery: &Delivery,
+    ) -> bool {
         self.context.hosts(to)
             && self.context.directory.host(&key.submitter).is_ok()
             && delivery.timestamp <= term.end()
@@ -121,14 +126,14 @@ impl Step<'_> {
     /// Nothing for what a party here has asked for, by naming the sender in an instruction of its own.
     fn charge(
         &self,
-        case: &Case,
+        case: &InstructionKey,
         from: &Party,
         bytes: u32,
         delivery: &Delivery,
     ) -> Result<(MemberId, u32), StoreError> {
         let (sender, now) = (delivery.sender, delivery.timestamp);
         let is_asked_for =
-            sender == self.context.me() || Dossier::awaits(&self.db, case, from, now)?;
+            sender == self.context.me() || MatchState::awaits(&self.db, case, from, now)?;
         Ok((sender, if is_asked_for { 0 } else { bytes }))
     }
 

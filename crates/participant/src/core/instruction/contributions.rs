@@ -20,8 +20,9 @@ use stream::MemberId;
 
 use crate::core::{Step, Topic};
 use crate::state::schema::{
-    ALLEGERS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, Kept, LIVES,
-    Life, PARCELS, TRADES, Timer, TradeRecord,
+    ALLEGERS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
+    INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, TRADES, Timer,
+    TradeRecord,
 };
 
 /// For some 15,000 contributions of one leg.
@@ -59,7 +60,11 @@ impl Step<'_> {
             self.forget_contribution(&case)?;
         }
         let coordinator = (side.key.submitter.clone(), side.key.clone());
-        let life = side.release.map(|_| LIVES.get(&self.db, &coordinator)).transpose()?.flatten();
+        let life = side
+            .release
+            .map(|_| INSTRUCTION_RECORDS.get(&self.db, &coordinator))
+            .transpose()?
+            .flatten();
         let life = life.filter(|it| it.is_waiting(now) && it.coordinates.is_some());
         let mut kept = Kept { until: side.expires_at, charge: 0 };
         match life.as_ref().filter(|it| it.coordinates.iter().flatten().any(|it| *it == case.0)) {
@@ -85,7 +90,7 @@ impl Step<'_> {
     pub(crate) fn adopt_contributions(
         &mut self,
         trade: &TradeKey,
-        life: &Life,
+        life: &InstructionRecord,
     ) -> Result<(), StoreError> {
         for (side, kept) in self.contributors(trade)? {
             if kept.charge > 0 && life.coordinates.iter().any(|sides| sides.contains(&side)) {
@@ -104,7 +109,7 @@ impl Step<'_> {
     /// A coordination that outlasts it no longer has that side.
     pub(crate) fn expire_contribution(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         now: Offset,
     ) -> Result<(), StoreError> {
         let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
@@ -119,11 +124,12 @@ impl Step<'_> {
         if *case != coordinator && given.is_some_and(is_over) {
             self.note_expiry_of(&case.0, &coordinator, now)?;
         }
-        let life = LIVES.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
+        let life =
+            INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 
-    fn forget_contribution(&mut self, case: &Case) -> Result<(), StoreError> {
+    fn forget_contribution(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
         let row = (case.1.clone(), case.0.clone());
         CONTRIBUTIONS.delete(&mut self.db, &row);
         PARCELS.delete(&mut self.db, &row);
@@ -137,7 +143,7 @@ impl Step<'_> {
     /// Keeps the index, the timer and the charge of a contribution in step.
     fn set_terms(
         &mut self,
-        case @ (side, trade): &Case,
+        case @ (side, trade): &InstructionKey,
         terms: Option<Kept>,
     ) -> Result<(), StoreError> {
         let mut all = self.contributors(trade)?;

@@ -51,7 +51,7 @@ impl Step<'_> {
             }
             EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
             match timer {
-                Timer::Life => self.on_time_up(&case, at)?,
+                Timer::InstructionRecord => self.on_time_up(&case, at)?,
                 Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
                 Timer::Contribution => self.expire_contribution(&case, at)?,
             }

@@ -3,7 +3,7 @@
 //! **Invariant: it settles at most once, and a final state stays.** A node approves a request that has
 //! one of its parties as a side or as the submitter only if it is an attempt at that party's instruction,
 //! or the party has none under the id. An attempt begins only while no other is in flight and the
-//! instruction is open. That holds for ever and on every replica, since a [`Life`] is written as the log
+//! instruction is open. That holds for ever and on every replica, since a [`InstructionRecord`] is written as the log
 //! is read and is never pruned. None of it trusts the coordinator.
 //!
 //! A cancellation stops every request that is sequenced after it, and none that came before.
@@ -24,12 +24,12 @@ use stream::Delivery;
 
 use crate::core::trade::pending_requests::LocalTrade;
 use crate::core::{Step, Topic};
-use crate::matching::{Assessment, Dossier, lacks, may_be_dropped};
-use crate::notice::{SharedLegs, Word};
+use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
+use crate::notice::{CoordinatorSignal, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
-    CHANGES, Case, DEADLINES, INSTRUCTIONS, LIVES, Life, REFUSALS, Role, Side, TRADES, Timer,
-    WAITLISTS,
+    CHANGES, DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
+    REFUSALS, Role, Side, TRADES, Timer, WAITLISTS,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -66,7 +66,7 @@ impl Step<'_> {
             false => INSTRUCTIONS.put(&mut self.db, &case, &side),
         }
         self.effects.touched.push(Topic::Trade(case.1.clone()));
-        self.assess(Dossier::of(&self.db, case, life, side)?, false, now)
+        self.assess(MatchState::of(&self.db, case, life, side)?, false, now)
     }
 
     pub(crate) fn file_coordination(
@@ -97,13 +97,14 @@ impl Step<'_> {
     /// The first stands. A coordination that waits has another tag, so the log's order decides between the two.
     pub(crate) fn file_refusal(
         &mut self,
-        row: (Case, Role),
+        row: (InstructionKey, Role),
         is_overloaded: bool,
         named: &BTreeSet<Party>,
         now: Offset,
     ) -> Result<(), StoreError> {
         let (case, role) = &row;
-        let coordinates = LIVES.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_some());
+        let coordinates =
+            INSTRUCTION_RECORDS.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_some());
         if self.context.protocol().allows(Feature::RecordedRefusals)
             && !(coordinates && *role == Role::Submitter)
             && REFUSALS.get(&self.db, &row)?.is_none()
@@ -119,12 +120,12 @@ impl Step<'_> {
     /// each role stands.
     fn claim(
         &mut self,
-        case @ (party, key): &Case,
+        case @ (party, key): &InstructionKey,
         term: Term,
         now: Offset,
-        has_role: impl Fn(&Life) -> bool,
-    ) -> Result<Option<Life>, StoreError> {
-        let life = match LIVES.get(&self.db, case)? {
+        has_role: impl Fn(&InstructionRecord) -> bool,
+    ) -> Result<Option<InstructionRecord>, StoreError> {
+        let life = match INSTRUCTION_RECORDS.get(&self.db, case)? {
             _ if term.end() < now => return Ok(None),
             Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
             Some(life) if life.term.retries() != term.retries() => return Ok(None),
@@ -133,22 +134,22 @@ impl Step<'_> {
                 if life.term.end() <= term.end() {
                     return Ok(Some(life));
                 }
-                self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
-                Life { term, ..life }
+                self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
+                InstructionRecord { term, ..life }
             }
             None => match TRADES.get(&self.db, key)? {
                 Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
                     return Ok(None);
                 }
-                _ => Life::new(term),
+                _ => InstructionRecord::new(term),
             },
         };
-        self.set_expiry((term.end(), case.clone(), Timer::Life));
+        self.set_expiry((term.end(), case.clone(), Timer::InstructionRecord));
         Ok(Some(life))
     }
 
     /// The party adds its second role to `life`, with the time `added`.
-    fn keep_deadlines(&mut self, case: &Case, life: &Life, added: Deadline) {
+    fn keep_deadlines(&mut self, case: &InstructionKey, life: &InstructionRecord, added: Deadline) {
         let first = Deadline { at: life.term.end(), given_at: life.filed_at };
         let (side, submitter) = if life.side.is_some() { (first, added) } else { (added, first) };
         DEADLINES.insert(&mut self.db, &(case.clone(), Role::Side), &side);
@@ -157,16 +158,17 @@ impl Step<'_> {
 
     pub(crate) fn on_turn(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         release: Option<Release>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let Some(mut dossier) = Dossier::read(&self.db, case)?.filter(|it| it.life.is_waiting(now))
+        let Some(mut match_state) =
+            MatchState::read(&self.db, case)?.filter(|it| it.life.is_waiting(now))
         else {
             return self.amend(case, now, |life| note_release(life, release));
         };
-        note_release(&mut dossier.life, release);
-        self.assess(dossier, true, now)
+        note_release(&mut match_state.life, release);
+        self.assess(match_state, true, now)
     }
 
     /// A side answers only so many recalls, or a hostile coordinator could use up its node's quota.
@@ -174,21 +176,21 @@ impl Step<'_> {
         &mut self,
         key: &TradeKey,
         to: &BTreeSet<Party>,
-        word: Word,
+        word: CoordinatorSignal,
         now: Offset,
     ) -> Result<(), StoreError> {
         for party in to.iter().take(ledger::MAX_SIDES + 1) {
             let case = (party.clone(), key.clone());
-            if let Word::Recall = word {
+            if let CoordinatorSignal::Recall = word {
                 self.answer_latecomer(&case, &key.submitter, Offset::MAX, now)?;
             }
             self.amend(&case, now, |life| match word {
-                Word::HeldBack => life.is_held_back = true,
-                Word::Recall if *party == key.submitter => life.must_recall = false,
-                Word::Recall if life.recalls < MAX_ATTEMPTS => {
+                CoordinatorSignal::HeldBack => life.is_held_back = true,
+                CoordinatorSignal::Recall if *party == key.submitter => life.must_recall = false,
+                CoordinatorSignal::Recall if life.recalls < MAX_ATTEMPTS => {
                     life.recalls += u8::from(life.released.take().is_some());
                 }
-                Word::Recall => {}
+                CoordinatorSignal::Recall => {}
             })?;
         }
         Ok(())
@@ -236,27 +238,36 @@ impl Step<'_> {
     }
 
     /// One that is in flight goes on, and ends with its attempt.
-    pub(crate) fn on_time_up(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
-        let life = LIVES.get(&self.db, case)?;
+    pub(crate) fn on_time_up(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
         let life = life.ok_or_else(|| StoreError::Damaged("an instruction is gone".into()))?;
         if life.state == InstructionState::InFlight {
-            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
             return Ok(());
         }
         self.run_out(case, life, now)
     }
 
     /// The party's own time is over, or that of a party which it needs.
-    fn run_out(&mut self, case: &Case, life: Life, now: Offset) -> Result<(), StoreError> {
+    fn run_out(
+        &mut self,
+        case: &InstructionKey,
+        life: InstructionRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
         let is_funded = |side| lacks(&self.db, side).map(|it| it.is_empty());
         let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
             && side.as_ref().map_or(Ok(true), is_funded)?;
         let state =
             if is_overloaded { InstructionState::OVERLOADED } else { InstructionState::Expired };
-        let dossier = Dossier::of(&self.db, case.clone(), life, side)?;
-        self.announce_expiry(&dossier, now)?;
-        self.enter(case, dossier.life, state, now)
+        let match_state = MatchState::of(&self.db, case.clone(), life, side)?;
+        self.announce_expiry(&match_state, now)?;
+        self.enter(case, match_state.life, state, now)
     }
 
     /// A request has taken the id, and these are its parties here. If it is no attempt, the instructions
@@ -270,7 +281,7 @@ impl Step<'_> {
         let mut claims = Claims::default();
         for party in parties {
             let case = (party, trade.key.clone());
-            let Some(mut life) = LIVES.get(&self.db, &case)? else { continue };
+            let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, &case)? else { continue };
             let side = side_in(trade, &case.0);
             // The claim of a party that is only an issuer stops nothing.
             let has_a_say = side.is_some() || case.0 == trade.key.submitter;
@@ -307,8 +318,9 @@ impl Step<'_> {
             if is_final {
                 self.forget_allegements(&case)?;
             }
-            let life =
-                LIVES.get(&self.db, &case)?.filter(|it| it.state != InstructionState::Settled);
+            let life = INSTRUCTION_RECORDS
+                .get(&self.db, &case)?
+                .filter(|it| it.state != InstructionState::Settled);
             let Some(mut life) = life else { continue };
             // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
             let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
@@ -327,7 +339,7 @@ impl Step<'_> {
             };
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
-            self.diary.waitlists.on_outcome(&case, now);
+            self.scheduler.waitlists.on_outcome(&case, now);
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
@@ -348,18 +360,22 @@ impl Step<'_> {
     }
 
     /// Something has happened that may change what an instruction is waiting for.
-    pub(crate) fn reconsider(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+    pub(crate) fn reconsider(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         self.amend(case, now, |_| {})
     }
 
     /// Does nothing to one that is over.
     pub(crate) fn amend(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         now: Offset,
-        change: impl FnOnce(&mut Life),
+        change: impl FnOnce(&mut InstructionRecord),
     ) -> Result<(), StoreError> {
-        let Some(mut life) = LIVES.get(&self.db, case)? else { return Ok(()) };
+        let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, case)? else { return Ok(()) };
         change(&mut life);
         match life.is_waiting(now) {
             true if life.is_cancelling => self.enter(case, life, InstructionState::Cancelled, now),
@@ -374,35 +390,40 @@ impl Step<'_> {
     /// For one that is open and has no attempt in flight.
     pub(crate) fn carry_on(
         &mut self,
-        case: &Case,
-        life: Life,
+        case: &InstructionKey,
+        life: InstructionRecord,
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        self.assess(Dossier::of(&self.db, case.clone(), life, side)?, false, now)
+        self.assess(MatchState::of(&self.db, case.clone(), life, side)?, false, now)
     }
 
-    fn assess(&mut self, dossier: Dossier, has_turn: bool, now: Offset) -> Result<(), StoreError> {
-        if dossier.needs_expired_party(self.context) {
-            return self.run_out(&dossier.case, dossier.life, now);
+    fn assess(
+        &mut self,
+        match_state: MatchState,
+        has_turn: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if match_state.needs_expired_party(self.context) {
+            return self.run_out(&match_state.case, match_state.life, now);
         }
-        let mut found = dossier.assess(&self.db, self.context, has_turn, now)?;
+        let mut found = match_state.assess(&self.db, self.context, has_turn, now)?;
         if self.context.protocol().allows(Feature::SuspensionObstacles) {
             found.name_suspensions();
         }
-        self.save(&dossier.case, dossier.life, found, now)
+        self.save(&match_state.case, match_state.life, found, now)
     }
 
     /// For a state in which it waits for nothing.
     fn enter(
         &mut self,
-        case: &Case,
-        mut life: Life,
+        case: &InstructionKey,
+        mut life: InstructionRecord,
         state: InstructionState,
         now: Offset,
     ) -> Result<(), StoreError> {
         if state.is_final() {
-            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::InstructionRecord));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
             if life.has_both_roles() {
                 for role in Role::ALL {
@@ -424,8 +445,8 @@ impl Step<'_> {
     /// Every write of a life is made here, so that no change of state can go untold.
     fn save(
         &mut self,
-        case @ (party, key): &Case,
-        mut life: Life,
+        case @ (party, key): &InstructionKey,
+        mut life: InstructionRecord,
         Assessment { state, waiting_for, lack, next, needed_members, .. }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
@@ -441,24 +462,24 @@ impl Step<'_> {
         if state.is_final() {
             life.needed_members.clear();
         }
-        self.diary.set(case, next.map(|(due, _)| due.max(now)));
+        self.scheduler.set(case, next.map(|(due, _)| due.max(now)));
         if let Some((resource, need)) = life.lack.take() {
             let row = (resource, (need, key.clone()));
             WAITLISTS.delete(&mut self.db, &row);
-            self.diary.waitlists.leave(&row.0, &row.1);
+            self.scheduler.waitlists.leave(&row.0, &row.1);
         }
         if let Some((resource, need)) = lack.clone() {
             let row = (resource, (need, key.clone()));
             WAITLISTS.insert(&mut self.db, &row, &());
-            self.diary.waitlists.join(row.0, row.1);
+            self.scheduler.waitlists.join(row.0, row.1);
         }
-        LIVES.put(&mut self.db, case, &Life { lack, ..life });
+        INSTRUCTION_RECORDS.put(&mut self.db, case, &InstructionRecord { lack, ..life });
         Ok(())
     }
 }
 
 /// A release counts only if it was made after the last attempt, here as at every confirmer.
-fn note_release(life: &mut Life, release: Option<Release>) {
+fn note_release(life: &mut InstructionRecord, release: Option<Release>) {
     let last = life.attempts.last().map(|it| it.requested_at);
     if let Some(release) = release.filter(|it| last <= Some(it.as_of)) {
         life.released = Some(release.edition);
@@ -466,7 +487,7 @@ fn note_release(life: &mut Life, release: Option<Release>) {
 }
 
 /// Whether the trade has exactly the party's instructed legs, or is instructed and the party only coordinates.
-fn is_met_by(life: &Life, party: &Party, trade: &LocalTrade) -> bool {
+fn is_met_by(life: &InstructionRecord, party: &Party, trade: &LocalTrade) -> bool {
     match (&life.side, side_in(trade, party)) {
         (Some(instructed), Some(traded)) => instructed.legs == traded.legs,
         (None, None) => *party == trade.key.submitter && trade.authority == Authority::Instructions,

@@ -15,8 +15,8 @@ use store::{Read, StoreError};
 use stream::{MemberId, Submission};
 
 use crate::core::Step;
-use crate::state::schema::{Case, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
-use crate::{Context, Desk, DeskError};
+use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
+use crate::{CallError, Context, LedgerSnapshot};
 
 /// Between two rounds: the first if the rows have changed since the last one, and else the second.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
@@ -44,19 +44,26 @@ impl Reminders {
         db: &dyn Read,
         context: &Context,
     ) -> Result<Vec<Submission>, StoreError> {
-        match Desk::new(db, context).and_then(|desk| Ok((desk.offset(), desk.reminders()?))) {
+        match LedgerSnapshot::new(db, context)
+            .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders()?)))
+        {
             Ok((sent_at, reminders)) => {
                 *self = Self { sent_at, is_idle: reminders.is_empty(), has_news: false };
                 Ok(reminders)
             }
-            Err(DeskError::Problem(_)) => Ok(Vec::new()),
-            Err(DeskError::Store(error)) => Err(error),
+            Err(CallError::Problem(_)) => Ok(Vec::new()),
+            Err(CallError::Store(error)) => Err(error),
         }
     }
 }
 
 impl Step<'_> {
-    pub(crate) fn owe_cancellation(&mut self, case: &Case, term: Term, to: &BTreeSet<Party>) {
+    pub(crate) fn owe_cancellation(
+        &mut self,
+        case: &InstructionKey,
+        term: Term,
+        to: &BTreeSet<Party>,
+    ) {
         let mut by_host = BTreeMap::<MemberId, BTreeSet<Party>>::new();
         for party in to.iter().filter(|party| !self.context.hosts(party)) {
             if let Ok(host) = self.context.directory.host(party) {
@@ -69,7 +76,7 @@ impl Step<'_> {
         }
     }
 
-    pub(crate) fn on_told(&mut self, member: MemberId, case: Case) {
+    pub(crate) fn on_told(&mut self, member: MemberId, case: InstructionKey) {
         UNTOLD_CANCELLATIONS.delete(&mut self.db, &(member, case));
         self.reminders.wake();
     }

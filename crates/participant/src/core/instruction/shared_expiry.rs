@@ -15,9 +15,10 @@ use ledger::{InstructionState, Offset, Party, TradeKey};
 use store::StoreError;
 
 use crate::core::Step;
-use crate::matching::Dossier;
+use crate::matching::MatchState;
 use crate::state::schema::{
-    ALLEGEMENTS, Case, DEADLINES, LIVES, Life, Role, UNANSWERED, UNTOLD_EXPIRIES,
+    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Role,
+    UNANSWERED, UNTOLD_EXPIRIES,
 };
 
 /// A party that will see the end within this long anyway is not told.
@@ -32,10 +33,10 @@ impl Step<'_> {
     pub(crate) fn note_expiry_of(
         &mut self,
         other: &Party,
-        case: &Case,
+        case: &InstructionKey,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if self.shares_expiry() && Dossier::awaits(&self.db, case, other, now)? {
+        if self.shares_expiry() && MatchState::awaits(&self.db, case, other, now)? {
             self.amend(case, now, |life| _ = life.lapsed.insert(other.clone()))?;
         }
         Ok(())
@@ -62,14 +63,14 @@ impl Step<'_> {
     /// The case is expiring. This tells the parties that would otherwise go on waiting for it.
     pub(crate) fn announce_expiry(
         &mut self,
-        dossier: &Dossier,
+        match_state: &MatchState,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let Dossier { case, life, heard, .. } = dossier;
+        let MatchState { case, life, heard, .. } = match_state;
         let given = DEADLINES.get(&self.db, &(case.clone(), Role::Side))?;
-        let alleged_to = life.alleged_at.map(|_| dossier.addressees()).unwrap_or_default();
+        let alleged_to = life.alleged_at.map(|_| match_state.addressees()).unwrap_or_default();
         let has_sent_nothing = life.lack.is_some() && life.released.is_none();
-        for other in dossier.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
+        for other in match_state.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
             let waits_until = match alleged_to.contains(other) {
                 true => given.map_or(life.term.end(), |it| it.at),
                 // The coordinator may have asked before the party instructed, and asks only once.
@@ -85,11 +86,11 @@ impl Step<'_> {
     /// is told once it has alleged its own.
     pub(crate) fn announce_refusal(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         named: &BTreeSet<Party>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        if named.is_empty() || LIVES.get(&self.db, case)?.is_some() {
+        if named.is_empty() || INSTRUCTION_RECORDS.get(&self.db, case)?.is_some() {
             return Ok(());
         }
         let mut unanswered = UNANSWERED.get(&self.db, case)?.unwrap_or_default();
@@ -106,7 +107,7 @@ impl Step<'_> {
     /// The case's allegement, which says that it stands `until` then, may have crossed its expiry.
     pub(crate) fn correct_allegement(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         until: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
@@ -119,7 +120,7 @@ impl Step<'_> {
     /// `other` has said that it waits for the case `until` then, and is told if that is in vain.
     pub(crate) fn answer_latecomer(
         &mut self,
-        case: &Case,
+        case: &InstructionKey,
         other: &Party,
         until: Offset,
         now: Offset,
@@ -136,23 +137,27 @@ impl Step<'_> {
     /// pruned, and each replica does that in its own time.
     pub(crate) fn expect_latecomers(
         &mut self,
-        case: &Case,
-        life: Life,
-    ) -> Result<Life, StoreError> {
+        case: &InstructionKey,
+        life: InstructionRecord,
+    ) -> Result<InstructionRecord, StoreError> {
         if !self.shares_expiry() || UNANSWERED.get(&self.db, case)?.is_some() {
             return Ok(life);
         }
-        let dossier = Dossier::own_part(&self.db, case, life)?;
-        let may_come = |it: &&Party| **it != case.0 && !dossier.life.lapsed.contains(it);
-        let named = dossier.named().into_iter().filter(may_come).cloned().collect();
+        let match_state = MatchState::own_part(&self.db, case, life)?;
+        let may_come = |it: &&Party| **it != case.0 && !match_state.life.lapsed.contains(it);
+        let named = match_state.named().into_iter().filter(may_come).cloned().collect();
         UNANSWERED.insert(&mut self.db, case, &named);
-        Ok(dossier.life)
+        Ok(match_state.life)
     }
 
     /// It is empty unless the case is refused or out of time. The others keep a cancellation only until its time, so
     /// from then on that counts as an expiry.
-    fn owed_an_answer(&mut self, case: &Case, now: Offset) -> Result<BTreeSet<Party>, StoreError> {
-        let Some(life) = LIVES.get(&self.db, case)? else {
+    fn owed_an_answer(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<BTreeSet<Party>, StoreError> {
+        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)? else {
             return Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default());
         };
         match life.fate(now) {
@@ -168,7 +173,7 @@ impl Step<'_> {
         Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default())
     }
 
-    fn owe_expiry(&mut self, case: &Case, to: &Party, until: Offset, now: Offset) {
+    fn owe_expiry(&mut self, case: &InstructionKey, to: &Party, until: Offset, now: Offset) {
         if self.shares_expiry()
             && *to != case.0
             && now.plus(SOON) < until

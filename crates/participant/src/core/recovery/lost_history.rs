@@ -18,7 +18,7 @@ use stream::{Abandoned, Submission};
 
 use crate::core::Step;
 use crate::state::schema::LOST_HISTORIES;
-use crate::{Context, Desk, DeskError};
+use crate::{CallError, Context, LedgerSnapshot};
 
 /// How long a replica that has read to the head waits for its twins' accounts.
 pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
@@ -133,10 +133,12 @@ impl Accounting {
         // A twin may have withdrawn it all before this replica looked.
         let has_withdrawn = has_withdrawn || self.is_withdrawing_all;
         let ends = ranges.iter().take(MAX_HISTORIES_AT_ONCE).map(|it| it.before).collect();
-        match Desk::new(db, context).and_then(|desk| desk.account(ends, replica, has_withdrawn)) {
+        match LedgerSnapshot::new(db, context)
+            .and_then(|snapshot| snapshot.account(ends, replica, has_withdrawn))
+        {
             Ok(account) => Ok(Some(account)),
-            Err(DeskError::Store(error)) => Err(error),
-            Err(DeskError::Problem(_)) => Ok(None),
+            Err(CallError::Store(error)) => Err(error),
+            Err(CallError::Problem(_)) => Ok(None),
         }
     }
 }

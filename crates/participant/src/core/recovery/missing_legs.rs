@@ -24,7 +24,7 @@ use stream::{Batch, Delivery, MemberId, Submission};
 
 use crate::core::Fault;
 use crate::core::notices::MAX_NOTICES;
-use crate::core::recovery::retransmit::{QUESTION_LIFETIME, Question, once_tag};
+use crate::core::recovery::retransmit::{QUESTION_LIFETIME, Question, dedup_key};
 use crate::core::recovery::waivers::Survey;
 use crate::{CommitOffsets, Context, Notice};
 
@@ -72,7 +72,7 @@ impl Gap {
 }
 
 /// A node that reads ahead of its position, and applies nothing.
-pub struct Hold {
+pub struct LegRecovery {
     pub gap: Gap,
     /// The rows as they were at the verdict, which are never stored. Two nodes that are both held can
     /// so give each other the legs of an earlier commit in the same batch.
@@ -85,7 +85,7 @@ pub struct Hold {
     backoff: Duration,
 }
 
-impl Hold {
+impl LegRecovery {
     pub fn new(gap: Gap, db: Transaction<'static>, context: Context) -> Self {
         let (read_through, ask_at) = (gap.committed_at, Offset::ZERO);
         let survey = Survey::new(gap.offsets(), context.me());
@@ -207,7 +207,7 @@ impl Hold {
         let members = keyring.roster().members.range(MemberId::FIRST_PARTICIPANT..);
         let tell = |member| {
             let (once, notices) =
-                (once_tag(&(notice, now, member), keyring), [(member, notice.clone())]);
+                (dedup_key(&(notice, now, member), keyring), [(member, notice.clone())]);
             Notice::submission(notices, once, now.plus(QUESTION_LIFETIME), keyring).ok()
         };
         let told = members.map(|(member, _)| *member).filter(|it| is_told(*it));

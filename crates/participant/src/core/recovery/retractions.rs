@@ -18,7 +18,7 @@ use crate::core::Effects;
 use crate::core::recovery::lost_history::Accounting;
 use crate::snapshot::{Cancelling, Withdrawal};
 use crate::state::schema::{EXPIRIES, MANDATES, MandateKey, Timer};
-use crate::{Context, Desk, DeskError, MandateChange};
+use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Well within what one change of mandates may have.
@@ -169,9 +169,9 @@ impl Repetitions {
             if waiting < MAX_AT_ONCE && !(is_mandates && grantors.contains(&retraction.party)) {
                 let Withdrawal { whole, alone } = match retraction.repetition(db, context) {
                     Ok(Some(withdrawal)) => withdrawal,
-                    Err(DeskError::Store(error)) => return Err(error),
+                    Err(CallError::Store(error)) => return Err(error),
                     // The resumed log has no such party or instruction, or the instruction has ended.
-                    Ok(None) | Err(DeskError::Problem(_)) => continue,
+                    Ok(None) | Err(CallError::Problem(_)) => continue,
                 };
                 waiting += 1;
                 grantors.extend(is_mandates.then(|| retraction.party.clone()));
@@ -201,7 +201,7 @@ fn all_consent(
         }
     }
     for row in EXPIRIES.between(db, &now, &Offset::MAX) {
-        if let ((_, (party, key), Timer::Life), ()) = row? {
+        if let ((_, (party, key), Timer::InstructionRecord), ()) = row? {
             all.note_cancellation(&party, &key, now);
         }
     }
@@ -214,12 +214,12 @@ impl Retraction {
         &self,
         db: &dyn Read,
         context: &Context,
-    ) -> Result<Option<Withdrawal>, DeskError> {
-        let desk = Desk::new(db, context)?;
+    ) -> Result<Option<Withdrawal>, CallError> {
+        let snapshot = LedgerSnapshot::new(db, context)?;
         let (grantee, instruments) = match &self.of {
             Consent::Mandates { grantee, instruments } => (grantee, instruments),
             Consent::Instruction(key) => {
-                let Cancelling::Send(withdrawal) = desk.cancel(&self.party, key)? else {
+                let Cancelling::Send(withdrawal) = snapshot.cancel(&self.party, key)? else {
                     return Ok(None);
                 };
                 return Ok(Some(withdrawal));
@@ -236,9 +236,9 @@ impl Retraction {
             revoke: vec![Revocation { grantee: grantee.clone(), instruments }],
             grant: Vec::new(),
             id: format!("as at {}", self.at),
-            expires_at: desk.default_expiry(),
+            expires_at: snapshot.default_expiry(),
         };
-        let is_owed = is_on_file && desk.mandates_changed_at(&change)?.is_none();
-        is_owed.then(|| desk.change_or_withdrawal(&change)).transpose()
+        let is_owed = is_on_file && snapshot.mandates_changed_at(&change)?.is_none();
+        is_owed.then(|| snapshot.change_or_withdrawal(&change)).transpose()
     }
 }

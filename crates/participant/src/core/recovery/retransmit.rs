@@ -14,7 +14,7 @@ use ledger::Offset;
 use seal::Excerpt;
 use serde::Serialize;
 use store::{Read, StoreError};
-use stream::{Delivery, MemberId, OnceTag, Submission};
+use stream::{DedupKey, Delivery, MemberId, Submission};
 
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::waivers::MAX_SURVEYED;
@@ -92,7 +92,7 @@ impl Retransmitter {
             Ok::<_, StoreError>(known.and_then(|it| it.narrow_to_member(asker, directory)))
         };
         let send = |notice| {
-            let once = once_tag(&(asker, asked_at), &context.keyring);
+            let once = dedup_key(&(asker, asked_at), &context.keyring);
             let (notices, widths) = ([(asker, notice)], directory.name_widths());
             let sent =
                 Notice::padded_submission(notices, once, expires_at, &context.keyring, widths);
@@ -133,7 +133,7 @@ impl Retransmitter {
 }
 
 /// The same at each of a member's replicas.
-pub fn once_tag(subject: &impl Serialize, keyring: &Keyring) -> OnceTag {
+pub fn dedup_key(subject: &impl Serialize, keyring: &Keyring) -> DedupKey {
     let key = keyring.first_secret().own_key("harbourline missing legs");
-    OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
+    DedupKey(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
 }

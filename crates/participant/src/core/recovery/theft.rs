@@ -27,9 +27,9 @@ use stream::{Delivery, MemberId};
 use crate::CommitOffsets;
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::trade::apply::Cover;
-use crate::core::trade::pending_requests::{Flight, LocalTrade};
+use crate::core::trade::pending_requests::{LocalTrade, PendingRequest};
 use crate::core::{Fault, Step, Topic};
-use crate::state::schema::{ERAS, FLIGHTS, LAST_THEFT, TRADES, TradeRecord};
+use crate::state::schema::{ERAS, LAST_THEFT, PENDING_REQUESTS, TRADES, TradeRecord};
 
 /// Gives what the log has from this member to the mediator, later than the first offset and not than
 /// the second. It is asked only about a commit that the node did not approve, and may block.
@@ -81,19 +81,19 @@ pub struct Theft {
 }
 
 impl Step<'_> {
-    /// For a flight that has landed. If it has committed, and the node did not approve the very leaves
+    /// For a pending request that has ended. If it has committed, and the node did not approve the very leaves
     /// that the mediator counted, somebody else must have. Returns a gap if the node was not shown those.
     pub(crate) fn check_own_approval(
         &mut self,
-        flight: &Flight,
+        pending: &PendingRequest,
         decision: Decision,
         tagged: Tagged,
         verdict: &SealedVerdict,
         delivery: &Delivery,
     ) -> Result<Option<Gap>, Fault> {
-        let (requested_at, committed_at) = (flight.requested_at, delivery.timestamp);
+        let (requested_at, committed_at) = (pending.requested_at, delivery.timestamp);
         let (is_readable, has_approved) =
-            (decision == Decision::Commit, flight.stance.has_approved());
+            (decision == Decision::Commit, pending.local_verdict.has_approved());
         let may_be_stolen = match decision {
             Decision::Commit => !has_approved || tagged != Tagged::Commit,
             // This is also what the node makes of a commit of a tree that it was not shown.
@@ -105,7 +105,7 @@ impl Step<'_> {
         let (sent, keyring) =
             ((self.own_votes)(requested_at, committed_at)?, &self.context.keyring);
         let mut approvals = Vote::own_approvals(&sent, requested_at, keyring);
-        approvals.retain(|(root, _)| flight.is_of(*root) == is_readable);
+        approvals.retain(|(root, _)| pending.is_of(*root) == is_readable);
         if is_readable && !has_approved && approvals.is_empty() {
             return Err(Fault::UnapprovedCommit(requested_at));
         }
@@ -116,20 +116,24 @@ impl Step<'_> {
         let Some(leaves) = approved.clone().find(is_tagged).or(approved.next()) else {
             return Ok(None);
         };
-        if is_readable && leaves == flight.leaves() {
+        if is_readable && leaves == pending.leaves() {
             if !has_approved {
                 self.note(Theft { requested_at, committed_at, is_whole: true });
             }
             return Ok(None);
         }
         let roots = approvals.iter().filter(|it| it.1 == leaves).map(|it| it.0).collect();
-        let found = flight.excerpt().filter(|_| is_readable);
+        let found = pending.excerpt().filter(|_| is_readable);
         Ok(Some(Gap { verdict: verdict.clone(), committed_at, leaves, roots, found }))
     }
 
-    /// For a flight that has landed with a commit of other legs than it was shown. Unless the node has
+    /// For a pending request that has ended with a commit of other legs than it was shown. Unless the node has
     /// read ahead for those already, this ends the step.
-    pub(crate) fn commit_unseen(&mut self, flight: Flight, mut gap: Gap) -> Result<(), StoreError> {
+    pub(crate) fn commit_unseen(
+        &mut self,
+        pending: PendingRequest,
+        mut gap: Gap,
+    ) -> Result<(), StoreError> {
         let CommitOffsets { requested_at, committed_at: at } = gap.offsets();
         let was_of_this_tree = gap.found.is_some();
         match self.recovered.get(&at) {
@@ -142,16 +146,16 @@ impl Step<'_> {
             }
         }
         self.note(Theft { requested_at, committed_at: at, is_whole: gap.is_filled() });
-        self.settle_draws(&flight, false)?;
-        if let Some(decoy) = flight.trade.as_ref().filter(|_| !was_of_this_tree) {
+        self.settle_draws(&pending, false)?;
+        if let Some(decoy) = pending.trade.as_ref().filter(|_| !was_of_this_tree) {
             self.give_id_back(decoy, requested_at, at)?;
         }
         if !was_of_this_tree {
-            self.abort_stray(&flight, at)?;
+            self.abort_stray(&pending, at)?;
         }
         let Some(found) = gap.found else { return Ok(()) };
 
-        let shown = flight.trade.or(flight.stray).filter(|_| was_of_this_tree);
+        let shown = pending.trade.or(pending.stray).filter(|_| was_of_this_tree);
         let (terms, sides, attempt) =
             shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
         let (tree_proof, Header { key, authority, .. }) = (found.tree_proof(), found.header.value);
@@ -198,25 +202,29 @@ impl Step<'_> {
 
     /// A request whose id a commit has [taken](Self::take_id_from_rivals) leaves no outcome, but the
     /// instructions that it had met must end.
-    pub(crate) fn abort_stray(&mut self, flight: &Flight, at: Offset) -> Result<(), StoreError> {
-        let Some(stray) = flight.stray.as_ref().filter(|it| it.meets_instruction) else {
+    pub(crate) fn abort_stray(
+        &mut self,
+        pending: &PendingRequest,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(stray) = pending.stray.as_ref().filter(|it| it.meets_instruction) else {
             return Ok(());
         };
         let (parties, outcome) =
             (stray.hosted_parties(self.context), Outcome::Aborted(Code::IdConflict));
-        self.end_attempt(stray, &parties, outcome, true, flight.requested_at, at)
+        self.end_attempt(stray, &parties, outcome, true, pending.requested_at, at)
     }
 
-    /// For a flight that has landed with a commit, but without its reservations or its id.
+    /// For a pending request that has ended with a commit, but without its reservations or its id.
     pub(crate) fn commit_out_of_turn(
         &mut self,
-        flight: Flight,
+        pending: PendingRequest,
         verdict: &SealedVerdict,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let trade = (flight.trade.or(flight.stray))
+        let trade = (pending.trade.or(pending.stray))
             .expect("a verdict is read only with a view that was opened");
-        self.commit_unreserved(trade, !flight.draws.is_empty(), verdict, at)
+        self.commit_unreserved(trade, !pending.draws.is_empty(), verdict, at)
     }
 
     fn commit_unreserved(
@@ -248,13 +256,15 @@ impl Step<'_> {
 
     /// Or the abort of one that is still in flight would be shown in place of the commit.
     fn take_id_from_rivals(&mut self, key: &TradeKey) {
-        let rivals =
-            self.flights.iter().filter(|it| it.trade.as_ref().is_some_and(|it| it.key == *key));
+        let rivals = self
+            .pending_requests
+            .iter()
+            .filter(|it| it.trade.as_ref().is_some_and(|it| it.key == *key));
         for requested_at in Vec::from_iter(rivals.map(|it| it.requested_at)) {
-            let mut rival = self.flights.remove(requested_at);
+            let mut rival = self.pending_requests.remove(requested_at);
             rival.stray = rival.trade.take();
-            FLIGHTS.put(&mut self.db, &requested_at, &rival);
-            self.flights.insert(rival);
+            PENDING_REQUESTS.put(&mut self.db, &requested_at, &rival);
+            self.pending_requests.insert(rival);
         }
     }
 }

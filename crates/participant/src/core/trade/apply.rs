@@ -12,12 +12,12 @@ use stream::Delivery;
 
 use crate::core::trade::invariants::{NetChange, assert_sound};
 use crate::core::trade::needs::{Movement, Resource, labels, movements};
-use crate::core::trade::pending_requests::{Flight, LocalTrade, Stance};
+use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict, PendingRequest};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, FLIGHTS, HOLDERS, Holding, LIVES, LOT_LABELS, LOTS, Lot, Move, Number, Proof,
-    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LOT_LABELS, LOTS, Lot, Move, Number,
+    PENDING_REQUESTS, Proof, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -46,32 +46,34 @@ impl Step<'_> {
         delivery: &Delivery,
         verdict: &SealedVerdict,
     ) -> Result<(), Fault> {
-        let Some(leaves) = self.flights.get(verdict.requested_at).map(Flight::leaves) else {
+        let Some(leaves) =
+            self.pending_requests.get(verdict.requested_at).map(PendingRequest::leaves)
+        else {
             return Ok(());
         };
         let Ok(tagged) = verdict.authenticate(delivery, leaves, &self.context.keyring) else {
             return Ok(());
         };
-        let flight = self.land(verdict.requested_at);
-        let decision = match &flight.tree {
+        let pending = self.land(verdict.requested_at);
+        let decision = match &pending.tree {
             Some((root, secret)) => verdict.decision_on(*root, secret),
             None => Decision::Abort(Reason::Malformed),
         };
-        let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        if let Some(gap) = self.check_own_approval(&flight, decision, tagged, verdict, delivery)? {
-            self.commit_unseen(*flight, gap)?;
+        let (requested_at, at) = (pending.requested_at, delivery.timestamp);
+        if let Some(gap) = self.check_own_approval(&pending, decision, tagged, verdict, delivery)? {
+            self.commit_unseen(*pending, gap)?;
             return Ok(self.review()?);
         }
-        self.settle_draws(&flight, decision == Decision::Commit)?;
-        match (decision, &flight.trade) {
-            (Decision::Commit, Some(trade)) if flight.stance == Stance::Approved => {
+        self.settle_draws(&pending, decision == Decision::Commit)?;
+        match (decision, &pending.trade) {
+            (Decision::Commit, Some(trade)) if pending.local_verdict == LocalVerdict::Approved => {
                 self.commit(trade, verdict, at, Cover::Reserved)?;
             }
-            (Decision::Commit, _) => self.commit_out_of_turn(*flight, verdict, at)?,
+            (Decision::Commit, _) => self.commit_out_of_turn(*pending, verdict, at)?,
             (Decision::Abort(reason), Some(trade)) => {
-                self.abort(trade, flight.stance, code(reason, trade), requested_at, at)?;
+                self.abort(trade, pending.local_verdict, code(reason, trade), requested_at, at)?;
             }
-            (Decision::Abort(_), None) => self.abort_stray(&flight, at)?,
+            (Decision::Abort(_), None) => self.abort_stray(&pending, at)?,
         }
         Ok(self.review()?)
     }
@@ -82,18 +84,18 @@ impl Step<'_> {
         requested_at: Offset,
         deadline: Offset,
     ) -> Result<(), StoreError> {
-        let flight = self.land(requested_at);
-        self.settle_draws(&flight, false)?;
-        let Some(trade) = &flight.trade else { return self.abort_stray(&flight, deadline) };
-        self.abort(trade, flight.stance, Code::TimedOut, requested_at, deadline)
+        let pending = self.land(requested_at);
+        self.settle_draws(&pending, false)?;
+        let Some(trade) = &pending.trade else { return self.abort_stray(&pending, deadline) };
+        self.abort(trade, pending.local_verdict, Code::TimedOut, requested_at, deadline)
     }
 
-    /// Ends a flight, and with it its reservations.
-    fn land(&mut self, requested_at: Offset) -> Box<Flight> {
-        FLIGHTS.delete(&mut self.db, &requested_at);
-        let mut flight = self.flights.remove(requested_at);
-        self.unreserve(&mut flight);
-        flight
+    /// Ends a pending request, and with it its reservations.
+    fn land(&mut self, requested_at: Offset) -> Box<PendingRequest> {
+        PENDING_REQUESTS.delete(&mut self.db, &requested_at);
+        let mut pending = self.pending_requests.remove(requested_at);
+        self.unreserve(&mut pending);
+        pending
     }
 
     pub(crate) fn commit(
@@ -130,7 +132,9 @@ impl Step<'_> {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
                 UNDO.put(&mut self.db, &(account.clone(), at), &undo);
             }
-            self.diary.waitlists.on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
+            self.scheduler
+                .waitlists
+                .on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
             change.add(&account.1, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
             let reserved =
@@ -152,7 +156,7 @@ impl Step<'_> {
     fn abort(
         &mut self,
         trade: &LocalTrade,
-        stance: Stance,
+        local_verdict: LocalVerdict,
         code: Code,
         requested_at: Offset,
         at: Offset,
@@ -160,7 +164,7 @@ impl Step<'_> {
         let outcome = Outcome::Aborted(code);
         let is_last = trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken;
         if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
-            let omits_legs = !self.may_keep_legs(trade, stance, at)?;
+            let omits_legs = !self.may_keep_legs(trade, local_verdict, at)?;
             let details = Details { omits_legs, ..Details::default() };
             return self.publish(trade, outcome, details, requested_at, at);
         }
@@ -180,7 +184,7 @@ impl Step<'_> {
 
     /// At the coordinator's node, which may then have said `REFUSED`, and must not follow that with an outcome.
     fn has_coordination_ended(&self, key: &TradeKey, at: Offset) -> Result<bool, StoreError> {
-        let life = LIVES.get(&self.db, &(key.submitter.clone(), key.clone()))?;
+        let life = INSTRUCTION_RECORDS.get(&self.db, &(key.submitter.clone(), key.clone()))?;
         Ok(life.and_then(|it| it.fate(at)).is_some_and(ledger::InstructionState::is_final))
     }
 
@@ -203,14 +207,19 @@ impl Step<'_> {
         if let Some((first_paying_leg, _)) =
             movement.sends.iter().find(by_amount).filter(|_| owed > 0)
         {
-            let (taken, change) =
-                self.cache.fronts.consume(&self.db, &*self.flushed, account, holding, owed)?;
+            let (taken, change) = self.cache.contract_prefetch.consume(
+                &self.db,
+                &*self.flushed,
+                account,
+                holding,
+                owed,
+            )?;
             moves.push((*first_paying_leg, Move::paid(taken, offset)));
             outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
         }
         outputs.sort_by_key(|(first, ..)| *first);
         for (first, count, amount, output) in outputs {
-            self.cache.fronts.append(
+            self.cache.contract_prefetch.append(
                 &mut self.db,
                 account,
                 holding,

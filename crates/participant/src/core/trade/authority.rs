@@ -14,7 +14,7 @@ use store::Read;
 use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
-use crate::core::trade::confirm::Objection;
+use crate::core::trade::confirm::CheckError;
 use crate::core::trade::mandates::Draw;
 use crate::core::trade::pending_requests::LocalTrade;
 use crate::state::schema::{INSTRUCTIONS, WITHDRAWALS};
@@ -27,7 +27,7 @@ impl Step<'_> {
         claims: &Claims,
         tags: Option<&SideTags>,
         at: Offset,
-    ) -> Result<Vec<Draw>, Objection> {
+    ) -> Result<Vec<Draw>, CheckError> {
         if claims.is_barred {
             return Err(Reason::InstructionMismatch.into());
         }
@@ -49,7 +49,7 @@ fn check_instructions(
     tags: Option<&SideTags>,
     context: &Context,
     db: &dyn Read,
-) -> Result<(), Objection> {
+) -> Result<(), CheckError> {
     let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
     for party in sides.iter().copied().chain([&trade.key.submitter]) {
         if WITHDRAWALS.get(db, &(party.clone(), trade.key.clone()))?.is_some() {

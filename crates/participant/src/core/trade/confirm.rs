@@ -15,24 +15,24 @@ use crate::Context;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::{Needs, needs};
-use crate::core::trade::pending_requests::{LocalTrade, Stance};
-use crate::core::{Flight, Step};
-use crate::state::schema::{FLIGHTS, TRADES, TradeRecord};
+use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict};
+use crate::core::{PendingRequest, Step};
+use crate::state::schema::{PENDING_REQUESTS, TRADES, TradeRecord};
 
 /// Why a check did not pass.
-pub enum Objection {
+pub enum CheckError {
     Reject(Reason),
     /// The check could not be made, so there must be no vote at all.
     Store(StoreError),
 }
 
-impl From<Reason> for Objection {
+impl From<Reason> for CheckError {
     fn from(reason: Reason) -> Self {
         Self::Reject(reason)
     }
 }
 
-impl From<StoreError> for Objection {
+impl From<StoreError> for CheckError {
     fn from(error: StoreError) -> Self {
         Self::Store(error)
     }
@@ -101,38 +101,42 @@ impl OpenedRequest {
 }
 
 impl Step<'_> {
-    /// The vote follows from the flight's stance, and goes out at the end of the batch.
+    /// The vote follows from the pending request's local verdict, and goes out at the end of the batch.
     pub(crate) fn on_request(&mut self, request: &Delivery) -> Result<(), StoreError> {
-        let mut flight = Box::new(Flight {
+        let mut pending = Box::new(PendingRequest {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
             tree: None,
             trade: None,
             stray: None,
-            stance: Stance::Waiting,
+            local_verdict: LocalVerdict::Waiting,
             needs: Needs::default(),
             draws: Vec::new(),
         });
-        flight.stance = match self.check(request, &mut flight) {
-            Ok(stance) => stance,
-            Err(Objection::Reject(reason)) => Stance::Rejected(reason),
-            Err(Objection::Store(error)) => return Err(error),
+        pending.local_verdict = match self.check(request, &mut pending) {
+            Ok(local_verdict) => local_verdict,
+            Err(CheckError::Reject(reason)) => LocalVerdict::Rejected(reason),
+            Err(CheckError::Store(error)) => return Err(error),
         };
-        FLIGHTS.insert(&mut self.db, &flight.requested_at, &flight);
-        self.flights.insert(flight);
+        PENDING_REQUESTS.insert(&mut self.db, &pending.requested_at, &pending);
+        self.pending_requests.insert(pending);
         Ok(())
     }
 
-    /// Fills in `flight` as far as the checks pass.
-    fn check(&mut self, request: &Delivery, flight: &mut Flight) -> Result<Stance, Objection> {
+    /// Fills in `pending` as far as the checks pass.
+    fn check(
+        &mut self,
+        request: &Delivery,
+        pending: &mut PendingRequest,
+    ) -> Result<LocalVerdict, CheckError> {
         let (opened, earlier) = self.open(request)?;
-        flight.tree = Some(opened.tree);
+        pending.tree = Some(opened.tree);
         let is_new = opened.check_is_new_trade(earlier.as_ref(), request.timestamp);
         // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
         let met = earlier.map_or(0, |it| it.attempts);
         let attempt = opened.released_as_of.map_or(0, |_| met.saturating_add(1));
 
-        let place = if is_new.is_ok() { &mut flight.trade } else { &mut flight.stray };
+        let place = if is_new.is_ok() { &mut pending.trade } else { &mut pending.stray };
         let trade = place.insert(LocalTrade { attempt, ..opened.trade });
         is_new?;
         let claims = self.take_id(trade, opened.parties, request)?;
@@ -143,15 +147,15 @@ impl Step<'_> {
         }
         let draws =
             self.check_authority(trade, &claims, opened.tags.as_ref(), request.timestamp)?;
-        let stance = self.reserve(request.timestamp, trade, &opened.needs)?;
+        let local_verdict = self.reserve(request.timestamp, trade, &opened.needs)?;
         self.draw(&draws)?;
-        flight.draws = draws;
-        flight.needs = opened.needs;
-        Ok(stance)
+        pending.draws = draws;
+        pending.needs = opened.needs;
+        Ok(local_verdict)
     }
 
     /// The request, and what this node has under its trade's id.
-    fn open(&self, request: &Delivery) -> Result<(OpenedRequest, Option<TradeRecord>), Objection> {
+    fn open(&self, request: &Delivery) -> Result<(OpenedRequest, Option<TradeRecord>), CheckError> {
         let opened = match self.opened_ahead(request) {
             Some(Opened::Request(opened, earlier))
                 if !TRADES.is_changed(&self.db, opened.key()) =>

@@ -41,7 +41,7 @@ impl NetChange {
     }
 }
 
-/// `reserved` is what the flights that are still undecided have been granted of the account's funds.
+/// `reserved` is what the pending requests that are still undecided have been granted of the account's funds.
 pub fn assert_sound(before: &Holding, after: &Holding, reserved: u128) {
     assert!(before.changed_at <= after.changed_at, "commits are applied in the log's order");
     assert!(reserved <= after.pooled.amount, "reservations never exceed a holding");

@@ -18,12 +18,12 @@ use commit::Reason;
 use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
-use stream::{Delivery, MemberId, OnceTag};
+use stream::{DedupKey, Delivery, MemberId};
 
 use crate::core::notices::MAX_NOTICES;
-use crate::core::trade::confirm::Objection;
+use crate::core::trade::confirm::CheckError;
 use crate::core::trade::pending_requests::LocalTrade;
-use crate::core::{Flight, Step, Topic};
+use crate::core::{PendingRequest, Step, Topic};
 use crate::notice::tag_of_share;
 use crate::state::schema::{
     BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey,
@@ -68,7 +68,7 @@ impl Step<'_> {
         &mut self,
         grantor: &Party,
         revoke: &[Revocation],
-        tag: &OnceTag,
+        tag: &DedupKey,
         now: Offset,
     ) -> Result<(), StoreError> {
         if crate::notice::count_changes(revoke, &[]) > MAX_MANDATE_CHANGES {
@@ -88,7 +88,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn note_change(&mut self, grantor: &Party, tag: &OnceTag, now: Offset) {
+    fn note_change(&mut self, grantor: &Party, tag: &DedupKey, now: Offset) {
         MANDATE_CHANGES.put(&mut self.db, tag, &now);
         LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &now);
         self.effects.touched.push(Topic::Mandates(grantor.clone()));
@@ -151,7 +151,7 @@ impl Step<'_> {
         &mut self,
         trade: &LocalTrade,
         at: Offset,
-    ) -> Result<Vec<Draw>, Objection> {
+    ) -> Result<Vec<Draw>, CheckError> {
         let (mut draws, mut is_contended) = (Vec::new(), false);
         for (key, rights, sums) in asked(trade, self.context) {
             let terms = self.cache.mandates.get(&self.db, &key)?;
@@ -170,7 +170,7 @@ impl Step<'_> {
         if is_contended { Err(Reason::Contended.into()) } else { Ok(draws) }
     }
 
-    /// The amounts stay drawn until the flight lands.
+    /// The amounts stay drawn until the pending request ends.
     pub(crate) fn draw(&mut self, draws: &[Draw]) -> Result<(), StoreError> {
         for Draw { key, amounts } in draws {
             let mut budget = Budget::read(&self.db, key)?;
@@ -185,12 +185,12 @@ impl Step<'_> {
     /// A trade counts against the budget that it was judged by, and not against a later one.
     pub(crate) fn settle_draws(
         &mut self,
-        flight: &Flight,
+        pending: &PendingRequest,
         has_committed: bool,
     ) -> Result<(), StoreError> {
-        for Draw { key, amounts } in &flight.draws {
+        for Draw { key, amounts } in &pending.draws {
             let mut budget = Budget::read(&self.db, key)?;
-            if budget.since < flight.requested_at {
+            if budget.since < pending.requested_at {
                 for (spent, amount) in budget.spent.iter_mut().zip(amounts) {
                     spent.in_flight = spent.in_flight.checked_sub(*amount).expect("it was drawn");
                     spent.commit(if has_committed { *amount } else { 0 }.into());

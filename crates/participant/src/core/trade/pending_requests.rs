@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, LeafSet, Reason, Root, Roster, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
-use seal::{Authority, Excerpt, SidesDigest, TermsHash, TreeProof};
+use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
@@ -14,7 +14,7 @@ use crate::core::trade::needs::Needs;
 use crate::state::schema::ERAS;
 
 #[derive(Serialize, Deserialize)]
-pub struct Flight {
+pub struct PendingRequest {
     pub(crate) requested_at: Offset,
     pub(crate) deadline: Offset,
     /// What it takes to read the verdict. `None` if the view could not be opened.
@@ -23,8 +23,8 @@ pub struct Flight {
     pub(crate) trade: Option<LocalTrade>,
     /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
     pub(crate) stray: Option<LocalTrade>,
-    pub(crate) stance: Stance,
-    /// The queues that it stands in. A flight that has been rejected, or has waited in vain, stands in none.
+    pub(crate) local_verdict: LocalVerdict,
+    /// The queues that it stands in. A pending request that has been rejected, or has waited in vain, stands in none.
     pub(crate) needs: Needs,
     /// What it has taken of mandates' total limits.
     pub(crate) draws: Vec<Draw>,
@@ -32,8 +32,8 @@ pub struct Flight {
 
 /// Only `Waiting` ever changes its vote.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stance {
-    /// All is in order, but earlier flights have reserved what this one needs, and may yet abort.
+pub enum LocalVerdict {
+    /// All is in order, but earlier pending requests have reserved what this one needs, and may yet abort.
     Waiting,
     Approved,
     Rejected(Reason),
@@ -44,7 +44,7 @@ pub enum Stance {
     Abstained,
 }
 
-impl Stance {
+impl LocalVerdict {
     pub fn has_approved(self) -> bool {
         matches!(self, Self::Approved | Self::Overtaken)
     }
@@ -55,7 +55,7 @@ impl Stance {
 pub struct LocalTrade {
     pub key: TradeKey,
     pub authority: Authority,
-    pub terms: Option<TermsHash>,
+    pub terms: Option<CommandHash>,
     /// Each with its place in the trade.
     pub legs: Vec<(u8, Leg)>,
     /// If this node hosts a side, and the instructions name the sides.
@@ -84,12 +84,12 @@ impl LocalTrade {
     }
 }
 
-impl Flight {
+impl PendingRequest {
     pub(crate) fn ballot(&self) -> Option<Ballot> {
-        match self.stance {
-            Stance::Waiting | Stance::Abstained => None,
+        match self.local_verdict {
+            LocalVerdict::Waiting | LocalVerdict::Abstained => None,
             // The verdict goes to every node of the trade, and must not tell them that a party is short.
-            Stance::Rejected(
+            LocalVerdict::Rejected(
                 Reason::InsufficientFunds
                 | Reason::UnknownLot
                 | Reason::BalanceOverflow
@@ -97,8 +97,8 @@ impl Flight {
             ) if self.trade.as_ref().is_some_and(LocalTrade::waits) => {
                 Some(Ballot::Reject(Reason::Postponed))
             }
-            Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
-            Stance::Approved | Stance::Overtaken => {
+            LocalVerdict::Rejected(reason) => Some(Ballot::Reject(reason)),
+            LocalVerdict::Approved | LocalVerdict::Overtaken => {
                 Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })
             }
         }
@@ -125,16 +125,19 @@ impl Flight {
         Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof))
     }
 
-    /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would
+    /// A pending request waits for half of its time at most. Or one that is stuck behind a paused node would
     /// pass the wait on to others, and they to others still.
     fn alarm(&self) -> (Offset, Offset) {
         let halfway = Offset(self.requested_at.0.midpoint(self.deadline.0));
-        (if self.stance == Stance::Waiting { halfway } else { self.deadline }, self.requested_at)
+        (
+            if self.local_verdict == LocalVerdict::Waiting { halfway } else { self.deadline },
+            self.requested_at,
+        )
     }
 }
 
 /// No request from before this is in flight in a store that has read through `position`. A scan that
-/// began earlier would walk over the tombstones of all the flights that have ever landed.
+/// began earlier would walk over the tombstones of all the pending requests that have ever ended.
 pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreError> {
     let mut longest = Roster::DEFAULT_DECISION_TIMEOUT;
     for era in ERAS.with_prefix(db, &()) {
@@ -144,34 +147,34 @@ pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreE
 }
 
 #[derive(Default)]
-pub struct Flights {
+pub struct PendingRequests {
     /// Boxed, or each landing would move its neighbours, at nearly a kilobyte each.
-    by_request: BTreeMap<Offset, Box<Flight>>,
+    by_request: BTreeMap<Offset, Box<PendingRequest>>,
     alarms: BTreeSet<(Offset, Offset)>,
     /// Those that have changed since their votes were last handed to the link.
     unsent: BTreeSet<Offset>,
 }
 
-impl Flights {
-    pub fn insert(&mut self, flight: Box<Flight>) {
-        self.alarms.insert(flight.alarm());
-        self.unsent.insert(flight.requested_at);
-        self.by_request.insert(flight.requested_at, flight);
+impl PendingRequests {
+    pub fn insert(&mut self, pending: Box<PendingRequest>) {
+        self.alarms.insert(pending.alarm());
+        self.unsent.insert(pending.requested_at);
+        self.by_request.insert(pending.requested_at, pending);
     }
 
-    pub fn remove(&mut self, requested_at: Offset) -> Box<Flight> {
-        let flight = self.by_request.remove(&requested_at).expect("the caller has just seen it");
-        self.alarms.remove(&flight.alarm());
+    pub fn remove(&mut self, requested_at: Offset) -> Box<PendingRequest> {
+        let pending = self.by_request.remove(&requested_at).expect("the caller has just seen it");
+        self.alarms.remove(&pending.alarm());
         self.unsent.remove(&requested_at);
-        flight
+        pending
     }
 
-    pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
+    pub fn get(&self, requested_at: Offset) -> Option<&PendingRequest> {
         self.by_request.get(&requested_at).map(Box::as_ref)
     }
 
     /// In the order of their timestamps.
-    pub fn iter(&self) -> impl Iterator<Item = &Flight> {
+    pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
         self.by_request.values().map(Box::as_ref)
     }
 
@@ -179,8 +182,8 @@ impl Flights {
         self.by_request.len()
     }
 
-    /// The flight that time will change first, and when.
-    pub fn next_alarm(&self) -> Option<(Offset, &Flight)> {
+    /// The pending request that time will change first, and when.
+    pub fn next_alarm(&self) -> Option<(Offset, &PendingRequest)> {
         self.alarms.first().map(|(at, requested_at)| (*at, &*self.by_request[requested_at]))
     }
 
@@ -188,7 +191,7 @@ impl Flights {
         self.unsent.extend(self.by_request.keys());
     }
 
-    pub fn take_unsent(&mut self) -> impl Iterator<Item = &Flight> {
+    pub fn take_unsent(&mut self) -> impl Iterator<Item = &PendingRequest> {
         std::mem::take(&mut self.unsent).into_iter().map(|at| &*self.by_request[&at])
     }
 }

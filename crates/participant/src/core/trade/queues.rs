@@ -1,10 +1,10 @@
-//! For each resource, the flights that need some of it, in the order of their timestamps.
+//! For each resource, the pending requests that need some of it, in the order of their timestamps.
 //!
-//! **Invariant:** a flight is *granted* a resource exactly when the committed supply covers its
+//! **Invariant:** a pending request is *granted* a resource exactly when the committed supply covers its
 //! need and those of all before it. A commit takes as much from the queue as from the supply, so a
-//! grant is never lost, and granted flights can commit in any order.
+//! grant is never lost, and granted pending requests can commit in any order.
 //!
-//! A flight that is not yet granted waits only for earlier ones, at every node alike. So there is
+//! A pending request that is not yet granted waits only for earlier ones, at every node alike. So there is
 //! no cycle of waits, as in Calvin.
 //!
 //! Needs and supplies count only up to their resource's [cap](Resource::capped). A need beyond that is
@@ -29,33 +29,33 @@ struct Queue {
     granted: u128,
     /// The supply at the last look.
     supply: u128,
-    /// The first flight that is not granted, if there is one. None after it is granted either.
+    /// The first pending request that is not granted, if there is one. None after it is granted either.
     blocked_from: Option<Offset>,
 }
 
 impl Queues {
-    /// Flights join in the order of their timestamps. Returns whether this one is granted.
-    pub fn join(&mut self, resource: &Resource, flight: Offset, need: u128, supply: u128) -> bool {
+    /// Pending requests join in the order of their timestamps. Returns whether this one is granted.
+    pub fn join(&mut self, resource: &Resource, pending: Offset, need: u128, supply: u128) -> bool {
         let (need, supply) = (resource.capped(need), resource.capped(supply));
         let queue = self.0.entry(resource.clone()).or_default();
-        queue.needs.insert(flight, need);
+        queue.needs.insert(pending, need);
         if queue.blocked_from.is_none() && queue.granted + need <= supply {
             queue.granted += need;
         } else {
-            queue.blocked_from.get_or_insert(flight);
+            queue.blocked_from.get_or_insert(pending);
         }
         queue.supply = supply;
         queue.blocked_from.is_none()
     }
 
-    /// Returns whether any flight is waiting. Those move up at the next [`Queues::review`].
-    pub fn leave(&mut self, resource: &Resource, flight: Offset) -> bool {
+    /// Returns whether any pending request is waiting. Those move up at the next [`Queues::review`].
+    pub fn leave(&mut self, resource: &Resource, pending: Offset) -> bool {
         let EntryRef::Occupied(mut entry) = self.0.entry_ref(resource) else {
             unreachable!("a flight leaves only what it has joined");
         };
         let queue = entry.get_mut();
-        let need = queue.needs.remove(&flight).expect("a flight leaves only once");
-        if queue.blocked_from.is_none_or(|blocked| flight < blocked) {
+        let need = queue.needs.remove(&pending).expect("a flight leaves only once");
+        if queue.blocked_from.is_none_or(|blocked| pending < blocked) {
             queue.granted -= need;
         }
         if queue.needs.is_empty() {
@@ -65,8 +65,8 @@ impl Queues {
         queue.blocked_from.is_some()
     }
 
-    pub fn is_granted(&self, resource: &Resource, flight: Offset) -> bool {
-        self.blocked_from(resource).is_none_or(|blocked| flight < blocked)
+    pub fn is_granted(&self, resource: &Resource, pending: Offset) -> bool {
+        self.blocked_from(resource).is_none_or(|blocked| pending < blocked)
     }
 
     /// The sum of the needs that are granted.
@@ -78,25 +78,25 @@ impl Queues {
         self.blocked_from(resource).is_some()
     }
 
-    /// Grants what `supply` now covers. Returns the flights that are newly granted
+    /// Grants what `supply` now covers. Returns the pending requests that are newly granted
     /// and those that `supply` could not cover even alone. Only a supply that has fallen costs a look
-    /// at every waiter, so a long queue of flights that abort drains in linear time.
+    /// at every waiter, so a long queue of pending requests that abort drains in linear time.
     pub fn review(&mut self, resource: &Resource, supply: u128) -> Vec<Offset> {
         let (mut moved, supply) = (Vec::new(), resource.capped(supply));
         let Some(queue) = self.0.get_mut(resource) else { return moved };
         let has_fallen = supply < std::mem::replace(&mut queue.supply, supply);
         let Some(first_waiter) = queue.blocked_from.take() else { return moved };
-        for (flight, need) in queue.needs.range(first_waiter..) {
+        for (pending, need) in queue.needs.range(first_waiter..) {
             if queue.blocked_from.is_none() && queue.granted + need <= supply {
                 queue.granted += need;
-                moved.push(*flight);
+                moved.push(*pending);
                 continue;
             }
-            queue.blocked_from.get_or_insert(*flight);
+            queue.blocked_from.get_or_insert(*pending);
             if !has_fallen {
                 break;
             } else if *need > supply {
-                moved.push(*flight);
+                moved.push(*pending);
             }
         }
         moved

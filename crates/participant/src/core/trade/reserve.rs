@@ -1,12 +1,12 @@
 //! Reserving what a trade needs, and waiting for it.
 //!
 //! A trade that needs more than committed state has is rejected at once. One that is short only of
-//! what earlier flights have reserved waits for their outcomes. If it were rejected instead, a trade
+//! what earlier pending requests have reserved waits for their outcomes. If it were rejected instead, a trade
 //! that is doomed elsewhere would take good ones down with it, and a contested lot could find no
 //! winner at all.
 //!
 //! A receiver's node does not tell a grantee what the receiver has room for: it abstains. The issuer's node
-//! says it instead, once it has found that the senders can pay. A flight on which the node abstains at once
+//! says it instead, once it has found that the senders can pay. A pending request on which the node abstains at once
 //! still joins the queues, or the wait of a later trade would show whether it fits.
 
 use commit::Reason;
@@ -15,19 +15,25 @@ use seal::Authority;
 use store::{Read, StoreError};
 
 use crate::core::Step;
-use crate::core::trade::confirm::Objection;
+use crate::core::trade::confirm::CheckError;
 use crate::core::trade::needs::{Needs, Resource, movements};
-use crate::core::trade::pending_requests::{Flight, Flights, LocalTrade, Stance};
+use crate::core::trade::pending_requests::{
+    LocalTrade, LocalVerdict, PendingRequest, PendingRequests,
+};
 use crate::core::trade::queues::Queues;
 use crate::state::cache::Cache;
-use crate::state::schema::{Account, FLIGHTS};
+use crate::state::schema::{Account, PENDING_REQUESTS};
 
-/// The queues are a function of the flights and of committed state.
-pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Queues, StoreError> {
+/// The queues are a function of the pending requests and of committed state.
+pub fn queue_up(
+    pending_requests: &PendingRequests,
+    db: &dyn Read,
+    cache: &mut Cache,
+) -> Result<Queues, StoreError> {
     let mut queues = Queues::default();
-    for flight in flights.iter() {
-        for (resource, need) in flight.needs.iter() {
-            queues.join(resource, flight.requested_at, *need, resource.supply(db, cache)?);
+    for pending in pending_requests.iter() {
+        for (resource, need) in pending.needs.iter() {
+            queues.join(resource, pending.requested_at, *need, resource.supply(db, cache)?);
         }
     }
     Ok(queues)
@@ -37,10 +43,10 @@ impl Step<'_> {
     /// Joins every queue, or none.
     pub(crate) fn reserve(
         &mut self,
-        flight: Offset,
+        pending: Offset,
         trade: &LocalTrade,
         needs: &Needs,
-    ) -> Result<Stance, Objection> {
+    ) -> Result<LocalVerdict, CheckError> {
         let (mut supplies, mut abstains) = (Vec::new(), false);
         for (resource, need) in needs.iter() {
             let supply = resource.supply(&self.db, self.cache)?;
@@ -50,15 +56,15 @@ impl Step<'_> {
             abstains |= *need > supply;
             supplies.push(supply);
         }
-        self.check_receivers_elsewhere(trade, flight)?;
+        self.check_receivers_elsewhere(trade, pending)?;
         let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
-            has_all &= self.queues.join(resource, flight, *need, supply);
+            has_all &= self.queues.join(resource, pending, *need, supply);
         }
         Ok(match (abstains, has_all) {
-            (true, _) => Stance::Abstained,
-            (false, true) => Stance::Approved,
-            (false, false) => Stance::Waiting,
+            (true, _) => LocalVerdict::Abstained,
+            (false, true) => LocalVerdict::Approved,
+            (false, false) => LocalVerdict::Waiting,
         })
     }
 
@@ -68,7 +74,7 @@ impl Step<'_> {
         &mut self,
         trade: &LocalTrade,
         at: Offset,
-    ) -> Result<(), Objection> {
+    ) -> Result<(), CheckError> {
         if trade.authority != Authority::Mandates {
             return Ok(());
         }
@@ -102,36 +108,41 @@ impl Step<'_> {
         Ok(giver == owner || self.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
     }
 
-    /// For a flight that has waited as long as it may.
+    /// For a pending request that has waited as long as it may.
     pub(crate) fn stop_waiting(&mut self, requested_at: Offset) {
-        let flight = self.flights.get(requested_at).expect("the caller has just seen it");
+        let pending = self.pending_requests.get(requested_at).expect("the caller has just seen it");
         let is_unspoken = |(resource, _): &(Resource, u128)| {
-            self.queues.is_granted(resource, requested_at) || self.is_confidential(flight, resource)
+            self.queues.is_granted(resource, requested_at)
+                || self.is_confidential(pending, resource)
         };
-        let stance = match flight.needs.iter().all(is_unspoken) {
-            true => Stance::Abstained,
-            false => Stance::Rejected(Reason::Contended),
+        let local_verdict = match pending.needs.iter().all(is_unspoken) {
+            true => LocalVerdict::Abstained,
+            false => LocalVerdict::Rejected(Reason::Contended),
         };
-        self.change_stance(requested_at, stance);
+        self.change_local_verdict(requested_at, local_verdict);
     }
 
-    /// The stance of a waiting flight for which there is no longer enough of a resource.
-    fn refusal(&self, requested_at: Offset, resource: &Resource) -> Stance {
-        match self.flights.get(requested_at).is_some_and(|it| self.is_confidential(it, resource)) {
-            true => Stance::Abstained,
-            false => Stance::Rejected(resource.shortage()),
+    /// The local verdict of a waiting pending request for which there is no longer enough of a resource.
+    fn refusal(&self, requested_at: Offset, resource: &Resource) -> LocalVerdict {
+        match self
+            .pending_requests
+            .get(requested_at)
+            .is_some_and(|it| self.is_confidential(it, resource))
+        {
+            true => LocalVerdict::Abstained,
+            false => LocalVerdict::Rejected(resource.shortage()),
         }
     }
 
-    fn is_confidential(&self, flight: &Flight, resource: &Resource) -> bool {
-        let trade = flight.trade.as_ref().or(flight.stray.as_ref());
+    fn is_confidential(&self, pending: &PendingRequest, resource: &Resource) -> bool {
+        let trade = pending.trade.as_ref().or(pending.stray.as_ref());
         trade.is_some_and(|trade| resource.is_confidential(trade, self.context))
     }
 
-    /// Takes a flight out of its queues, which are then due a [`Step::review`].
-    pub(crate) fn unreserve(&mut self, flight: &mut Flight) {
-        for (resource, _) in std::mem::take(&mut flight.needs) {
-            if self.queues.leave(&resource, flight.requested_at) {
+    /// Takes a pending request out of its queues, which are then due a [`Step::review`].
+    pub(crate) fn unreserve(&mut self, pending: &mut PendingRequest) {
+        for (resource, _) in std::mem::take(&mut pending.needs) {
+            if self.queues.leave(&resource, pending.requested_at) {
                 self.changed.insert(resource);
             }
         }
@@ -145,12 +156,15 @@ impl Step<'_> {
             }
             let supply = resource.supply(&self.db, self.cache)?;
             for waiter in self.queues.review(&resource, supply) {
-                let flight = self.flights.get(waiter).filter(|it| it.stance == Stance::Waiting);
-                let Some(Flight { needs, .. }) = flight else { continue };
+                let pending = self
+                    .pending_requests
+                    .get(waiter)
+                    .filter(|it| it.local_verdict == LocalVerdict::Waiting);
+                let Some(PendingRequest { needs, .. }) = pending else { continue };
                 if needs.iter().any(|(it, need)| *it == resource && *need > supply) {
-                    self.change_stance(waiter, self.refusal(waiter, &resource));
+                    self.change_local_verdict(waiter, self.refusal(waiter, &resource));
                 } else if self.has_all(waiter, needs) {
-                    self.change_stance(waiter, Stance::Approved);
+                    self.change_local_verdict(waiter, LocalVerdict::Approved);
                 }
             }
         }
@@ -158,42 +172,50 @@ impl Step<'_> {
     }
 
     /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
-    /// as they are at a start. An approval cannot be taken back, and its flight keeps its place.
+    /// as they are at a start. An approval cannot be taken back, and its pending request keeps its place.
     pub(crate) fn requeue(&mut self) -> Result<(), StoreError> {
-        *self.queues = queue_up(self.flights, &self.db, self.cache)?;
-        for requested_at in Vec::from_iter(self.flights.iter().map(|it| it.requested_at)) {
-            let flight = self.flights.get(requested_at).expect("none lands meanwhile");
+        *self.queues = queue_up(self.pending_requests, &self.db, self.cache)?;
+        for requested_at in Vec::from_iter(self.pending_requests.iter().map(|it| it.requested_at)) {
+            let pending = self.pending_requests.get(requested_at).expect("none lands meanwhile");
             let mut shortage = None;
-            for (resource, need) in flight.needs.iter() {
+            for (resource, need) in pending.needs.iter() {
                 if *need > resource.supply(&self.db, self.cache)? {
                     shortage.get_or_insert(self.refusal(requested_at, resource));
                 }
             }
-            let stance = match (flight.stance, shortage, self.has_all(requested_at, &flight.needs))
-            {
-                (Stance::Waiting, Some(refusal), _) => refusal,
-                (Stance::Waiting, None, true) => Stance::Approved,
-                (Stance::Approved, _, false) => Stance::Overtaken,
-                _ => continue,
-            };
-            self.change_stance(requested_at, stance);
+            let local_verdict =
+                match (pending.local_verdict, shortage, self.has_all(requested_at, &pending.needs))
+                {
+                    (LocalVerdict::Waiting, Some(refusal), _) => refusal,
+                    (LocalVerdict::Waiting, None, true) => LocalVerdict::Approved,
+                    (LocalVerdict::Approved, _, false) => LocalVerdict::Overtaken,
+                    _ => continue,
+                };
+            self.change_local_verdict(requested_at, local_verdict);
         }
         Ok(())
     }
 
-    pub(crate) fn change_stance(&mut self, requested_at: Offset, stance: Stance) {
-        let mut flight = self.flights.remove(requested_at);
-        let is_same_vote = flight.stance.has_approved() && stance.has_approved();
-        assert!(flight.stance == Stance::Waiting || is_same_vote, "a vote never changes");
-        flight.stance = stance;
-        if !stance.has_approved() {
-            self.unreserve(&mut flight);
+    pub(crate) fn change_local_verdict(
+        &mut self,
+        requested_at: Offset,
+        local_verdict: LocalVerdict,
+    ) {
+        let mut pending = self.pending_requests.remove(requested_at);
+        let is_same_vote = pending.local_verdict.has_approved() && local_verdict.has_approved();
+        assert!(
+            pending.local_verdict == LocalVerdict::Waiting || is_same_vote,
+            "a vote never changes"
+        );
+        pending.local_verdict = local_verdict;
+        if !local_verdict.has_approved() {
+            self.unreserve(&mut pending);
         }
-        FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
-        self.flights.insert(flight);
+        PENDING_REQUESTS.put(&mut self.db, &pending.requested_at, &pending);
+        self.pending_requests.insert(pending);
     }
 
-    fn has_all(&self, flight: Offset, needs: &Needs) -> bool {
-        needs.iter().all(|(resource, _)| self.queues.is_granted(resource, flight))
+    fn has_all(&self, pending: Offset, needs: &Needs) -> bool {
+        needs.iter().all(|(resource, _)| self.queues.is_granted(resource, pending))
     }
 }

@@ -12,7 +12,7 @@ use ledger::Offset;
 use store::StoreError;
 
 use crate::core::Step;
-use crate::core::trade::pending_requests::{LocalTrade, Stance};
+use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict};
 use crate::state::schema::UNSOLICITED;
 
 const DAILY_BYTES: u64 = 1 << 20;
@@ -25,13 +25,13 @@ impl Step<'_> {
     pub(crate) fn may_keep_legs(
         &mut self,
         trade: &LocalTrade,
-        stance: Stance,
+        local_verdict: LocalVerdict,
         now: Offset,
     ) -> Result<bool, StoreError> {
         let Ok(member) = self.context.directory.host(&trade.key.submitter) else {
             return Ok(false);
         };
-        if !self.is_unsolicited(trade, stance)? {
+        if !self.is_unsolicited(trade, local_verdict)? {
             return Ok(true);
         }
         let today = now.0 / DAY_US;
@@ -46,8 +46,12 @@ impl Step<'_> {
 
     /// Either the parties were not found to agree, or this is an issuer's node, which is not asked, and
     /// a sender has never held the instrument.
-    fn is_unsolicited(&mut self, trade: &LocalTrade, stance: Stance) -> Result<bool, StoreError> {
-        let Stance::Rejected(reason) = stance else { return Ok(false) };
+    fn is_unsolicited(
+        &mut self,
+        trade: &LocalTrade,
+        local_verdict: LocalVerdict,
+    ) -> Result<bool, StoreError> {
+        let LocalVerdict::Rejected(reason) = local_verdict else { return Ok(false) };
         if matches!(reason, Reason::NoMandate | Reason::InstructionMismatch | Reason::Suspended) {
             return Ok(true);
         }

@@ -11,13 +11,13 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 use crate::Context;
-use crate::core::Flight;
+use crate::core::PendingRequest;
 use crate::core::trade::needs::Resource;
-use crate::core::trade::pending_requests::Stance;
+use crate::core::trade::pending_requests::LocalVerdict;
 use crate::state::cache::Cache;
-use crate::state::schema::FLIGHTS;
+use crate::state::schema::PENDING_REQUESTS;
 
-impl Flight {
+impl PendingRequest {
     /// Its trade and the party's legs of it, if the party may know of it.
     pub(crate) fn part_of(&self, party: &Party, context: &Context) -> Option<(TradeKey, Vec<Leg>)> {
         let trade = self.trade.as_ref()?;
@@ -51,22 +51,22 @@ impl Flight {
         })
     }
 
-    /// The longest of the party's queues in which this flight is not yet granted. The core's own
-    /// queues belong to its thread, so this works them out again, which only a waiting flight costs.
+    /// The longest of the party's queues in which this pending request is not yet granted. The core's own
+    /// queues belong to its thread, so this works them out again, which only a waiting pending request costs.
     fn queued_behind(
         &self,
         party: &Party,
         db: &dyn Read,
         context: &Context,
     ) -> Result<u32, StoreError> {
-        if self.stance != Stance::Waiting {
+        if self.local_verdict != LocalVerdict::Waiting {
             return Ok(0);
         }
         let own = self.needs.iter().filter(|(resource, _)| may_know(party, resource, context));
         let mut queues = BTreeMap::from_iter(own.map(|(resource, need)| (resource, (0, *need))));
-        // Or the scan would walk over the tombstones of all the flights that have landed.
+        // Or the scan would walk over the tombstones of all the pending requests that have ended.
         let oldest = self.requested_at.minus(self.deadline.since(self.requested_at));
-        for row in FLIGHTS.between(db, &oldest, &self.requested_at) {
+        for row in PENDING_REQUESTS.between(db, &oldest, &self.requested_at) {
             let (requested_at, earlier) = row?;
             for (resource, (ahead, total)) in &mut queues {
                 if let Some(need) = earlier.needs.get(resource)

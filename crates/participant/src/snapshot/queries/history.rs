@@ -7,10 +7,10 @@ use ledger::{
 use store::StoreError;
 
 use crate::overload;
-use crate::snapshot::{Answer, Desk};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    FLIGHTS, LATEST_UPDATES, LIVES, Names, PRUNED_THROUGH, StoredUpdate, TRADES, TradeRecord,
-    UPDATES, UpdatePlace,
+    INSTRUCTION_RECORDS, LATEST_UPDATES, Names, PENDING_REQUESTS, PRUNED_THROUGH, StoredUpdate,
+    TRADES, TradeRecord, UPDATES, UpdatePlace,
 };
 
 /// A batch of updates ends once it has about this many bytes.
@@ -28,7 +28,7 @@ pub struct UpdatePage {
     pub pruned_through: Option<Offset>,
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// Only the submitter's node can call a trade refused, as it alone has met every request that could
     /// be that trade. A side whose own instruction has ended may yet be shown another trade's abort under the id.
     pub fn status(
@@ -46,7 +46,7 @@ impl Desk<'_> {
                 self.state(party, key, it)?
             }
             _ => {
-                let life = LIVES.get(self.db, &(party.clone(), key.clone()))?;
+                let life = INSTRUCTION_RECORDS.get(self.db, &(party.clone(), key.clone()))?;
                 let fate = life.as_ref().map(|it| self.fate(it)).transpose()?.flatten();
                 let is_over = fate.is_some_and(InstructionState::is_final);
                 // An attempt that came after the end of the submitter's instruction has been rejected here.
@@ -69,9 +69,9 @@ impl Desk<'_> {
         let mut in_flight = None;
         if let Some(record) = record
             .filter(|it| state == TradeState::Pending && it.has_party(party, &self.context.names))
-            && let Some(flight) = FLIGHTS.get(self.db, &record.requested_at)?
+            && let Some(pending) = PENDING_REQUESTS.get(self.db, &record.requested_at)?
         {
-            in_flight = Some(flight.as_seen_by(party, self.db, self.context)?.into());
+            in_flight = Some(pending.as_seen_by(party, self.db, self.context)?.into());
         }
         Ok(TradeStatus { offset: self.offset, state, in_flight })
     }
@@ -80,13 +80,13 @@ impl Desk<'_> {
     /// it leaves out those that are older than the new one.
     pub fn trades_in_flight(&self, party: &Party) -> Answer<Vec<(TradeKey, Vec<Leg>, InFlight)>> {
         self.check_hosts(party)?;
-        // Or the scan would walk over the tombstones of all the flights that have landed.
+        // Or the scan would walk over the tombstones of all the pending requests that have ended.
         let oldest = self.offset.minus(self.context.keyring.roster().decision_timeout);
         let mut trades = Vec::new();
-        for row in FLIGHTS.between(self.db, &oldest, &self.offset) {
-            let (_, flight) = row?;
-            if let Some((key, legs)) = flight.part_of(party, self.context) {
-                trades.push((key, legs, flight.as_seen_by(party, self.db, self.context)?));
+        for row in PENDING_REQUESTS.between(self.db, &oldest, &self.offset) {
+            let (_, pending) = row?;
+            if let Some((key, legs)) = pending.part_of(party, self.context) {
+                trades.push((key, legs, pending.as_seen_by(party, self.db, self.context)?));
             }
             if trades.len() == MAX_LISTED_FLIGHTS {
                 break;
@@ -234,7 +234,7 @@ impl Desk<'_> {
         self.with_names(|names| entry.to_update(place, names))
     }
 
-    /// A desk that was given an older context than its snapshot's may lack a name that is new.
+    /// A ledger snapshot that was given an older context than its snapshot's may lack a name that is new.
     pub(crate) fn with_names<T>(
         &self,
         read: impl Fn(&Names) -> Result<T, StoreError>,

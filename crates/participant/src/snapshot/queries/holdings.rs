@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use crate::reconcile::peer_of;
-use crate::snapshot::{Answer, Desk};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool;
 use crate::state::schema::{Account, HOLDERS, HOLDINGS, Holding, LOTS};
 
@@ -47,7 +47,7 @@ pub struct Page {
 
 type Accounts<'a> = Box<dyn Iterator<Item = Result<(Account, Holding), StoreError>> + 'a>;
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     pub fn balances(&self, holdings: &Holdings, at: Offset) -> Answer<Vec<Balance>> {
         let mut balances = Vec::new();
         for row in self.accounts(holdings, None, at)? {

@@ -9,10 +9,13 @@ use ledger::{
 use store::StoreError;
 use stream::MemberId;
 
-use crate::matching::Dossier;
+use crate::matching::MatchState;
 use crate::overload;
-use crate::snapshot::{Answer, Desk};
-use crate::state::schema::{ALLEGEMENTS, ALLEGERS, Alleged, Case, INSTRUCTIONS, LIVES, Life};
+use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::schema::{
+    ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
+    InstructionRecord,
+};
 
 /// A page ends after this many keys of any table, however few of them it shows.
 const KEYS_PER_PAGE: usize = 4096;
@@ -30,7 +33,7 @@ pub struct InstructionQuery {
     pub page_size: usize,
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// With the first key of the next page, if there is one.
     pub fn instructions(
         &self,
@@ -68,7 +71,7 @@ impl Desk<'_> {
     }
 
     /// If its time ended under overload, only the core can say whether it has expired or was held back.
-    pub(crate) fn fate(&self, life: &Life) -> Answer<Option<InstructionState>> {
+    pub(crate) fn fate(&self, life: &InstructionRecord) -> Answer<Option<InstructionState>> {
         let fate = life.fate(self.offset);
         let is_in_doubt = fate == Some(InstructionState::Expired)
             && overload::may_have_stopped(self.db, life, self.offset)?;
@@ -80,14 +83,14 @@ impl Desk<'_> {
         query: &InstructionQuery,
     ) -> Answer<(BTreeSet<TradeKey>, Option<TradeKey>)> {
         fn first_keys<V>(
-            rows: impl Iterator<Item = Result<(Case, V), StoreError>>,
+            rows: impl Iterator<Item = Result<(InstructionKey, V), StoreError>>,
         ) -> Result<BTreeSet<TradeKey>, StoreError> {
             rows.take(KEYS_PER_PAGE + 1).map(|row| row.map(|((_, key), _)| key)).collect()
         }
         let (db, party) = (self.db, &query.party);
         let first = query.first.clone().map(|key| (party.clone(), key));
         let mut all = match query.include_finished {
-            true => first_keys(LIVES.resume(db, party, first.as_ref()))?,
+            true => first_keys(INSTRUCTION_RECORDS.resume(db, party, first.as_ref()))?,
             false => first_keys(INSTRUCTIONS.resume(db, party, first.as_ref()))?,
         };
         all.append(&mut first_keys(ALLEGERS.resume(db, party, first.as_ref()))?);
@@ -97,7 +100,11 @@ impl Desk<'_> {
     }
 
     /// `None` if the party has nothing to do with that id.
-    fn describe(&self, case: Case, is_silent: IsSilent) -> Answer<Option<InstructionStatus>> {
+    fn describe(
+        &self,
+        case: InstructionKey,
+        is_silent: IsSilent,
+    ) -> Answer<Option<InstructionStatus>> {
         let (party, key) = case.clone();
         let mut allegements = Vec::new();
         for from in ALLEGERS.get(self.db, &case)?.unwrap_or_default() {
@@ -118,14 +125,14 @@ impl Desk<'_> {
             allegements,
             attempts: Vec::new(),
         };
-        let Some(dossier) = Dossier::read(self.db, &case)? else {
+        let Some(match_state) = MatchState::read(self.db, &case)? else {
             return Ok(status.allegements.iter().any(|it| !it.is_withdrawn).then_some(status));
         };
-        (status.state, status.waiting_for) = match self.fate(&dossier.life)? {
+        (status.state, status.waiting_for) = match self.fate(&match_state.life)? {
             Some(state) => (state, Vec::new()),
-            None => self.obstacles(&dossier, is_silent)?,
+            None => self.obstacles(&match_state, is_silent)?,
         };
-        let Dossier { life, side, .. } = dossier;
+        let MatchState { life, side, .. } = match_state;
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;
         if life.state == InstructionState::Settled
@@ -141,14 +148,14 @@ impl Desk<'_> {
     /// To what the log says, this adds the nodes that are silent.
     fn obstacles(
         &self,
-        dossier: &Dossier,
+        match_state: &MatchState,
         is_silent: IsSilent,
     ) -> Answer<(InstructionState, Vec<Obstacle>)> {
         let directory = &self.context.directory;
-        let mut found = dossier.assess(self.db, self.context, false, self.offset)?;
+        let mut found = match_state.assess(self.db, self.context, false, self.offset)?;
         found.name_suspensions();
-        let mut needed = dossier.named();
-        needed.extend(dossier.legs().flat_map(|leg| directory.stakeholders(leg)));
+        let mut needed = match_state.named();
+        needed.extend(match_state.legs().flat_map(|leg| directory.stakeholders(leg)));
         let silent = needed.into_iter().filter(|party| directory.host(party).is_ok_and(is_silent));
         let mut silent = Vec::from_iter(silent.map(|party| Obstacle::Node(Some(party.clone()))));
         silent.extend(is_silent(MemberId::MEDIATOR).then_some(Obstacle::Node(None)));

@@ -2,9 +2,9 @@
 
 use ledger::{Code, InstructionStatus, Party, TradeId, TradeKey, TradeState, TradeStatus};
 
-use crate::snapshot::{Answer, Desk, DeskError};
+use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// Each submitter under which the party has a trade or an instruction with this id.
     ///
     /// It takes a few point reads for each party of the registry. An index by id would instead cost
@@ -19,7 +19,7 @@ impl Desk<'_> {
             let key = TradeKey { submitter: submitter.clone(), id: id.clone() };
             let trade = self.status(party, &key, None)?;
             let instruction = match self.instruction(party, &key, &|_| false) {
-                Err(DeskError::Problem(it)) if it.code == Code::UnknownInstruction => None,
+                Err(CallError::Problem(it)) if it.code == Code::UnknownInstruction => None,
                 answer => Some(answer?),
             };
             if trade.state != TradeState::Unknown || instruction.is_some() {

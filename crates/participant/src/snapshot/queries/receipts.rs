@@ -9,7 +9,7 @@ use seal::{ConsortiumKeys, Excerpt, Finality, Receipt};
 use store::{Read, StoreError};
 
 use crate::CommitOffsets;
-use crate::snapshot::{Answer, Desk};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{ERAS, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
 
 /// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
@@ -35,7 +35,7 @@ pub fn stored_commit<'a>(
     Ok(is_whole.then(|| (Excerpt::new(key, authority, legs, tree), signature)))
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     pub fn receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
         self.check_hosts(party)?;
         // A neighbour's trade gets the same answer as one that does not exist.

@@ -5,7 +5,7 @@ use ledger::{Allegement, InstructionChange, Offset, Party, Update};
 use store::StoreError;
 
 use crate::snapshot::queries::instructions::{BATCH_BYTES, allegement, rough_bytes};
-use crate::snapshot::{Answer, Desk};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool::first_where;
 use crate::state::schema::{
     ALLEGED_AT, ALLEGEMENTS, CHANGE_COUNTS, CHANGES, CHANGES_PRUNED, LAST_ALLEGED_AT,
@@ -21,15 +21,15 @@ pub struct Subscription {
     pub instructions: bool,
 }
 
-pub struct News {
+pub struct UpdatePage {
     pub updates: Vec<Update>,
     pub allegements: Vec<Allegement>,
     pub instructions: Vec<InstructionChange>,
     pub through: Offset,
 }
 
-impl Desk<'_> {
-    pub fn news(&self, party: &Party, after: Offset, wanted: Subscription) -> Answer<News> {
+impl LedgerSnapshot<'_> {
+    pub fn news(&self, party: &Party, after: Offset, wanted: Subscription) -> Answer<UpdatePage> {
         let (mut updates, mut through) = self.updates(party, after)?;
         let (mut allegements, mut instructions) = (Vec::new(), Vec::new());
         if wanted.instructions {
@@ -40,7 +40,7 @@ impl Desk<'_> {
         }
         updates.retain(|it| it.offset <= through);
         instructions.retain(|it| it.offset <= through);
-        Ok(News { updates, allegements, instructions, through })
+        Ok(UpdatePage { updates, allegements, instructions, through })
     }
 
     /// Those after `after`, and the offset, `through` at most, up to which they are complete. It

@@ -1,4 +1,4 @@
-//! As much of a call as the door needs, before anything has been opened or sealed.
+//! As much of a call as admission control needs, before anything has been opened or sealed.
 //!
 //! Under overload most of a busy node's calls are turned away. If each cost as much as one that
 //! gets in, the refusals alone would make the rest late.
@@ -7,34 +7,46 @@ use commit::codec::encode;
 use ledger::{Code, Coordination, Instruction, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::Sealed;
-use stream::{MemberId, OnceTag, Outline, Shut, Work};
+use stream::{AdmissionError, AdmissionRequest, DedupKey, MemberId, Work};
 
 use crate::Context;
 
 /// A retry is known by its last bytes, which are a cipher's tag. One that is sealed afresh passes
 /// for new work here, and is known by its id once it has been opened.
-pub fn of_sealed(sealed: &Sealed) -> Option<Outline> {
-    let mark = OnceTag(*sealed.parts.last_key_value()?.1.last_chunk()?);
-    Some(Outline { recipients: sealed.parts.keys().copied().collect(), mark, work: Work::New })
+pub fn of_sealed(sealed: &Sealed) -> Option<AdmissionRequest> {
+    let mark = DedupKey(*sealed.parts.last_key_value()?.1.last_chunk()?);
+    Some(AdmissionRequest {
+        recipients: sealed.parts.keys().copied().collect(),
+        mark,
+        work: Work::New,
+    })
 }
 
 /// One that waits must also find room at the nodes that will confirm its legs. So this node stops taking
 /// instructions for an overloaded issuer while the attempts that it has promised still get through.
-pub fn of_instruction(side: &Instruction, term: Term, context: &Context) -> Option<Outline> {
+pub fn of_instruction(
+    side: &Instruction,
+    term: Term,
+    context: &Context,
+) -> Option<AdmissionRequest> {
     let mut recipients = vec![context.me(), context.directory.host(&side.key.submitter).ok()?];
     for leg in side.legs.iter().filter(|_| term.retries()) {
         recipients.extend(context.directory.confirmers(leg).ok()?);
     }
     let mark = hash(&(&side.key, &side.party));
-    Some(Outline { recipients, mark, work: work_of_notice(&side.key, term) })
+    Some(AdmissionRequest { recipients, mark, work: work_of_notice(&side.key, term) })
 }
 
 /// Of one that waits. These are the recipients of its attempts that the coordinator knows of.
-pub fn of_coordination(it: &Coordination, term: Term, context: &Context) -> Option<Outline> {
+pub fn of_coordination(
+    it: &Coordination,
+    term: Term,
+    context: &Context,
+) -> Option<AdmissionRequest> {
     let hosts = it.sides.iter().filter_map(|side| context.directory.host(side).ok());
     let recipients = hosts.chain([context.me(), MemberId::MEDIATOR]).collect();
     let work = work_of_notice(&it.key, term);
-    term.retries().then(|| Outline { recipients, mark: hash(it), work })
+    term.retries().then(|| AdmissionRequest { recipients, mark: hash(it), work })
 }
 
 pub(crate) fn work_of_notice(key: &TradeKey, term: Term) -> Work {
@@ -44,25 +56,25 @@ pub(crate) fn work_of_notice(key: &TradeKey, term: Term) -> Work {
     }
 }
 
-fn hash(subject: &impl serde::Serialize) -> OnceTag {
-    OnceTag(*blake3::hash(&encode(subject)).as_bytes().first_chunk().expect("it has 32 bytes"))
+fn hash(subject: &impl serde::Serialize) -> DedupKey {
+    DedupKey(*blake3::hash(&encode(subject)).as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
 /// Which node is to blame is not said: a coordinator's user does not know whom the trade needs.
-pub fn refusal(shut: Shut, rng: &mut impl CryptoRng) -> Problem {
+pub fn refusal(shut: AdmissionError, rng: &mut impl CryptoRng) -> Problem {
     let why = match shut {
-        Shut::Silent(_) => "A node that the trade needs is not keeping up",
-        Shut::OverQuota(_) => "This member has used up the quota that governance gave it",
-        Shut::Overloaded(_) => "The ledger cannot take more now",
+        AdmissionError::Silent(_) => "A node that the trade needs is not keeping up",
+        AdmissionError::OverQuota(_) => "This member has used up the quota that governance gave it",
+        AdmissionError::Overloaded(_) => "The ledger cannot take more now",
     };
     let what = format!("{why}, so this send did not go out");
     Problem::new(code_of(shut), what).retry_after(shut.retry_after(rng))
 }
 
-pub fn code_of(shut: Shut) -> Code {
+pub fn code_of(shut: AdmissionError) -> Code {
     match shut {
-        Shut::Silent(_) => Code::NodeSilent,
-        Shut::OverQuota(_) => Code::QuotaExceeded,
-        Shut::Overloaded(_) => Code::Overloaded,
+        AdmissionError::Silent(_) => Code::NodeSilent,
+        AdmissionError::OverQuota(_) => Code::QuotaExceeded,
+        AdmissionError::Overloaded(_) => Code::Overloaded,
     }
 }

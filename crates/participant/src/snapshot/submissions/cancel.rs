@@ -4,9 +4,9 @@ use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, 
 use stream::Submission;
 
 use crate::Notice;
-use crate::matching::Dossier;
+use crate::matching::MatchState;
 use crate::snapshot::queries::instructions::unknown;
-use crate::snapshot::{Answer, Desk, Withdrawal};
+use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::BARRIERS;
 
 pub enum Cancelling {
@@ -18,13 +18,13 @@ pub enum Cancelling {
     AwaitsOutcome,
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// Call this at first, and whenever the trade has been touched, until it is done or fails.
     pub(crate) fn cancel(&self, party: &Party, key: &TradeKey) -> Answer<Cancelling> {
         self.check_hosts(party)?;
-        let dossier = Dossier::read(self.db, &(party.clone(), key.clone()))?;
-        let dossier = dossier.ok_or_else(|| unknown(party, key))?;
-        let life = &dossier.life;
+        let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
+        let match_state = match_state.ok_or_else(|| unknown(party, key))?;
+        let life = &match_state.life;
         Ok(match self.fate(life)? {
             Some(
                 InstructionState::Cancelled
@@ -36,7 +36,7 @@ impl Desk<'_> {
             {
                 match life.is_cancelling || life.term.end() <= self.offset {
                     true => Cancelling::AwaitsOutcome,
-                    false => Cancelling::Send(self.cancellation(&dossier)?),
+                    false => Cancelling::Send(self.cancellation(&match_state)?),
                 }
             }
             _ => {
@@ -67,10 +67,10 @@ impl Desk<'_> {
         Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
     }
 
-    fn cancellation(&self, dossier: &Dossier) -> Answer<Withdrawal> {
-        let ((party, key), term) = (&dossier.case, dossier.life.term);
-        let (mut told, directory) = (dossier.named(), &self.context.directory);
-        for leg in dossier.legs().filter(|leg| leg.sender == *party) {
+    fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
+        let ((party, key), term) = (&match_state.case, match_state.life.term);
+        let (mut told, directory) = (match_state.named(), &self.context.directory);
+        for leg in match_state.legs().filter(|leg| leg.sender == *party) {
             told.insert(directory.issuer(&leg.instrument)?);
         }
         let to = told.iter().copied().cloned().collect();

@@ -7,51 +7,52 @@ use ledger::{
     Attempt, Code, Coordination, Deadline, Instruction, InstructionState, Offset, Outcome, Problem,
     Term, TradeKey, TradeState,
 };
-use seal::{Authority, SidesDigest, TermsHash};
+use seal::{Authority, CommandHash, SidesDigest};
 
-use crate::snapshot::{Answer, Desk, DeskError};
+use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::schema::{
-    Case, DEADLINES, LIVES, Life, REFUSALS, Role, Side, TRADES, UpdatePlace,
+    DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, REFUSALS, Role, Side,
+    TRADES, UpdatePlace,
 };
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
 
-/// Where an errand stands before anything is sent.
-pub(crate) enum Standing {
+/// Where a trade command stands before anything is sent.
+pub(crate) enum DedupStatus {
     Sequenced(TradeState),
     Absent,
     /// It is absent, and the party's own claim on the id says that it must not be sent.
     Barred(Problem),
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     pub(crate) fn standing_of_request(
         &self,
         key: &TradeKey,
-        terms: TermsHash,
+        terms: CommandHash,
         authority: Authority,
-    ) -> Answer<Standing> {
-        let life = || LIVES.get(self.db, &(key.submitter.clone(), key.clone()));
+    ) -> Answer<DedupStatus> {
+        let life = || INSTRUCTION_RECORDS.get(self.db, &(key.submitter.clone(), key.clone()));
         let taken = |problem| match life()? {
             Some(life) if life.state == InstructionState::Cancelled => Err(cancelled().into()),
-            _ => Err(DeskError::Problem(problem)),
+            _ => Err(CallError::Problem(problem)),
         };
         match TRADES.get(self.db, key)? {
             Some(record) if record.attempts > 0 => taken(used_the_other_way(key)),
             Some(record) if record.terms != Some(terms) => taken(conflict(key)),
-            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
+            Some(record) => Ok(DedupStatus::Sequenced(self.state(&key.submitter, key, &record)?)),
             None => Ok(match life()? {
                 Some(life) if life.term.retries() => {
-                    Standing::Barred(self.claimed(key, &life, given_a_time))
+                    DedupStatus::Barred(self.claimed(key, &life, given_a_time))
                 }
                 Some(life) if life.state == InstructionState::Cancelled => {
-                    Standing::Barred(cancelled())
+                    DedupStatus::Barred(cancelled())
                 }
                 Some(life) if authority == Authority::Mandates => {
-                    Standing::Barred(self.claimed(key, &life, conflict))
+                    DedupStatus::Barred(self.claimed(key, &life, conflict))
                 }
-                _ => Standing::Absent,
+                _ => DedupStatus::Absent,
             }),
         }
     }
@@ -60,7 +61,7 @@ impl Desk<'_> {
     /// a new id, while the other of the two can still settle under this one. So the call waits if that
     /// is about to expire too, and fails if it stands for longer.
     pub(crate) fn awaits_other_role(&self, key: &TradeKey) -> Answer<bool> {
-        let life = LIVES.get(self.db, &(key.submitter.clone(), key.clone()))?;
+        let life = INSTRUCTION_RECORDS.get(self.db, &(key.submitter.clone(), key.clone()))?;
         match life.filter(|it| it.fate(self.offset).is_none()).map(|it| it.term.end()) {
             Some(end) if end.since(self.offset) > ABOUT_TO_EXPIRE => {
                 Err(still_instructed(key, end).into())
@@ -73,10 +74,10 @@ impl Desk<'_> {
         &self,
         side: &Instruction,
         term: Term,
-    ) -> Answer<Standing> {
+    ) -> Answer<DedupStatus> {
         let (case, hash) =
             ((side.party.clone(), side.key.clone()), Side::of(&side.legs, SidesDigest::of(side)));
-        if let Some(life) = LIVES.get(self.db, &case)? {
+        if let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? {
             if life.term.retries() != term.retries() {
                 let if_open = if term.retries() { conflict } else { given_a_time };
                 return Err(self.claimed(&side.key, &life, if_open).into());
@@ -84,7 +85,7 @@ impl Desk<'_> {
             return self.standing(&case, &life, life.side.as_ref().map(|filed| *filed == hash));
         }
         // The trade came first: without this side, or under mandates.
-        let Some(state) = self.conclusion(&case)? else { return Ok(Standing::Absent) };
+        let Some(state) = self.conclusion(&case)? else { return Ok(DedupStatus::Absent) };
         match &state {
             _ if term.retries() => Err(used_the_other_way(&side.key).into()),
             TradeState::Decided(update)
@@ -95,14 +96,14 @@ impl Desk<'_> {
                 Err(if update.is_pruned { old_conflict(&side.key) } else { conflict(&side.key) }
                     .into())
             }
-            _ => Ok(Standing::Sequenced(state)),
+            _ => Ok(DedupStatus::Sequenced(state)),
         }
     }
 
     /// Of one that waits.
-    pub(crate) fn standing_of_coordination(&self, it: &Coordination) -> Answer<Standing> {
+    pub(crate) fn standing_of_coordination(&self, it: &Coordination) -> Answer<DedupStatus> {
         let case = (it.key.submitter.clone(), it.key.clone());
-        match LIVES.get(self.db, &case)? {
+        match INSTRUCTION_RECORDS.get(self.db, &case)? {
             Some(life) if !life.term.retries() => {
                 Err(self.claimed(&it.key, &life, conflict).into())
             }
@@ -112,19 +113,24 @@ impl Desk<'_> {
                 life.coordinates.as_ref().map(|filed| *filed == it.sides),
             ),
             None if self.conclusion(&case)?.is_some() => Err(used_the_other_way(&it.key).into()),
-            None => Ok(Standing::Absent),
+            None => Ok(DedupStatus::Absent),
         }
     }
 
     /// `is_same` is `None` if the party has the id only in its other role, as a side or as the coordinator.
-    fn standing(&self, case: &Case, life: &Life, is_same: Option<bool>) -> Answer<Standing> {
-        Ok(Standing::Sequenced(match (is_same, self.fate(life)?) {
+    fn standing(
+        &self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        is_same: Option<bool>,
+    ) -> Answer<DedupStatus> {
+        Ok(DedupStatus::Sequenced(match (is_same, self.fate(life)?) {
             (Some(false), _)
             | (_, Some(InstructionState::Failed(Code::IdConflict)))
             | (None, Some(InstructionState::Settled)) => {
                 return Err(self.claimed(&case.1, life, conflict).into());
             }
-            (None, None | Some(InstructionState::InFlight)) => return Ok(Standing::Absent),
+            (None, None | Some(InstructionState::InFlight)) => return Ok(DedupStatus::Absent),
             (_, None | Some(InstructionState::InFlight)) => TradeState::Pending,
             (_, Some(InstructionState::Cancelled)) => return Err(cancelled().into()),
             (_, Some(InstructionState::Expired)) => TradeState::Refused,
@@ -134,12 +140,16 @@ impl Desk<'_> {
     }
 
     /// For what the log does not have. A coordination that `waits` is not what was refused, but other terms.
-    pub(crate) fn standing_by_refusals(&self, row: &(Case, Role), waits: bool) -> Answer<Standing> {
+    pub(crate) fn standing_by_refusals(
+        &self,
+        row: &(InstructionKey, Role),
+        waits: bool,
+    ) -> Answer<DedupStatus> {
         Ok(match REFUSALS.get(self.db, row)? {
-            None => Standing::Absent,
-            Some(_) if waits => Standing::Barred(out_of_time(&row.0.1)),
-            Some(true) => Standing::Sequenced(TradeState::Overloaded),
-            Some(false) => Standing::Sequenced(TradeState::Refused),
+            None => DedupStatus::Absent,
+            Some(_) if waits => DedupStatus::Barred(out_of_time(&row.0.1)),
+            Some(true) => DedupStatus::Sequenced(TradeState::Overloaded),
+            Some(false) => DedupStatus::Sequenced(TradeState::Refused),
         })
     }
 
@@ -147,10 +157,12 @@ impl Desk<'_> {
     /// one that its status shows. Any other would be taken for an amendment, and there is none.
     pub(crate) fn check_deadline(
         &self,
-        row @ (case, _): &(Case, Role),
+        row @ (case, _): &(InstructionKey, Role),
         given: Offset,
     ) -> Answer<()> {
-        let Some(life) = LIVES.get(self.db, case)?.filter(|it| it.term.end() != given) else {
+        let Some(life) =
+            INSTRUCTION_RECORDS.get(self.db, case)?.filter(|it| it.term.end() != given)
+        else {
             return Ok(());
         };
         let standing = match DEADLINES.get(self.db, row)? {
@@ -165,7 +177,12 @@ impl Desk<'_> {
 
     /// The problem for other terms under an id that the party has claimed. Only an instruction that has
     /// not been cancelled or run out of time may still settle.
-    fn claimed(&self, key: &TradeKey, life: &Life, otherwise: fn(&TradeKey) -> Problem) -> Problem {
+    fn claimed(
+        &self,
+        key: &TradeKey,
+        life: &InstructionRecord,
+        otherwise: fn(&TradeKey) -> Problem,
+    ) -> Problem {
         match life.fate(self.offset) {
             Some(InstructionState::Cancelled) => cancelled(),
             Some(InstructionState::Expired | InstructionState::OVERLOADED) => out_of_time(key),
@@ -176,8 +193,8 @@ impl Desk<'_> {
     /// The trade with which an instruction has settled or failed. After a theft, the id may show another.
     pub(crate) fn last_attempt(
         &self,
-        (party, key): &Case,
-        life: &Life,
+        (party, key): &InstructionKey,
+        life: &InstructionRecord,
     ) -> Answer<Option<TradeState>> {
         let Some(&Attempt { requested_at, outcome: Some((outcome, offset)) }) =
             life.attempts.last()
@@ -188,7 +205,7 @@ impl Desk<'_> {
     }
 
     /// The state of the party's trade that decides the id, if there is one.
-    fn conclusion(&self, (party, key): &Case) -> Answer<Option<TradeState>> {
+    fn conclusion(&self, (party, key): &InstructionKey) -> Answer<Option<TradeState>> {
         let record = TRADES
             .get(self.db, key)?
             .filter(|it| it.is_conclusive() && it.has_party(party, &self.context.names));

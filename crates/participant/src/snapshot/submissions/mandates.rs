@@ -1,7 +1,7 @@
 //! Granting, revoking and listing mandates, by optimistic concurrency control.
 //!
 //! **Invariant:** a change is sequenced only if it was made from a snapshot that has all of its
-//! grantor's earlier changes. Its once-tag names the last change in the snapshot, and of all that
+//! grantor's earlier changes. Its dedup key names the last change in the snapshot, and of all that
 //! name the same, the sequencer takes one. So "revoke all", which is spelt out here to go to just
 //! the issuers concerned, means all that are on file at its own place in the log.
 //!
@@ -15,10 +15,10 @@ use ledger::{
     Problem, Revocation,
 };
 use serde::Serialize;
-use stream::{MemberId, OnceTag, Submission};
+use stream::{DedupKey, MemberId, Submission};
 
 use crate::notice::{Notice, count_changes, tag_of_share};
-use crate::snapshot::{Answer, Desk, Withdrawal, check_size};
+use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal, check_size};
 use crate::state::schema::{
     Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, UNTOLD_REVOCATIONS,
 };
@@ -34,8 +34,8 @@ pub struct MandateChange {
     pub expires_at: Offset,
 }
 
-impl Desk<'_> {
-    /// Send it only if [`Desk::mandates_changed_at`] does not have the change yet, at the same desk.
+impl LedgerSnapshot<'_> {
+    /// Send it only if [`LedgerSnapshot::mandates_changed_at`] does not have the change yet, at the same ledger snapshot.
     /// It may be an instalment, after which the change is still to be made.
     /// Each issuer's node is told of the changes to its own instruments, and of no others. This node
     /// reads them from its copies, and has a share even if it is empty, to bring the tag back.
@@ -66,7 +66,7 @@ impl Desk<'_> {
         }
         // A change that will be refused must revoke nothing.
         self.submissions_of(change, named, grant, tag, &served)?;
-        self.submissions_of(change, on_file, &[], self.once_tag(&("instalment", tag)), &served)
+        self.submissions_of(change, on_file, &[], self.dedup_key(&("instalment", tag)), &served)
     }
 
     /// The issuers' nodes that have had their grants from a send of which another share was void. They
@@ -87,7 +87,7 @@ impl Desk<'_> {
         change: &MandateChange,
         spelt_out: Vec<Revocation>,
         grant: &[Mandate],
-        tag: OnceTag,
+        tag: DedupKey,
         served: &BTreeSet<MemberId>,
     ) -> Answer<Withdrawal> {
         let grantor = &change.grantor;
@@ -188,8 +188,8 @@ impl Desk<'_> {
     fn receipt_tag(
         &self,
         MandateChange { grantor, revoke, grant, id, .. }: &MandateChange,
-    ) -> OnceTag {
-        self.once_tag(&("mandates", grantor, id, revoke, grant))
+    ) -> DedupKey {
+        self.dedup_key(&("mandates", grantor, id, revoke, grant))
     }
 
     /// Those that have not been revoked or expired.

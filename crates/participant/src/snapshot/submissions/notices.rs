@@ -8,8 +8,8 @@ use seal::{Contribution, Release};
 use stream::{MemberId, Submission};
 
 use crate::matching::lacks;
-use crate::snapshot::{Answer, Desk, check_size};
-use crate::{Notice, Word};
+use crate::snapshot::{Answer, LedgerSnapshot, check_size};
+use crate::{CoordinatorSignal, Notice};
 
 /// A cancellation or a revocation, as alternatives under one tag. They must be sent in this order.
 pub struct Withdrawal {
@@ -19,7 +19,7 @@ pub struct Withdrawal {
     pub alone: Option<Submission>,
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     pub(crate) fn withdrawal(&self, whole: Submission, alone: Notice) -> Answer<Withdrawal> {
         let alone = match whole.parts.len() {
             1 => None,
@@ -46,8 +46,8 @@ impl Desk<'_> {
         Ok(self.notices(notices, &instruction_subject(&side.party, &side.key), term.end())?)
     }
 
-    pub(crate) fn instruction_tag(&self, party: &Party, key: &TradeKey) -> stream::OnceTag {
-        self.once_tag(&instruction_subject(party, key))
+    pub(crate) fn instruction_tag(&self, party: &Party, key: &TradeKey) -> stream::DedupKey {
+        self.dedup_key(&instruction_subject(party, key))
     }
 
     pub(crate) fn release(&self) -> Release {
@@ -72,7 +72,7 @@ impl Desk<'_> {
         &self,
         key: &TradeKey,
         parties: impl IntoIterator<Item = &'a Party>,
-        word: Word,
+        word: CoordinatorSignal,
     ) -> Answer<Submission> {
         let notices =
             self.to_hosts(parties, |to| Notice::ToSides { key: key.clone(), to, word })?;
@@ -109,7 +109,7 @@ impl Desk<'_> {
         subject: &impl serde::Serialize,
         expires_at: Offset,
     ) -> Result<Submission, Problem> {
-        let (once, keyring) = (self.once_tag(subject), &self.context.keyring);
+        let (once, keyring) = (self.dedup_key(subject), &self.context.keyring);
         let (send_by, widths) = (self.send_by(expires_at), self.context.directory.name_widths());
         let submission = Notice::padded_submission(notices, once, send_by, keyring, widths);
         check_size(submission.map_err(missing_key)?)

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use stream::{MemberId, Submission};
 
 use crate::Notice;
-use crate::snapshot::{Answer, Desk};
+use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS};
 use crate::state::table::{Key, Table};
 
@@ -21,7 +21,7 @@ const MAX_REVOCATIONS: usize = 256;
 /// A member, and the first of its rows.
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// It is empty only if every node has been told everything.
     pub(crate) fn reminders(&self) -> Answer<Vec<Submission>> {
         let (me, mut reminders) = (self.context.me(), Vec::new());
@@ -33,8 +33,8 @@ impl Desk<'_> {
             for (grantor, revoked) in by_grantor {
                 let revocation = |(grantee, instruments)| Revocation { grantee, instruments };
                 let (revoke, tag) =
-                    (revoked.into_iter().map(revocation).collect(), self.once_tag(&"reminder"));
-                // It is a change like any other, so it cannot undo a grant that this desk has not seen.
+                    (revoked.into_iter().map(revocation).collect(), self.dedup_key(&"reminder"));
+                // It is a change like any other, so it cannot undo a grant that this ledger snapshot has not seen.
                 let subject = self.next_mandate_change(&grantor)?;
                 let notice = Notice::Mandates { grantor, revoke, grant: Vec::new(), tag };
                 let reminder = self.notices([(member, notice)], &subject, Offset::MAX)?;

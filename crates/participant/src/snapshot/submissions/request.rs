@@ -6,13 +6,13 @@ use ledger::{Code, Coordination, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Draft, Opened, Sealed};
 use store::StoreError;
-use stream::{Class, MemberId, OnceTag, Submission};
+use stream::{Class, DedupKey, MemberId, Submission};
 
 use crate::matching::contribution;
-use crate::snapshot::{Answer, Desk, check_size};
+use crate::snapshot::{Answer, LedgerSnapshot, check_size};
 use crate::state::schema::PARCELS;
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// `None` while a side has no contribution that could serve.
     pub(crate) fn assemble(
         &self,
@@ -55,7 +55,7 @@ impl Desk<'_> {
             Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
         });
         let request = check_size(Submission {
-            class: Class::Starts,
+            class: Class::NewWork,
             expires_at: view.expires_at,
             once: Some(self.request_tag(&view.header.key)),
             common: encode(&Message::Request).into(),
@@ -65,8 +65,8 @@ impl Desk<'_> {
     }
 
     /// Rival requests under one id have one tag, so that only one is sequenced.
-    pub(crate) fn request_tag(&self, key: &TradeKey) -> OnceTag {
-        self.once_tag(&(key, None::<&Party>))
+    pub(crate) fn request_tag(&self, key: &TradeKey) -> DedupKey {
+        self.dedup_key(&(key, None::<&Party>))
     }
 
     /// Retired keys are for what was on its way. Nothing new goes out under them.

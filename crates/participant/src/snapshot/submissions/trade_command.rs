@@ -1,6 +1,6 @@
-//! The three ways in. Each makes an [`Errand`], which [`Desk::advance`] takes to its outcome.
+//! The three ways in. Each makes an [`TradeCommand`], which [`LedgerSnapshot::advance`] takes to its outcome.
 //!
-//! An errand is safe to repeat, on any replica and after any crash. It sends only while the node has
+//! A trade command is safe to repeat, on any replica and after any crash. It sends only while the node has
 //! not met the id (`standing.rs`), and under a tag that lets the sequencer drop a rival which is
 //! still on its way. What it sends is made in `request.rs` or `notices.rs`.
 
@@ -13,41 +13,41 @@ use ledger::{
     TradeStatus,
 };
 use rand::CryptoRng;
-use seal::{Authority, Draft, Opened, Sealed, TermsHash};
-use stream::{MemberId, Shut, Submission, Work};
+use seal::{Authority, CommandHash, Draft, Opened, Sealed};
+use stream::{AdmissionError, MemberId, Submission, Work};
 
 use crate::matching::may_be_dropped;
 use crate::snapshot::submissions::admission;
-use crate::snapshot::submissions::dedup::Standing;
+use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
-use crate::snapshot::{Answer, Desk};
-use crate::state::schema::{CONTRIBUTORS, Case, Role};
-use crate::{Notice, Word, overload};
+use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::schema::{CONTRIBUTORS, InstructionKey, Role};
+use crate::{CoordinatorSignal, Notice, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
 const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
 
 /// A client's call that is not over until something has come back from the log.
-pub struct Errand {
+pub struct TradeCommand {
     key: TradeKey,
     expires_at: Offset,
     /// The caller named no time, so the node chose the expiry.
     pub(crate) has_default_expiry: bool,
     task: Task,
-    /// Until the node has read past this, what the errand last sent may yet be sequenced.
+    /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
 }
 
 enum Task {
     Submit {
         request: Submission,
-        terms: TermsHash,
+        terms: CommandHash,
         edition: u64,
         key_ids: seal::KeyIds,
     },
     Instruct(Instruction, Term),
     /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
-    /// at once saves that message, and the errand makes its one attempt.
+    /// at once saves that message, and the trade command makes its one attempt.
     Coordinate(Coordination, Term),
 }
 
@@ -57,11 +57,11 @@ pub struct Progress {
     pub send: Option<Submission>,
     /// The hosts of the sides that have yet to instruct. If one is silent, waiting is in vain.
     pub awaited: Vec<MemberId>,
-    /// Whether the errand's own message is in the log, so that it needs nobody to see it through.
+    /// Whether the trade command's own message is in the log, so that it needs nobody to see it through.
     pub is_sequenced: bool,
 }
 
-impl Errand {
+impl TradeCommand {
     /// Or the settle-by time.
     pub fn expires_at(&self) -> Offset {
         self.expires_at
@@ -77,7 +77,7 @@ impl Errand {
     }
 
     /// Who hands it in, under which id, and as what.
-    fn role(&self) -> (Case, Role) {
+    fn role(&self) -> (InstructionKey, Role) {
         let (party, role) = match &self.task {
             Task::Instruct(side, _) => (&side.party, Role::Side),
             Task::Submit { .. } | Task::Coordinate(..) => (&self.key.submitter, Role::Submitter),
@@ -130,14 +130,14 @@ impl Errand {
     }
 }
 
-impl Desk<'_> {
+impl LedgerSnapshot<'_> {
     /// The node seals, and so takes only a trade of which it may see every leg.
     pub fn submit(
         &self,
         trade: &Trade,
         expires_at: Offset,
         rng: &mut impl CryptoRng,
-    ) -> Answer<Errand> {
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&trade.key.submitter)?;
         trade.check()?;
         let directory = &self.context.directory;
@@ -153,7 +153,7 @@ impl Desk<'_> {
     }
 
     /// The node opens only its own view, and vouches for the root if the header names `submitter`.
-    pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<Errand> {
+    pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<TradeCommand> {
         self.check_hosts(submitter)?;
         let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
         let is_current = edition == self.context.keyring.roster().edition
@@ -167,14 +167,18 @@ impl Desk<'_> {
         }
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
-        Ok(Errand::new(
+        Ok(TradeCommand::new(
             &header.key,
             header.expires_at,
             Task::Submit { request, terms, edition, key_ids },
         ))
     }
 
-    pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
+    pub fn instruct(
+        &self,
+        instruction: Instruction,
+        term: impl Into<Term>,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&instruction.party)?;
         instruction.check()?;
         self.context.directory.host(&instruction.key.submitter)?;
@@ -185,25 +189,41 @@ impl Desk<'_> {
             self.context.directory.host(side)?;
         }
         let term = term.into();
-        Ok(Errand::new(&instruction.key.clone(), term.end(), Task::Instruct(instruction, term)))
+        Ok(TradeCommand::new(
+            &instruction.key.clone(),
+            term.end(),
+            Task::Instruct(instruction, term),
+        ))
     }
 
-    pub fn coordinate(&self, coordination: Coordination, term: impl Into<Term>) -> Answer<Errand> {
+    pub fn coordinate(
+        &self,
+        coordination: Coordination,
+        term: impl Into<Term>,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&coordination.key.submitter)?;
         coordination.check()?;
         for side in &coordination.sides {
             self.context.directory.host(side)?;
         }
         let term = term.into();
-        Ok(Errand::new(&coordination.key.clone(), term.end(), Task::Coordinate(coordination, term)))
+        Ok(TradeCommand::new(
+            &coordination.key.clone(),
+            term.end(),
+            Task::Coordinate(coordination, term),
+        ))
     }
 
-    /// Call this at first, whenever the errand's trade has been touched, and now and then as time
+    /// Call this at first, whenever the trade command's trade has been touched, and now and then as time
     /// passes, until the status is final.
-    pub fn advance(&self, errand: &mut Errand, rng: &mut impl CryptoRng) -> Answer<Progress> {
-        let standing = match &errand.task {
+    pub fn advance(
+        &self,
+        trade_command: &mut TradeCommand,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Progress> {
+        let standing = match &trade_command.task {
             Task::Submit { terms, .. } => {
-                self.standing_of_request(&errand.key, *terms, Authority::Mandates)?
+                self.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
             Task::Coordinate(it, Term::Once(_)) => self.standing_of_request(
                 &it.key,
@@ -213,33 +233,38 @@ impl Desk<'_> {
             Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
             Task::Instruct(it, term) => self.standing_of_instruction(it, *term)?,
         };
-        let waits = matches!(errand.task, Task::Coordinate(_, Term::SettleBy(_)));
+        let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_)));
         let standing = match standing {
-            Standing::Absent => self.standing_by_refusals(&errand.role(), waits)?,
+            DedupStatus::Absent => self.standing_by_refusals(&trade_command.role(), waits)?,
             found => found,
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
-        let is_on_its_way = errand.sent_until.is_some_and(|until| self.offset < until);
+        let is_on_its_way = trade_command.sent_until.is_some_and(|until| self.offset < until);
         match standing {
-            Standing::Sequenced(state) => {
-                if !state.is_final() && errand.sends_notice() && !errand.has_default_expiry {
-                    self.check_deadline(&errand.role(), errand.expires_at)?;
+            DedupStatus::Sequenced(state) => {
+                if !state.is_final()
+                    && trade_command.sends_notice()
+                    && !trade_command.has_default_expiry
+                {
+                    self.check_deadline(&trade_command.role(), trade_command.expires_at)?;
                 }
                 return progress(state, None, true);
             }
             // An error would say that the send did not go out.
-            Standing::Barred(problem) if !is_on_its_way => return Err(problem.into()),
-            Standing::Barred(_) | Standing::Absent => {}
+            DedupStatus::Barred(problem) if !is_on_its_way => return Err(problem.into()),
+            DedupStatus::Barred(_) | DedupStatus::Absent => {}
         }
-        if self.offset >= errand.expires_at {
-            if errand.is_of_the_coordinator() && self.awaits_other_role(&errand.key)? {
+        if self.offset >= trade_command.expires_at {
+            if trade_command.is_of_the_coordinator()
+                && self.awaits_other_role(&trade_command.key)?
+            {
                 return progress(TradeState::Pending, None, false);
             }
             return progress(
-                overload::missed(self.db, self.context.me(), errand.expires_at)?,
+                overload::missed(self.db, self.context.me(), trade_command.expires_at)?,
                 None,
                 false,
             );
@@ -247,7 +272,7 @@ impl Desk<'_> {
         if is_on_its_way {
             return progress(TradeState::Pending, None, false);
         }
-        let mut send = match &errand.task {
+        let mut send = match &trade_command.task {
             Task::Submit { request, edition, key_ids, .. } => {
                 self.check_keys_are_current(request, *edition, key_ids)?;
                 Some(request.clone())
@@ -257,7 +282,9 @@ impl Desk<'_> {
             Task::Coordinate(_, Term::SettleBy(settle_by))
                 if self.context.backlog > settle_by.since(self.offset) / 8 =>
             {
-                return Err(admission::refusal(Shut::Overloaded(AFTER_A_BACKLOG), rng).into());
+                return Err(
+                    admission::refusal(AdmissionError::Overloaded(AFTER_A_BACKLOG), rng).into()
+                );
             }
             &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
                 let notice = Notice::Coordination { coordination: it.clone(), settle_by };
@@ -268,8 +295,8 @@ impl Desk<'_> {
                 if !awaited.is_empty() {
                     let lost =
                         may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
-                    let recall =
-                        (!lost.is_empty()).then(|| self.tell_sides(&it.key, &lost, Word::Recall));
+                    let recall = (!lost.is_empty())
+                        .then(|| self.tell_sides(&it.key, &lost, CoordinatorSignal::Recall));
                     return progress(TradeState::Pending, recall.transpose()?, false)
                         .map(|progress| Progress { awaited, ..progress });
                 }
@@ -278,25 +305,29 @@ impl Desk<'_> {
         };
         if let Some(submission) = &mut send {
             submission.expires_at = self.send_by(submission.expires_at);
-            errand.sent_until = Some(submission.expires_at);
+            trade_command.sent_until = Some(submission.expires_at);
         }
         progress(TradeState::Pending, send, false)
     }
 
-    /// The notice that closes the errand's id. Ask for it only at a desk that has just found the errand
+    /// The notice that closes the trade command's id. Ask for it only at a ledger snapshot that has just found the trade command
     /// absent and out of time: a rival is then either sequenced first, or never.
-    pub(crate) fn refusal(&self, errand: &Errand, is_overloaded: bool) -> Answer<Submission> {
+    pub(crate) fn refusal(
+        &self,
+        trade_command: &TradeCommand,
+        is_overloaded: bool,
+    ) -> Answer<Submission> {
         if !self.context.protocol().allows(Feature::RecordedRefusals) {
             let what =
                 "Until the ledger is upgraded, only a call that gives an expiry can be refused";
             return Err(Problem::new(Code::Unavailable, what).into());
         }
-        let ((party, key), role) = errand.role();
+        let ((party, key), role) = trade_command.role();
         let once = Some(match role {
             Role::Side => self.instruction_tag(&party, &key),
             Role::Submitter => self.request_tag(&key),
         });
-        let named = errand.named().into_iter().filter(|it| **it != party).cloned().collect();
+        let named = trade_command.named().into_iter().filter(|it| **it != party).cloned().collect();
         let notice = Notice::Refusal { party, key, role, is_overloaded, named };
         Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
     }

@@ -12,16 +12,16 @@ use crate::core::Resource;
 use crate::state::table::Key;
 
 /// A party on this node, and the id of a trade.
-pub type Case = (Party, TradeKey);
+pub type InstructionKey = (Party, TradeKey);
 /// When something ends, and what.
-pub type Expiry = (Offset, Case, Timer);
+pub type Expiry = (Offset, InstructionKey, Timer);
 /// What an instruction needs more of than its party has, and how much it needs in all.
-pub type Lack = (Resource, u128);
+pub type Shortfall = (Resource, u128);
 
 /// What of a case a timer is for.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Timer {
-    Life,
+    InstructionRecord,
     AllegementFrom(Party),
     /// Here the case's party is the side, which may be on any node.
     Contribution,
@@ -30,7 +30,7 @@ pub enum Timer {
 impl Key for Timer {
     fn write(&self, bytes: &mut Vec<u8>) {
         match self {
-            Self::Life => 0u8.write(bytes),
+            Self::InstructionRecord => 0u8.write(bytes),
             Self::AllegementFrom(party) => (1u8, party.clone()).write(bytes),
             Self::Contribution => 2u8.write(bytes),
         }
@@ -38,7 +38,7 @@ impl Key for Timer {
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         match u8::read(bytes)? {
-            0 => Some(Self::Life),
+            0 => Some(Self::InstructionRecord),
             1 => Party::read(bytes).map(Self::AllegementFrom),
             2 => Some(Self::Contribution),
             _ => None,
@@ -71,14 +71,14 @@ impl Key for Role {
 
 /// One party's part in one instructed trade: as a side, as the coordinator, or both.
 #[derive(Serialize, Deserialize)]
-pub struct Life {
+pub struct InstructionRecord {
     /// The earlier, if the party is both.
     pub term: Term,
     pub side: Option<Side>,
     /// The sides, if the party coordinates with a settle-by time.
     pub coordinates: Option<BTreeSet<Party>>,
     /// As the party was last told. `InFlight` and the final states are facts, and the others follow
-    /// from the rest of the [dossier](crate::matching).
+    /// from the rest of the [match state](crate::matching).
     pub state: InstructionState,
     pub waiting_for: Vec<Obstacle>,
     pub attempts: Vec<Attempt>,
@@ -90,7 +90,7 @@ pub struct Life {
     /// If the next attempt has been released: the edition of the roster with which that was done.
     pub released: Option<u64>,
     /// Its place in [`WAITLISTS`](crate::state::schema::WAITLISTS).
-    pub lack: Option<Lack>,
+    pub lack: Option<Shortfall>,
     /// A cancellation came during the attempt that is in flight.
     pub is_cancelling: bool,
     /// The coordinator's node has said that overload holds back the last attempt that there is time for.
@@ -104,7 +104,7 @@ pub struct Life {
     pub recalls: u8,
 }
 
-impl Life {
+impl InstructionRecord {
     pub fn new(term: Term) -> Self {
         Self {
             term,

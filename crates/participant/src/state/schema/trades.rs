@@ -3,7 +3,7 @@
 use commit::SealedVerdict;
 use envelope::Signature;
 use ledger::{Offset, Outcome, Party};
-use seal::{Authority, TermsHash, TreeProof};
+use seal::{Authority, CommandHash, TreeProof};
 use serde::{Deserialize, Serialize};
 use tree::{Blinding, Hash, Salt};
 
@@ -17,7 +17,7 @@ pub struct TradeRecord {
     /// The parties on this node that may know of the trade. There are none between two attempts.
     pub parties: Vec<Number>,
     /// At the submitter's node.
-    pub terms: Option<TermsHash>,
+    pub terms: Option<CommandHash>,
     /// How many attempts the node has met, if the trade's instructions wait, and otherwise 0.
     pub attempts: u8,
 }

@@ -22,7 +22,7 @@
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
 //! can have seen. The asker issues new ones when it has its answers, which no message made before
 //! those answers can show. A late question or greeting costs a few messages, and never safety.
-//! These passes have nothing to do with a member's [`stream::Pass`], which shuts out its old keys.
+//! These passes have nothing to do with a member's [`stream::RotationSecret`], which shuts out its old keys.
 //!
 //! An earlier run may still be alive, as on the old machine of a replica that was moved, and may be
 //! handed a pass that was meant for its successor. So every message names its *run*, and a replica

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stream::wire::Reply;
 use stream::{
-    Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes, Policy, Position,
-    Submission,
+    Approval, Delivery, MAX_PASSES, MemberId, Policy, Position, RotationHash, RotationHashes,
+    RotationSecret, Submission,
 };
 
 use crate::Output;
@@ -26,7 +26,7 @@ pub struct ConnectionId(pub u64);
 struct Connection {
     member: MemberId,
     certificate: Fingerprint,
-    shown: Vec<PassHash>,
+    shown: Vec<RotationHash>,
     approval: Approval,
     replay: Vec<Submission>,
     basis: Position,
@@ -84,9 +84,9 @@ impl Connections {
     }
 
     /// Only once for each connection, since a long list takes a while to hash.
-    pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
+    pub fn show(&mut self, connection: ConnectionId, passes: &[RotationSecret]) {
         if let Some(open) = self.open.get_mut(&connection).filter(|it| it.shown.is_empty()) {
-            open.shown = passes.iter().take(MAX_PASSES).map(Pass::hash).collect();
+            open.shown = passes.iter().take(MAX_PASSES).map(RotationSecret::hash).collect();
         }
     }
 
@@ -135,7 +135,7 @@ impl Connections {
         self.open.get(&connection).map(|open| open.basis).unwrap_or_default()
     }
 
-    pub fn lacks_pass(&self, connection: ConnectionId, wanted: &PassHashes) -> bool {
+    pub fn lacks_pass(&self, connection: ConnectionId, wanted: &RotationHashes) -> bool {
         let lacks = |open: &Connection| {
             let wanted = wanted.get(&open.member);
             wanted.is_some_and(|hash| !open.shown.contains(hash))
@@ -144,7 +144,7 @@ impl Connections {
     }
 
     /// A member that has its new keys shows their pass when it dials again.
-    pub fn close_those_without_pass(&mut self, wanted: &PassHashes) {
+    pub fn close_those_without_pass(&mut self, wanted: &RotationHashes) {
         let rotated = wanted.keys().flat_map(|member| self.of(*member));
         for connection in Vec::from_iter(rotated.filter(|it| self.lacks_pass(*it, wanted))) {
             self.close(connection);
@@ -166,7 +166,7 @@ impl Connections {
         let contents = match &reply {
             Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Preview(preview) => preview.deliveries.iter().map(Delivery::weight).sum(),
-            Reply::Attendance(attendance) => attendance.bytes(),
+            Reply::Liveness(liveness) => liveness.bytes(),
             Reply::Status(status) => {
                 size_of_val(&status.paces[..]) + size_of_val(&status.credits[..])
             }
@@ -197,7 +197,7 @@ mod tests {
 
     #[test]
     fn connections_without_the_pass_do_not_crowd_out_one_that_has_it() {
-        let (member, pass) = (MemberId::FIRST_PARTICIPANT, Pass([7; 32]));
+        let (member, pass) = (MemberId::FIRST_PARTICIPANT, RotationSecret([7; 32]));
         let policy = Policy { passes: [(member, pass.hash())].into(), ..Policy::default() };
         let (mut connections, certificate) = (Connections::default(), Fingerprint::default());
         connections.open(ConnectionId(0), member, certificate, &policy);
@@ -210,7 +210,7 @@ mod tests {
     /// Bug 417.
     #[test]
     fn nor_do_they_with_the_certificates_of_both_replicas() {
-        let (member, pass) = (MemberId::FIRST_PARTICIPANT, Pass([7; 32]));
+        let (member, pass) = (MemberId::FIRST_PARTICIPANT, RotationSecret([7; 32]));
         let pins = [0, 1].map(|number| Fingerprint([number; 32]));
         let policy = Policy {
             passes: [(member, pass.hash())].into(),

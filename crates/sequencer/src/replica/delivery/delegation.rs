@@ -46,7 +46,7 @@ impl Replica {
         }
         delegation.decide_at = time + DECIDE_EVERY;
         let mut helpers = self.consensus.fit_followers(time);
-        if !self.cadence.is_heavy() || helpers.len() < LEAST_HELPERS {
+        if !self.batching.is_heavy() || helpers.len() < LEAST_HELPERS {
             helpers.clear();
         }
         if delegation.helpers.is_empty() {

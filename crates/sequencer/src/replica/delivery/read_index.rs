@@ -14,7 +14,7 @@ const REPEAT: Duration = Duration::from_millis(30);
 const PROMPTLY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Heads {
+pub struct ReadIndex {
     wanted: u64,
     asked: u64,
     repeat_at: Duration,
@@ -25,7 +25,7 @@ pub struct Heads {
     behind: Option<(u64, Duration)>,
 }
 
-impl Heads {
+impl ReadIndex {
     /// The first question whose answer is sure to cover all that is committed by now.
     pub fn want(&mut self) -> u64 {
         self.wanted = self.asked + 1;
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_question_is_asked_again_if_its_answer_was_never_committed() {
-        let mut heads = Heads::default();
+        let mut heads = ReadIndex::default();
         let wanted = heads.want();
         let question = heads.next_question(Duration::ZERO).unwrap();
         heads.answer(Head { question, index: 9, term: 1 });

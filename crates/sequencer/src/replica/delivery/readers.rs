@@ -35,7 +35,7 @@ const WORTH_A_WAKE_UP: usize = 32;
 const NEAR_THE_HEAD: Duration = Duration::from_millis(200);
 
 struct Arrival {
-    /// Of [`crate::replica::delivery::read_index::Heads`].
+    /// Of [`crate::replica::delivery::read_index::ReadIndex`].
     question: u64,
     after: Position,
     epochs: EpochHistory,

@@ -77,7 +77,7 @@ fn quota(member: MemberId, policy: &Policy) -> Option<Quota> {
 
 #[cfg(test)]
 mod tests {
-    use stream::Terms;
+    use stream::MemberPolicy;
 
     use super::*;
 
@@ -91,7 +91,7 @@ mod tests {
             (Quota::new(1, 10_000), Quota::new(1 << 20, 16 << 20)),
         ];
         for (given, expected) in quotas {
-            let terms = [(member, Terms { quota: given, ..Terms::default() })].into();
+            let terms = [(member, MemberPolicy { quota: given, ..MemberPolicy::default() })].into();
             assert_eq!(quota(member, &Policy { terms, ..Policy::default() }), Some(expected));
         }
     }

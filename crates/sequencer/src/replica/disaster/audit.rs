@@ -30,7 +30,7 @@ use crate::consensus::Loss;
 use crate::entry::Resumed;
 use crate::lineage::{self, Placement};
 use crate::replica::Replica;
-use crate::replica::delivery::read_index::Heads;
+use crate::replica::delivery::read_index::ReadIndex;
 use crate::{Now, Output};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
@@ -101,7 +101,7 @@ pub struct Audit {
     has_look_failed: bool,
     /// Whether the log has held all that a look found, since the start or the last hearing.
     has_passed: bool,
-    /// Once this question of [`Heads`] is reached, the log must hold what was found.
+    /// Once this question of [`ReadIndex`] is reached, the log must hold what was found.
     check_at: Option<u64>,
     /// A member's position or a partial end's that the log lacks, and the question at which that becomes a proof.
     claim: Option<(Position, u64)>,
@@ -178,7 +178,7 @@ impl Audit {
         (self.look_at, self.found) = (self.look_at.and(Some(now)), None);
     }
 
-    pub fn found(&mut self, now: Duration, end: Result<Box<End>, String>, heads: &mut Heads) {
+    pub fn found(&mut self, now: Duration, end: Result<Box<End>, String>, heads: &mut ReadIndex) {
         if std::mem::take(&mut self.is_look_stale) {
             self.look_at = Some(now);
             return;
@@ -262,7 +262,7 @@ impl Replica {
             return false;
         };
         let last = self.consensus.last_stamp();
-        let read = self.lobby.connections().map(|it| self.connections.basis(it));
+        let read = self.pending_sessions.connections().map(|it| self.connections.basis(it));
         let mut witnessed = found.positions().chain(read.filter(|it| last.authenticates(*it)));
         now >= hearing.began + WAIT_FOR_STORE
             && witnessed.all(|it| it.offset <= last.position.offset)
@@ -374,7 +374,7 @@ impl Replica {
         let store_vouches = !self.audit.is_over() && self.store_vouches();
         let audit = &mut self.audit;
         let Some(hearing) = &mut audit.hearing else { return };
-        for connection in self.lobby.connections() {
+        for connection in self.pending_sessions.connections() {
             let position = self.connections.basis(connection);
             // A node with an empty disk knows nothing of the log, unless that has never had a leader.
             let knows = position != Position::default() || self.history.head.epoch_count <= 1;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stream::{Attendance, MemberId};
+use stream::{Liveness, MemberId};
 
 /// Three reports missed, and the fourth due.
 const UNHEARD_LIMIT: Duration = Duration::from_millis(400);
@@ -45,17 +45,17 @@ impl Reports {
 }
 
 #[derive(Default)]
-pub struct Roll {
+pub struct FailureDetector {
     present: BTreeMap<MemberId, Reports>,
     called_at: Option<Duration>,
     lenient_until: Duration,
     /// Whether every member has had time to report to this leader.
     is_complete: bool,
-    attendance: Option<Attendance>,
+    liveness: Option<Liveness>,
     edition: u64,
 }
 
-impl Roll {
+impl FailureDetector {
     /// One of `member`'s replicas has applied its stream to within `lag` of the head.
     pub fn hear(&mut self, now: Duration, member: MemberId, lag: Duration) {
         let limit = if self.present.contains_key(&member) { FAR_BEHIND } else { CAUGHT_UP };
@@ -77,10 +77,10 @@ impl Roll {
             self.present.retain(|_, reports| !reports.is_overdue(now));
             self.is_complete = true;
         }
-        let present = Attendance::from_iter(self.present.keys().copied());
-        let attendance = Some(present.partial(!self.is_complete));
-        if attendance != self.attendance {
-            (self.attendance, self.edition) = (attendance, self.edition + 1);
+        let present = Liveness::from_iter(self.present.keys().copied());
+        let liveness = Some(present.partial(!self.is_complete));
+        if liveness != self.liveness {
+            (self.liveness, self.edition) = (liveness, self.edition + 1);
         }
     }
 
@@ -88,12 +88,12 @@ impl Roll {
         self.present.contains_key(&member)
     }
 
-    /// Counts the changes to the attendance.
+    /// Counts the changes to the liveness.
     pub fn edition(&self) -> u64 {
         self.edition
     }
 
-    pub fn attendance(&self) -> Option<&Attendance> {
-        self.attendance.as_ref()
+    pub fn liveness(&self) -> Option<&Liveness> {
+        self.liveness.as_ref()
     }
 }

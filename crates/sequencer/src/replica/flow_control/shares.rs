@@ -56,7 +56,7 @@ impl Shares<'_> {
         let own = written.by(sender) - self.archived.by(sender) + weight as u64;
         let part = u128::from(own) * backlog as u128 / unarchived as u128;
         let (times, limit) = match class {
-            Class::Starts => (TIMES_THE_ROOM.0, self.backlog_bytes),
+            Class::NewWork => (TIMES_THE_ROOM.0, self.backlog_bytes),
             _ => (TIMES_THE_ROOM.1, self.backlog_bytes.saturating_add(self.backlog_bytes / 4)),
         };
         part <= times * limit.saturating_sub(backlog) as u128

@@ -21,7 +21,7 @@ const SMOOTH_OVER: Duration = Duration::from_millis(200);
 const LASTING_OVER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Cadence {
+pub struct Batching {
     bytes_per_s: f64,
     highest_bytes_per_s: f64,
     lasting_bytes_per_s: f64,
@@ -29,7 +29,7 @@ pub struct Cadence {
     is_heavy: bool,
 }
 
-impl Cadence {
+impl Batching {
     pub fn note_entry(&mut self, now: Duration, bytes: usize) {
         let elapsed = now.saturating_sub(self.last_entry_at);
         self.bytes_per_s = smooth(self.bytes_per_s, SMOOTH_OVER, bytes, elapsed);
@@ -83,13 +83,13 @@ mod tests {
 
     #[test]
     fn the_gap_follows_the_flow_up_to_a_bound_and_back_to_nothing() {
-        let (mut cadence, mut now) = (Cadence::default(), Duration::ZERO);
+        let (mut batching, mut now) = (Batching::default(), Duration::ZERO);
         let gaps = [10_000, 44_000, 1_000_000, 100].map(|bytes_per_ms| {
             for _ in 0..3_000 {
                 now += Duration::from_millis(1);
-                cadence.note_entry(now, bytes_per_ms);
+                batching.note_entry(now, bytes_per_ms);
             }
-            cadence.batch_gap().as_millis()
+            batching.batch_gap().as_millis()
         });
         assert_eq!(gaps, [0, 9, 20, 0]);
     }

@@ -2,20 +2,20 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use stream::{MemberId, ONCE_WINDOW, OnceTag, Timestamp};
+use stream::{DedupKey, MemberId, ONCE_WINDOW, Timestamp};
 
 use crate::entry::Tagged;
 
 /// A window holds some hundred thousand tags, and one table of them would stop the log while it grew.
 const SHARDS: usize = 64;
 
-pub struct OnceTags {
+pub struct DedupKeys {
     /// Never iterated. Members choose the keys, so the hash is a keyed one.
-    latest: [HashMap<(MemberId, OnceTag), Timestamp>; SHARDS],
+    latest: [HashMap<(MemberId, DedupKey), Timestamp>; SHARDS],
     oldest_first: VecDeque<Tagged>,
 }
 
-impl Default for OnceTags {
+impl Default for DedupKeys {
     fn default() -> Self {
         Self { latest: std::array::from_fn(|_| HashMap::new()), oldest_first: VecDeque::new() }
     }
@@ -25,7 +25,7 @@ fn shard(tagged: Tagged) -> usize {
     usize::from(tagged.tag.0[0]) % SHARDS
 }
 
-impl OnceTags {
+impl DedupKeys {
     pub fn insert(&mut self, tagged: Tagged) {
         self.latest[shard(tagged)].insert((tagged.sender, tagged.tag), tagged.timestamp);
         self.oldest_first.push_back(tagged);

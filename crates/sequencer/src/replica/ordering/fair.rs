@@ -137,7 +137,7 @@ pub struct FairQueue {
 
 impl FairQueue {
     fn turns(&mut self, class: Class) -> &mut Turns {
-        let lane = if class == Class::Starts { Lane::Starts } else { Lane::Finishes };
+        let lane = if class == Class::NewWork { Lane::NewWork } else { Lane::Completion };
         &mut self.lanes[lane as usize]
     }
 
@@ -147,20 +147,21 @@ impl FairQueue {
 
     /// Finishes and urgent submissions count as one lane here.
     pub fn has(&self, lane: Lane) -> bool {
-        !self.lanes[usize::from(lane == Lane::Starts)].order.is_empty()
+        !self.lanes[usize::from(lane == Lane::NewWork)].order.is_empty()
     }
 
     pub fn pop(&mut self, allow_starts: bool) -> Option<Waiting> {
-        let has_starts = allow_starts && self.has(Lane::Starts);
-        let is_starts_turn = self.lead_weight >= FINISHES_BURST_WEIGHT || !self.has(Lane::Finishes);
-        let lane = if has_starts && is_starts_turn { Lane::Starts } else { Lane::Finishes };
-        let is_contested = has_starts && self.has(Lane::Finishes);
+        let has_starts = allow_starts && self.has(Lane::NewWork);
+        let is_starts_turn =
+            self.lead_weight >= FINISHES_BURST_WEIGHT || !self.has(Lane::Completion);
+        let lane = if has_starts && is_starts_turn { Lane::NewWork } else { Lane::Completion };
+        let is_contested = has_starts && self.has(Lane::Completion);
         let waiting = self.lanes[lane as usize].pop()?;
         let weight = waiting.submission.weight() as i64;
         self.lead_weight = match lane {
             _ if !is_contested => 0,
-            Lane::Finishes | Lane::Urgent => self.lead_weight + weight,
-            Lane::Starts => self.lead_weight - FINISHES_PER_STARTS * weight,
+            Lane::Completion | Lane::Urgent => self.lead_weight + weight,
+            Lane::NewWork => self.lead_weight - FINISHES_PER_STARTS * weight,
         };
         Some(waiting)
     }
@@ -177,20 +178,20 @@ impl FairQueue {
 
     /// Of the members that `is_counted`.
     pub fn count_starts(&self, is_counted: impl Fn(MemberId) -> bool) -> usize {
-        let queues = self.lanes[Lane::Starts as usize].queues.iter();
+        let queues = self.lanes[Lane::NewWork as usize].queues.iter();
         let counted = queues.filter(|it| it.front().is_some_and(|it| is_counted(it.origin.sender)));
         counted.map(VecDeque::len).sum()
     }
 
     pub fn oldest_starts(&self, member: MemberId) -> Option<&Waiting> {
         let flow = Flow { member, is_urgent: false };
-        let queue = self.lanes[Lane::Starts as usize].queues.get(flow.index())?;
+        let queue = self.lanes[Lane::NewWork as usize].queues.get(flow.index())?;
         queue.front()
     }
 
     /// Takes out the connection's new work.
     pub fn recall(&mut self, member: MemberId, connection: ConnectionId) -> Vec<Waiting> {
-        self.lanes[Lane::Starts as usize].remove(Flow { member, is_urgent: false }, connection)
+        self.lanes[Lane::NewWork as usize].remove(Flow { member, is_urgent: false }, connection)
     }
 
     pub fn remove(&mut self, member: MemberId, connection: ConnectionId) {

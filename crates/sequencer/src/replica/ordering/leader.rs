@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
+use stream::wire::{Lane, RateLimit, Refusal, Reply, Status, WINDOW_WEIGHT};
 use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
 
 use crate::Retention;
@@ -21,13 +21,13 @@ use crate::replica::HEARTBEAT;
 use crate::replica::archiving::Backlog;
 use crate::replica::delivery::connections::{ConnectionId, Connections};
 use crate::replica::flow_control::delays::Delays;
-use crate::replica::flow_control::failure_detector::Roll;
+use crate::replica::flow_control::failure_detector::FailureDetector;
 use crate::replica::flow_control::overloads::Overloads;
 use crate::replica::flow_control::shares::{Shares, Written};
-use crate::replica::flow_control::{PATIENCE, Unread};
+use crate::replica::flow_control::{FlowControl, PATIENCE};
 use crate::replica::history::History;
-use crate::replica::ordering::batching::Cadence;
-use crate::replica::ordering::dedup::OnceTags;
+use crate::replica::ordering::batching::Batching;
+use crate::replica::ordering::dedup::DedupKeys;
 use crate::replica::ordering::fair::{FairQueue, Waiting};
 use crate::replica::ordering::previews::Previews;
 use crate::replica::ordering::resends::Resends;
@@ -74,7 +74,7 @@ const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 
 /// The far end of a member's [`stream::Outbox`].
-struct Inlet {
+struct MemberSession {
     member: MemberId,
     outbox: u64,
     settled: [u64; 3],
@@ -86,7 +86,7 @@ struct Inlet {
     heard_at: Option<Duration>,
     /// How far behind the head that was.
     lag: Duration,
-    /// The last edition of the [`Roll`] that it was sent.
+    /// The last edition of the [`FailureDetector`] that it was sent.
     edition: u64,
     /// The reader for which its first new work waits, and since when.
     awaited: Option<(MemberId, Duration)>,
@@ -106,13 +106,13 @@ struct Proposal {
 pub struct Leader {
     pub term: u64,
     pub delays: Delays,
-    roll: Roll,
-    inlets: BTreeMap<ConnectionId, Inlet>,
+    failure_detector: FailureDetector,
+    member_sessions: BTreeMap<ConnectionId, MemberSession>,
     /// Those whose reports are due an answer.
     unanswered: BTreeSet<ConnectionId>,
     queue: FairQueue,
-    unread: Unread,
-    paces: Vec<Pace>,
+    unread: FlowControl,
+    paces: Vec<RateLimit>,
     paced_at: Duration,
     /// When a member was last told to hold new work back.
     refused_at: Option<Duration>,
@@ -124,9 +124,9 @@ pub struct Leader {
     /// Until when each member's new work last waited for its quota, or `Duration::MAX` if it still does.
     /// No wait before that is overload.
     held_for_quota: BTreeMap<MemberId, Duration>,
-    cadence: Cadence,
+    batching: Batching,
     in_flight: VecDeque<Proposal>,
-    tags_in_flight: OnceTags,
+    tags_in_flight: DedupKeys,
     previews: Previews,
     /// These four include what is in flight.
     resends: Resends,
@@ -155,11 +155,11 @@ impl Leader {
         Self {
             term,
             delays: Delays::default(),
-            roll: Roll::default(),
-            inlets: BTreeMap::new(),
+            failure_detector: FailureDetector::default(),
+            member_sessions: BTreeMap::new(),
             unanswered: BTreeSet::new(),
             queue: FairQueue::default(),
-            unread: Unread::default(),
+            unread: FlowControl::default(),
             paces: Vec::new(),
             paced_at: Duration::ZERO,
             refused_at: None,
@@ -167,9 +167,9 @@ impl Leader {
             passed_over_for: BTreeMap::new(),
             held_for_the_store: BTreeMap::new(),
             held_for_quota: BTreeMap::new(),
-            cadence: Cadence::default(),
+            batching: Batching::default(),
             in_flight: VecDeque::new(),
-            tags_in_flight: OnceTags::default(),
+            tags_in_flight: DedupKeys::default(),
             previews: Previews::default(),
             resends: history.resends.clone(),
             policy: history.policy.clone(),
@@ -240,7 +240,7 @@ impl Leader {
     ) {
         let Some(member) = connections.member(connection) else { return };
         let (settled, unsettled_weight) = Default::default();
-        let inlet = Inlet {
+        let member_session = MemberSession {
             member,
             outbox,
             settled,
@@ -255,24 +255,24 @@ impl Leader {
             laggards: BTreeSet::new(),
             may_recall: false,
         };
-        self.inlets.insert(connection, inlet);
+        self.member_sessions.insert(connection, member_session);
         self.report(now, connection, time, connections);
     }
 
     pub fn has(&self, connection: ConnectionId) -> bool {
-        self.inlets.contains_key(&connection)
+        self.member_sessions.contains_key(&connection)
     }
 
     /// What it had queued goes too. The member sends it again on its next connection.
     pub fn forget(&mut self, connection: ConnectionId) {
-        if let Some(inlet) = self.inlets.remove(&connection) {
-            self.queue.remove(inlet.member, connection);
+        if let Some(member_session) = self.member_sessions.remove(&connection) {
+            self.queue.remove(member_session.member, connection);
             self.unanswered.remove(&connection);
         }
     }
 
     pub fn resign(self, successor: Option<u8>, connections: &mut Connections) {
-        for connection in self.inlets.into_keys() {
+        for connection in self.member_sessions.into_keys() {
             match successor {
                 Some(successor) => connections.close_with(connection, Reply::Redirect(successor)),
                 None => connections.close(connection),
@@ -288,23 +288,25 @@ impl Leader {
         premise: Option<Premise>,
         submission: Submission,
     ) -> Result<(), Refusal> {
-        let inlet = self.inlets.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
-        submission.check(inlet.member)?;
+        let member_session = self.member_sessions.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
+        submission.check(member_session.member)?;
         // Signatures are dear to check, so a forgery costs its sender the connection. A change that
         // has been overtaken or has expired is no forgery, and is passed over in its turn.
         let charter = &self.policy.charter;
-        if inlet.member == MemberId::GOVERNANCE
+        if member_session.member == MemberId::GOVERNANCE
             && Amendment::decode(&submission.common).is_none_or(|it| charter.is_followed_by(&it))
             && !charter.admits_whole(&submission, Timestamp::ZERO)
         {
             return Err(Refusal::NotGovernance);
         }
-        let unsettled_weight = &mut inlet.unsettled_weight[Lane::from(submission.class) as usize];
+        let unsettled_weight =
+            &mut member_session.unsettled_weight[Lane::from(submission.class) as usize];
         if *unsettled_weight >= WINDOW_WEIGHT {
             return Err(Refusal::WindowExceeded);
         }
         *unsettled_weight += submission.weight();
-        let origin = Origin { sender: inlet.member, outbox: inlet.outbox, number };
+        let origin =
+            Origin { sender: member_session.member, outbox: member_session.outbox, number };
         self.queue.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
     }
@@ -314,12 +316,12 @@ impl Leader {
         connection: ConnectionId,
         connections: &mut Connections,
     ) -> Result<(), Refusal> {
-        let inlet = self.inlets.get_mut(&connection).filter(|it| it.may_recall);
-        let inlet = inlet.ok_or(Refusal::OutOfTurn)?;
-        let recalled = self.queue.recall(inlet.member, connection);
+        let member_session = self.member_sessions.get_mut(&connection).filter(|it| it.may_recall);
+        let member_session = member_session.ok_or(Refusal::OutOfTurn)?;
+        let recalled = self.queue.recall(member_session.member, connection);
         let weight: usize = recalled.iter().map(|it| it.submission.weight()).sum();
-        inlet.unsettled_weight[Lane::Starts as usize] -= weight;
-        (inlet.awaited, inlet.may_recall) = (None, false);
+        member_session.unsettled_weight[Lane::NewWork as usize] -= weight;
+        (member_session.awaited, member_session.may_recall) = (None, false);
         connections.send(connection, Reply::Recalled(recalled.len() as u64));
         Ok(())
     }
@@ -331,25 +333,26 @@ impl Leader {
         head: Timestamp,
         through: Timestamp,
     ) {
-        let Some(inlet) = self.inlets.get_mut(&connection) else { return };
-        (inlet.heard_at, inlet.lag) = (Some(now), head.since(through));
-        self.unanswered.extend((now >= inlet.reported_at + ANSWER_AFTER).then_some(connection));
-        self.roll.hear(now, inlet.member, inlet.lag);
-        if !self.roll.is_present(inlet.member) {
-            self.overloads.prolong(now, head, inlet.member);
+        let Some(member_session) = self.member_sessions.get_mut(&connection) else { return };
+        (member_session.heard_at, member_session.lag) = (Some(now), head.since(through));
+        self.unanswered
+            .extend((now >= member_session.reported_at + ANSWER_AFTER).then_some(connection));
+        self.failure_detector.hear(now, member_session.member, member_session.lag);
+        if !self.failure_detector.is_present(member_session.member) {
+            self.overloads.prolong(now, head, member_session.member);
         }
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
-        self.unread.has_read(now, head.max(through), inlet.member, through);
-        self.queue.release(Some(inlet.member));
+        self.unread.has_read(now, head.max(through), member_session.member, through);
+        self.queue.release(Some(member_session.member));
     }
 
     pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
         self.backlog = backlog;
-        let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
-            || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
+        let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Completion))
+            || (backlog == Backlog::Clear && self.queue.has(Lane::NewWork));
         let was_full = self.in_flight.back().is_some_and(|it| it.weight >= MAX_ENTRY_WEIGHT);
-        let has_work = has_work && (was_full || self.cadence.is_entry_due(now));
+        let has_work = has_work && (was_full || self.batching.is_entry_due(now));
         let is_after =
             |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
         match self.in_flight.len() {
@@ -439,7 +442,7 @@ impl Leader {
             } else {
                 self.find_room(timestamp, sender, &waiting.submission).err()
             };
-            if class == Class::Starts {
+            if class == Class::NewWork {
                 self.note_wait(now, &waiting, awaited.filter(|_| !lacks_share));
             }
             // Nothing of its sender's could go in its place, so even an urgent one waits for the share.
@@ -455,7 +458,8 @@ impl Leader {
             // An envelope for somebody who is no member would never be covered by a backup.
             let is_deliverable = class == Class::Registry
                 || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
-            let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
+            let (room, is_present) =
+                (self.retention.spare_bytes, |it| self.failure_detector.is_present(it));
             let lacks_room = history.spare.refuses(room, sender, &submission, is_present);
             if lacks_room && is_deliverable {
                 let laggards = history.spare.laggards(&submission, is_present);
@@ -496,7 +500,7 @@ impl Leader {
         }
         let data;
         (self.tip, data) = draft.finish(closes_segment);
-        self.cadence.note_entry(now, data.len());
+        self.batching.note_entry(now, data.len());
         self.previews.finish_entry(self.tip.position, connections);
         data
     }
@@ -509,21 +513,23 @@ impl Leader {
         } else if let Some(until) = self.held_for_quota.get_mut(&sender) {
             *until = now.min(*until);
         }
-        if let Some(inlet) = self.inlets.get_mut(&waiting.connection) {
+        if let Some(member_session) = self.member_sessions.get_mut(&waiting.connection) {
             // Nearly all of a member's work needs itself and the mediator, so none could pass.
             let others = MemberId::FIRST_PARTICIPANT..MemberId::SEQUENCER;
-            let since = inlet.awaited.map_or(now, |(_, since)| since);
+            let since = member_session.awaited.map_or(now, |(_, since)| since);
             let reader = awaited.filter(|it| others.contains(it) && *it != sender);
-            inlet.awaited = reader.map(|reader| (reader, since));
+            member_session.awaited = reader.map(|reader| (reader, since));
         }
     }
 
     /// A heavy log has none, since the leader's link is then dearer than a round.
     fn choose_previews(&mut self, history: &History, connections: &Connections) {
         let is_open =
-            self.tip.registry_count == history.head.registry_count && !self.cadence.is_heavy();
+            self.tip.registry_count == history.head.registry_count && !self.batching.is_heavy();
         let keeps_up = |connection: &ConnectionId| {
-            self.inlets.get(connection).is_some_and(|inlet| inlet.lag < PREVIEW_WITHIN)
+            self.member_sessions
+                .get(connection)
+                .is_some_and(|member_session| member_session.lag < PREVIEW_WITHIN)
                 && connections.has_room(*connection)
         };
         let readers = connections.of(MemberId::MEDIATOR).filter(|it| is_open && keeps_up(it));
@@ -553,14 +559,14 @@ impl Leader {
         let done = self.in_flight.partition_point(|entry| entry.index <= history.applied_index);
         let mut due = Vec::new();
         for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
-            let Some(inlet) = self.inlets.get_mut(&connection) else { continue };
-            inlet.settled[lane as usize] += 1;
-            inlet.has_unreported_starts |= lane == Lane::Starts;
-            inlet.unsettled_weight[lane as usize] -= weight;
+            let Some(member_session) = self.member_sessions.get_mut(&connection) else { continue };
+            member_session.settled[lane as usize] += 1;
+            member_session.has_unreported_starts |= lane == Lane::NewWork;
+            member_session.unsettled_weight[lane as usize] -= weight;
             // Nobody waits for a report until its window is nearly used, so most ride on heartbeats.
-            let was_due = inlet.unreported_weight >= WINDOW_WEIGHT / 4;
-            inlet.unreported_weight += weight;
-            if !was_due && inlet.unreported_weight >= WINDOW_WEIGHT / 4 {
+            let was_due = member_session.unreported_weight >= WINDOW_WEIGHT / 4;
+            member_session.unreported_weight += weight;
+            if !was_due && member_session.unreported_weight >= WINDOW_WEIGHT / 4 {
                 due.push(connection);
             }
         }
@@ -568,12 +574,13 @@ impl Leader {
     }
 
     pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
-        self.roll.call(now);
+        self.failure_detector.call(now);
         // A reader that has just been given a pace is news. The rest rides on heartbeats.
         let mut has_news = false;
         if now >= self.paced_at + PACE_EVERY {
             let (old, new) = (std::mem::take(&mut self.paces), self.unread.paces(now));
-            let is_known = |pace: &Pace| old.binary_search_by_key(&pace.reader, |it| it.reader);
+            let is_known =
+                |pace: &RateLimit| old.binary_search_by_key(&pace.reader, |it| it.reader);
             has_news = new.iter().any(|pace| is_known(pace).is_err());
             (self.paces, self.paced_at) = (new, now);
             let whole = (self.backlog != Backlog::Clear).then_some(MemberId::SEQUENCER);
@@ -582,17 +589,19 @@ impl Leader {
             }
             self.overloads.review(now);
         }
-        for (connection, inlet) in &self.inlets {
-            if inlet.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
+        for (connection, member_session) in &self.member_sessions {
+            if member_session.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
                 connections.close(*connection);
             }
         }
         let is_calm = self.paces.is_empty() && self.backlog == Backlog::Clear;
-        let due = self.inlets.iter().filter(|(_, inlet)| {
-            let is_quiet =
-                !inlet.has_unreported_starts && inlet.unsettled_weight[Lane::Starts as usize] == 0;
+        let due = self.member_sessions.iter().filter(|(_, member_session)| {
+            let is_quiet = !member_session.has_unreported_starts
+                && member_session.unsettled_weight[Lane::NewWork as usize] == 0;
             let every = if is_quiet && is_calm { QUIET_HEARTBEAT } else { HEARTBEAT };
-            has_news || now >= inlet.reported_at + every || inlet.edition < self.roll.edition()
+            has_news
+                || now >= member_session.reported_at + every
+                || member_session.edition < self.failure_detector.edition()
         });
         for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             self.report(now, connection, time, connections);
@@ -619,17 +628,24 @@ impl Leader {
         connections: &mut Connections,
     ) {
         self.unanswered.remove(&connection);
-        let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
-        let Some(inlet) = inlet else { return };
-        (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
-        self.overloads.add_reader(now, inlet.member);
-        let held_for_quota = self.held_for_quota.get(&inlet.member).copied().unwrap_or_default();
+        let member_session =
+            self.member_sessions.get_mut(&connection).filter(|_| connections.has_room(connection));
+        let Some(member_session) = member_session else { return };
+        (
+            member_session.reported_at,
+            member_session.unreported_weight,
+            member_session.has_unreported_starts,
+        ) = (now, 0, false);
+        self.overloads.add_reader(now, member_session.member);
+        let held_for_quota =
+            self.held_for_quota.get(&member_session.member).copied().unwrap_or_default();
         let waiting_since =
-            self.queue.oldest_starts(inlet.member).map(|it| it.since.max(held_for_quota));
-        let limited = BTreeMap::from_iter(self.unread.limits(now, inlet.member));
-        let lags = |reader| limited.contains_key(&reader) || !self.roll.is_present(reader);
+            self.queue.oldest_starts(member_session.member).map(|it| it.since.max(held_for_quota));
+        let limited = BTreeMap::from_iter(self.unread.limits(now, member_session.member));
+        let lags =
+            |reader| limited.contains_key(&reader) || !self.failure_detector.is_present(reader);
         let blocked_by =
-            inlet.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
+            member_session.awaited.filter(|(it, since)| lags(*it) || now >= *since + BLOCKED_AFTER);
         // The member is about to end that wait, so its work for other readers need not be turned away.
         let grace = if blocked_by.is_some() { PATIENCE } else { Duration::ZERO };
         let stamped_at = self.idle_entry_at.saturating_sub(IDLE_ENTRY_EVERY);
@@ -642,24 +658,26 @@ impl Leader {
         for (&reader, &per_s) in &limited {
             match paces.binary_search_by_key(&reader, |it| it.reader) {
                 Ok(index) => paces[index].per_s = paces[index].per_s.min(per_s),
-                Err(index) => paces.insert(index, Pace { reader, per_s, is_swamped: true }),
+                Err(index) => paces.insert(index, RateLimit { reader, per_s, is_swamped: true }),
             }
         }
-        inlet.may_recall |= blocked_by.is_some();
-        inlet.laggards.extend(blocked_by.map(|(reader, _)| reader));
+        member_session.may_recall |= blocked_by.is_some();
+        member_session.laggards.extend(blocked_by.map(|(reader, _)| reader));
         let mut credits = Vec::new();
-        inlet.laggards.retain(|reader| {
-            let credit = self.unread.credit(self.tip.position.offset, inlet.member, *reader);
+        member_session.laggards.retain(|reader| {
+            let credit =
+                self.unread.credit(self.tip.position.offset, member_session.member, *reader);
             let is_kept = lags(*reader) || credit.envelopes == 0 || credit.bytes == 0;
             credits.extend(is_kept.then_some(credit));
             is_kept
         });
-        let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
+        let usage =
+            self.quotas.usage(self.tip.position.offset, member_session.member, &self.policy);
         if has_waited(SHED_AFTER) {
-            self.overloads.note(now, time..time, inlet.member);
+            self.overloads.note(now, time..time, member_session.member);
         }
         let status = Status {
-            settled: inlet.settled,
+            settled: member_session.settled,
             time,
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
@@ -668,20 +686,24 @@ impl Leader {
             credits,
             is_blocked: blocked_by.is_some(),
             usage,
-            lag: inlet.lag,
+            lag: member_session.lag,
             typical_delay: self.delays.median(),
             archived_through: self.archived_through,
-            pruned_through: self.pruned_through.get(&inlet.member).copied().unwrap_or_default(),
+            pruned_through: self
+                .pruned_through
+                .get(&member_session.member)
+                .copied()
+                .unwrap_or_default(),
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);
         }
         connections.send(connection, Reply::Status(status));
-        if let Some(attendance) = self.roll.attendance()
-            && inlet.edition < self.roll.edition()
+        if let Some(liveness) = self.failure_detector.liveness()
+            && member_session.edition < self.failure_detector.edition()
         {
-            inlet.edition = self.roll.edition();
-            connections.send(connection, Reply::Attendance(attendance.clone()));
+            member_session.edition = self.failure_detector.edition();
+            connections.send(connection, Reply::Liveness(liveness.clone()));
         }
     }
 }

@@ -7,12 +7,12 @@ use stream::wire::Reply;
 use crate::replica::delivery::connections::{ConnectionId, Connections};
 
 #[derive(Default)]
-pub struct Lobby {
+pub struct PendingSessions {
     /// Each with its outbox.
     waiting: BTreeMap<ConnectionId, u64>,
 }
 
-impl Lobby {
+impl PendingSessions {
     pub fn enter(&mut self, connection: ConnectionId, outbox: u64) {
         self.waiting.insert(connection, outbox);
     }
