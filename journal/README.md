@@ -90,7 +90,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | --- | --- | --- |
 | [The restart rule](restart-rule.md) | After every start a replica asks all the others twice, and helps to elect no log below the greatest that it heard of. | current |
 | [Losing most disks](losing-most-disks.md) | A high-water mark shows that a disk has lost something, and a majority of such disks halts the log until they are back or governance resumes it. | current |
-| [Old disks, found in time](old-disks.md) | Marks that replicas gossip, the leader's notes in the object store and a bounded wait for members expose old disks before they order anything. | partly replaced by the fix of [bug 103](103-old-sequencer-disks-spend-cash-twice.md) |
+| [Old disks, found in time](old-disks.md) | Marks that replicas gossip, the leader's notes in the object store and a bounded wait for members expose old disks before they order anything. | partly replaced by the fix of [bug 103](bugs/103-old-sequencer-disks-spend-cash-twice.md) |
 | [Retiring a sequencer](retiring-a-sequencer.md) | An order that every message between replicas carries excuses a dead replica from the restart rule, and majorities stay as they were. | current |
 | [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
@@ -99,7 +99,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 
 | entry | what was decided | status |
 | --- | --- | --- |
-| [The archive, and pruning it](archive-and-pruning.md) | An archived segment is regrouped by recipient, and segments are pruned oldest first once backups cover them. | partly replaced by the fix of [bug 110](110-resumed-log-strands-every-member.md) and the fix of [bug 122](122-a-member-that-is-down-holds-the-archive.md) |
+| [The archive, and pruning it](archive-and-pruning.md) | An archived segment is regrouped by recipient, and segments are pruned oldest first once backups cover them. | partly replaced by the fix of [bug 110](bugs/110-resumed-log-strands-every-member.md) and the fix of [bug 122](bugs/122-a-member-that-is-down-holds-the-archive.md) |
 | [What the archive must keep](what-the-archive-must-keep.md) | The archive takes every envelope, even one that a backup covers, since members need those after the log has been resumed. | current |
 | [The wrong object store](the-wrong-object-store.md) | A label and high-water marks tell the store from another or an older one, and a replica that restores holds the log by a lease there. | current |
 | [Releasing the archive](releasing-the-archive.md) | Governance can stop the archive waiting for one member's backups, and nothing is sequenced for an id that no member has. | current |
@@ -125,8 +125,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Silence outlasts a connection](silence-outlasts-a-connection.md) | A member remembers who was present when it reconnects, and a new leader says at once whom it has heard. | current |
 | [Overload](overload.md) | The leader gives a reader that is 0.3 s behind one rate for all of its senders, whose nodes admit no more than that. | current |
 | [Held calls](held-calls.md) | The time to retry follows the age of the trouble, a node waits out a short one itself, and a reader that has recovered is no longer paced. | current |
-| [Instructions under overload](instructions-under-overload.md) | A node stops new instructions whose attempts would meet an overload, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry. | partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](209-expiry-said-under-overload.md) |
-| [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](209-expiry-said-under-overload.md) |
+| [Instructions under overload](instructions-under-overload.md) | A node stops new instructions whose attempts would meet an overload, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry. | partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
+| [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
 
 ### Governance, keys and hostile members
@@ -139,7 +139,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Suspensions](suspensions.md) | A suspension is read as of a trade's request, so it cannot split a trade that is in flight. | current |
 | [Shutting out old keys](shutting-out-old-keys.md) | After a rotation, a member's certificate opens nothing without a secret from the new seed, whose hash is in the log. | current |
 | [A thief who votes](a-thief-who-votes.md) | A node applies a commit that it did not approve only after the sequencer has shown it an approval under its own keys. | current |
-| [Forged backups](forged-backups.md) | After a rotation, a node restores only a backup under the announced keys, or one that its operator names. | partly replaced by the fix of [bug 314](314-routine-rotation-strands-a-wiped-node.md) |
+| [Forged backups](forged-backups.md) | After a rotation, a node restores only a backup under the announced keys, or one that its operator names. | partly replaced by the fix of [bug 314](bugs/314-routine-rotation-strands-a-wiped-node.md) |
 | [Keys in hardware](keys-in-hardware.md) | A hardware token wraps one data key for each folder of secrets, which a process opens once, and a governor's key stays in the token. | current |
 | [Hostile members](hostile-members.md) | A sender may be only 512 envelopes ahead of each recipient, since one member's flood could otherwise stop the ledger. | partly replaced by [starved machines](starved-machines.md) |
 | [Quotas](quotas.md) | The leader holds each member to a leaky bucket that follows from the log, and requests pay for the votes that answer them. | current |
@@ -204,16 +204,16 @@ Each sentence says what was decided at the time. A *current* decision still hold
 
 | subject | entries |
 | --- | --- |
-| The protocol | [the protocol](attacking-the-protocol.md), [instructions](attacking-instructions.md), [the first fixes](attacking-the-fixes.md), [the later fixes](attacking-the-later-fixes.md), [the participant's core and the lanes](attacking-the-core-and-the-lanes.md) |
-| The API | [the API](attacking-the-api.md), [what clients are told](attacking-what-clients-are-told.md) |
-| Governance | [governors and early verdicts](attacking-governors-and-early-verdicts.md), [keys](attacking-keys.md) |
-| Recovery | [where the ways of recovering meet](attacking-recovery.md), [the sequencers' recovery](attacking-the-sequencers-recovery.md), [the last fixes to recovery](attacking-the-last-fixes-to-recovery.md) |
-| Storage | [the store](attacking-the-store.md), [backups](attacking-backups.md), [the archive](attacking-the-archive.md), [pruning by files](attacking-pruning-by-files.md) |
-| The fixes of format 5 | [keeping data](review-keeping-data.md), [deadlines and the upgrade](review-deadlines-and-upgrade.md), [the edges and the console](review-the-edges.md) |
-| Code and documents | [one trade](reading-one-trade.md), [one node](reading-one-node.md), [SECURITY.md against the code](reading-the-security-page.md) |
-| The promises | [the runs through format 4](review-promises-through-format-4.md), [across format 5](review-promises-across-format-5.md) |
-| Changed tests | [fault tests that went slack](fault-tests-that-went-slack.md), [a second reading](a-second-reading-of-changed-tests.md), [the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](review-resumption.md) |
-| What the tests can catch | [planted bugs](planted-bugs.md), [taking the fixes out again](taking-the-fixes-out.md), [the seeds that failed](the-seeds-that-failed.md), [what the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md) |
+| The protocol | [the protocol](reviews/attacking-the-protocol.md), [instructions](reviews/attacking-instructions.md), [the first fixes](reviews/attacking-the-fixes.md), [the later fixes](reviews/attacking-the-later-fixes.md), [the participant's core and the lanes](reviews/attacking-the-core-and-the-lanes.md) |
+| The API | [the API](reviews/attacking-the-api.md), [what clients are told](reviews/attacking-what-clients-are-told.md) |
+| Governance | [governors and early verdicts](reviews/attacking-governors-and-early-verdicts.md), [keys](reviews/attacking-keys.md) |
+| Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md) |
+| Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
+| The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md) |
+| Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md) |
+| The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md) |
+| Changed tests | [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
+| What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md) |
 
 ## Bugs
 
@@ -222,372 +222,372 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 **A confirmed commit or a key was lost or contradicted.**
 
-- 101: [a head was taken for a commit](101-a-head-taken-for-a-commit.md)
-- 102: [a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
-- 103: [old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
-- 104: [time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
-- 105: [an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
-- 106: [`resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
-- 107: [`resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
-- 108: [`resume-log` preferred an old disk to real ones](108-disk-put-back-is-given-up.md)
-- 109: [`resume-log` called commits lost that it kept](109-resume-log-calls-kept-commits-lost.md)
-- 110: [after `resume-log`, members with whole disks and backups never served again](110-resumed-log-strands-every-member.md)
-- 111: [a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
-- 112: [a start with the old seed file restored a forged backup](112-backup-under-retired-keys-restored.md)
-- 113: [a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
-- 114: [the folder that `govern` said to copy overwrote a rotated seed](114-the-folder-to-copy.md)
-- 115: [submitting an admission again deleted the member's only seed](115-an-admission-submitted-again.md)
-- 116: [two `new-keys` at once lost a seed](116-two-new-keys-at-once.md)
-- 117: [a rotation to keys that no node had could not be undone](117-a-rotation-to-keys-that-nobody-has.md)
-- 118: [new folders were synced without their parent](118-folders-synced-without-their-parent.md)
-- 119: [a quiet ledger that lost every sequencer's disk could lose all of its commits](119-a-quiet-ledger-archives-nothing.md)
-- 120: [a second disaster brought back a history that was given up](120-second-disaster-brings-a-history-back.md)
-- 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
-- 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
-- 123: [old disks that had committed a deposed leader's entries passed over the archive](123-old-disks-passed-over-the-archive.md)
-- 124: [an order rested on what the archive had held when the replica started](124-an-order-rested-on-an-old-look.md)
-- 125: [two replicas stay halted after an outage of the object store](125-a-halt-outlasts-the-stores-outage.md)
-- 127: [a follower kept a leader from ever ending its audit](127-a-follower-kept-an-audit-from-ending.md)
-- 128: [copies from just after an order vouched for themselves](128-a-resumed-log-vouched-for-itself.md)
-- 129: [`resume-log` said that a void order had succeeded](129-a-void-order-was-said-to-have-succeeded.md)
-- 130: [disks with a void order took true segments out of the archive](130-a-void-order-destroyed-archived-segments.md)
-- 131: [a void order lost commits from before the offset of the next one](131-a-void-order-lost-commits-before-the-next-offset.md)
-- 896: [an older copy of the object store made an order look void](896-an-older-store-made-an-order-look-void.md)
-- 898: [a lone disk gives up its last commits](898-a-lone-disk-gives-up-its-last-commits.md)
-- 899: [a repeated revocation undid a grant that was on its way at the order](899-a-repetition-revoked-a-later-grant.md)
-- 930: [an order with slow clocks put the log ten seconds ahead](930-an-order-with-slow-clocks-put-the-log-ahead.md)
-- 132: [the real object store passed for an older copy, and halted nobody](132-the-real-store-passed-for-an-older-copy.md)
-- 133: [a disk with half of an order is neither repaired nor refused](133-half-of-an-order.md)
-- 134: [a follower whose machine was suspended took itself to be in touch](134-a-suspended-follower-takes-itself-to-be-in-touch.md)
-- 135: [a snapshot loses a commit that no witness in reach knows of](135-a-snapshot-that-no-witness-contradicts.md) (a limit of three or five replicas)
-- 136: [one machine that was put back halted the log with `LOG_LOST`](136-one-snapshot-halts-the-log.md)
-- 137: [a machine that was put back ended a second replica of five](137-a-snapshot-ends-a-second-replica.md)
-- 138: [a pruning of a full archive that is cut short looks like a gap](138-a-pruning-cut-short-looks-like-a-gap.md)
-- 850: [a pruning that must delete before its marker looks like a gap](850-deleting-before-the-marker-looks-like-a-gap.md) (open)
-- 139: [after a fork with a slow clock, `resume-log` names far too early an offset](139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
-- 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
-- 141: [a node that had read nothing vouched for old disks](141-an-empty-node-vouched-for-old-disks.md)
-- 142: [the offset that `resume-log` proposed rose before the order](142-the-offset-rose-after-the-dry-run.md)
-- 143: [spare envelopes were never read back if their room was full at one moment](143-a-full-spare-was-never-refilled.md)
-- 144: [old heartbeats put a follower that had been paused in touch](144-old-heartbeats-put-a-follower-in-touch.md)
-- 145: [a deposed leader that woke went on with a follower that had been put back](145-a-deposed-leader-woke-beside-a-snapshot.md)
-- 146: [a slow election after the loss of the leader needed a witness](146-a-slow-election-needed-a-witness.md)
-- 147: [a candidate counted what witnesses had said before the election](147-old-words-of-witnesses-counted.md)
-- 148: [the log's time jumped to the end of a lease](148-time-jumped-to-the-end-of-a-lease.md)
-- 149: [a leader that was put back stamped its lease twice, and was elected for that](149-a-leader-stamped-its-lease-twice.md)
-- 160: [a follower that was behind deleted a checkpoint that it could not read](160-a-follower-that-is-behind-deletes-a-checkpoint.md)
-- 161: [a suspension that the members had denied was never made up](161-a-denied-suspension-was-never-made-up.md)
-- 162: [a member that woke later than the sequencers traded at the old time](162-a-member-that-woke-late-traded-at-the-old-time.md)
-- 163: [an upload took the archive's reserve back before pruning had used it](163-an-upload-took-the-reserve-back.md)
-- 164: [time that was made up made the object store's last note look old](164-time-that-was-made-up-outdated-the-stores-note.md)
-- 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
-- 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
-- 170: [a late message started the log in the past](170-a-late-message-set-the-time-back.md)
-- 171: [a disk that was put back lost its last commits](171-a-disk-put-back-lost-its-last-commits.md)
-- 172: [a leader that limped passed the lead round](172-a-limping-leader-passed-the-lead-round.md)
-- 683: [leaders that limped handed the lead back to a replica whose entries reached nobody](683-the-lead-went-back-to-a-narrow-link.md)
-- 173: [a late message of a retired replica sets the time back](173-a-retired-replica-sets-the-time-back.md)
-- 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
-- 180: [a waiver gave up legs that an honest node had](180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)
-- 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
-- 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
-- 700: [a sound anchor was given up for a damaged one](700-a-damaged-backup-became-the-anchor.md)
-- 831: [tidying deleted an anchor whose catalog was damaged](831-tidying-deleted-a-damaged-anchor.md)
-- 924: [a backup of a lost branch could become the anchor](924-a-lost-backup-became-the-anchor.md)
-- 925: [an anchor whose catalog was missing at a start was not reported](925-a-missing-anchor-is-not-reported-after-a-start.md)
-- 926: [a deletion that lands late takes a part that has been stored again](926-a-late-deletion-takes-a-part-that-was-stored-again.md)
-- 927: [a part that has been deleted can still be needed again](927-a-deleted-part-can-still-be-needed-again.md)
-- 942: [after a resumption, a member with new keys can wait for its operator](942-a-member-waits-after-a-resumption.md)
-- 941: [on a starved machine, trades that an overload has held up are told that they expired](941-expiry-is-said-on-a-starved-machine.md) (open)
-- 928: [a missing anchor that no catalog records is not reported after a start](928-an-anchor-that-no-catalog-records.md)
-- 832: [a deletion that lands late takes the anchor](832-a-late-deletion-takes-the-anchor.md)
-- 833: [a restart kept a full store full](833-a-restart-kept-a-full-store-full.md)
-- 701: [a revocation could reach the store and never the journal](701-a-revocation-was-stored-before-it-was-journalled.md)
-- 760: [a node that had restarted showed a revocation before it had been kept](760-a-restarted-node-showed-a-revocation-too-soon.md)
-- 950: [an object store that was busy counted as damaged](950-a-busy-store-counted-as-damaged.md)
-- 961: [`resume-log` gave up commits that the archive held](961-an-offset-rested-on-an-old-look.md)
+- 101: [a head was taken for a commit](bugs/101-a-head-taken-for-a-commit.md)
+- 102: [a replaced sequencer made a second majority](bugs/102-replaced-sequencer-makes-a-second-majority.md)
+- 103: [old disks went on when no witness answered](bugs/103-old-sequencer-disks-spend-cash-twice.md)
+- 104: [time stayed behind after an outage](bugs/104-time-stayed-behind-after-an-outage.md)
+- 105: [an altered archive made a party show a committed trade as aborted](bugs/105-altered-archive-splits-a-trade.md)
+- 106: [`resume-log` lost commits from before the offset that it named](bugs/106-resume-log-names-the-wrong-offset.md)
+- 107: [`resume-log` passed over the archive](bugs/107-resume-log-passes-over-the-archive.md)
+- 108: [`resume-log` preferred an old disk to real ones](bugs/108-disk-put-back-is-given-up.md)
+- 109: [`resume-log` called commits lost that it kept](bugs/109-resume-log-calls-kept-commits-lost.md)
+- 110: [after `resume-log`, members with whole disks and backups never served again](bugs/110-resumed-log-strands-every-member.md)
+- 111: [a backup's object that could not be read was never replaced](bugs/111-an-unreadable-part-is-never-replaced.md)
+- 112: [a start with the old seed file restored a forged backup](bugs/112-backup-under-retired-keys-restored.md)
+- 113: [a short stop destroyed a replica's longer history](bugs/113-a-restart-loses-the-longer-history.md)
+- 114: [the folder that `govern` said to copy overwrote a rotated seed](bugs/114-the-folder-to-copy.md)
+- 115: [submitting an admission again deleted the member's only seed](bugs/115-an-admission-submitted-again.md)
+- 116: [two `new-keys` at once lost a seed](bugs/116-two-new-keys-at-once.md)
+- 117: [a rotation to keys that no node had could not be undone](bugs/117-a-rotation-to-keys-that-nobody-has.md)
+- 118: [new folders were synced without their parent](bugs/118-folders-synced-without-their-parent.md)
+- 119: [a quiet ledger that lost every sequencer's disk could lose all of its commits](bugs/119-a-quiet-ledger-archives-nothing.md)
+- 120: [a second disaster brought back a history that was given up](bugs/120-second-disaster-brings-a-history-back.md)
+- 121: [a machine that ran on from a snapshot voted at once](bugs/121-a-snapshot-with-memory-votes-at-once.md)
+- 122: [one member that was down held the whole archive](bugs/122-a-member-that-is-down-holds-the-archive.md)
+- 123: [old disks that had committed a deposed leader's entries passed over the archive](bugs/123-old-disks-passed-over-the-archive.md)
+- 124: [an order rested on what the archive had held when the replica started](bugs/124-an-order-rested-on-an-old-look.md)
+- 125: [two replicas stay halted after an outage of the object store](bugs/125-a-halt-outlasts-the-stores-outage.md)
+- 127: [a follower kept a leader from ever ending its audit](bugs/127-a-follower-kept-an-audit-from-ending.md)
+- 128: [copies from just after an order vouched for themselves](bugs/128-a-resumed-log-vouched-for-itself.md)
+- 129: [`resume-log` said that a void order had succeeded](bugs/129-a-void-order-was-said-to-have-succeeded.md)
+- 130: [disks with a void order took true segments out of the archive](bugs/130-a-void-order-destroyed-archived-segments.md)
+- 131: [a void order lost commits from before the offset of the next one](bugs/131-a-void-order-lost-commits-before-the-next-offset.md)
+- 896: [an older copy of the object store made an order look void](bugs/896-an-older-store-made-an-order-look-void.md)
+- 898: [a lone disk gives up its last commits](bugs/898-a-lone-disk-gives-up-its-last-commits.md)
+- 899: [a repeated revocation undid a grant that was on its way at the order](bugs/899-a-repetition-revoked-a-later-grant.md)
+- 930: [an order with slow clocks put the log ten seconds ahead](bugs/930-an-order-with-slow-clocks-put-the-log-ahead.md)
+- 132: [the real object store passed for an older copy, and halted nobody](bugs/132-the-real-store-passed-for-an-older-copy.md)
+- 133: [a disk with half of an order is neither repaired nor refused](bugs/133-half-of-an-order.md)
+- 134: [a follower whose machine was suspended took itself to be in touch](bugs/134-a-suspended-follower-takes-itself-to-be-in-touch.md)
+- 135: [a snapshot loses a commit that no witness in reach knows of](bugs/135-a-snapshot-that-no-witness-contradicts.md) (a limit of three or five replicas)
+- 136: [one machine that was put back halted the log with `LOG_LOST`](bugs/136-one-snapshot-halts-the-log.md)
+- 137: [a machine that was put back ended a second replica of five](bugs/137-a-snapshot-ends-a-second-replica.md)
+- 138: [a pruning of a full archive that is cut short looks like a gap](bugs/138-a-pruning-cut-short-looks-like-a-gap.md)
+- 850: [a pruning that must delete before its marker looks like a gap](bugs/850-deleting-before-the-marker-looks-like-a-gap.md) (open)
+- 139: [after a fork with a slow clock, `resume-log` names far too early an offset](bugs/139-a-fork-with-a-slow-clock-names-too-early-an-offset.md)
+- 140: [old disks commit a deposed leader's last entries](bugs/140-old-disks-commit-a-deposed-leaders-entries.md)
+- 141: [a node that had read nothing vouched for old disks](bugs/141-an-empty-node-vouched-for-old-disks.md)
+- 142: [the offset that `resume-log` proposed rose before the order](bugs/142-the-offset-rose-after-the-dry-run.md)
+- 143: [spare envelopes were never read back if their room was full at one moment](bugs/143-a-full-spare-was-never-refilled.md)
+- 144: [old heartbeats put a follower that had been paused in touch](bugs/144-old-heartbeats-put-a-follower-in-touch.md)
+- 145: [a deposed leader that woke went on with a follower that had been put back](bugs/145-a-deposed-leader-woke-beside-a-snapshot.md)
+- 146: [a slow election after the loss of the leader needed a witness](bugs/146-a-slow-election-needed-a-witness.md)
+- 147: [a candidate counted what witnesses had said before the election](bugs/147-old-words-of-witnesses-counted.md)
+- 148: [the log's time jumped to the end of a lease](bugs/148-time-jumped-to-the-end-of-a-lease.md)
+- 149: [a leader that was put back stamped its lease twice, and was elected for that](bugs/149-a-leader-stamped-its-lease-twice.md)
+- 160: [a follower that was behind deleted a checkpoint that it could not read](bugs/160-a-follower-that-is-behind-deletes-a-checkpoint.md)
+- 161: [a suspension that the members had denied was never made up](bugs/161-a-denied-suspension-was-never-made-up.md)
+- 162: [a member that woke later than the sequencers traded at the old time](bugs/162-a-member-that-woke-late-traded-at-the-old-time.md)
+- 163: [an upload took the archive's reserve back before pruning had used it](bugs/163-an-upload-took-the-reserve-back.md)
+- 164: [time that was made up made the object store's last note look old](bugs/164-time-that-was-made-up-outdated-the-stores-note.md)
+- 165: [a disk with a resumption that never took effect outranks the real ones](bugs/165-a-stray-resumption-outranks-the-real-disks.md)
+- 166: [a history that was given up comes back if the log is resumed while the store is away](bugs/166-a-history-comes-back-while-the-store-is-away.md)
+- 170: [a late message started the log in the past](bugs/170-a-late-message-set-the-time-back.md)
+- 171: [a disk that was put back lost its last commits](bugs/171-a-disk-put-back-lost-its-last-commits.md)
+- 172: [a leader that limped passed the lead round](bugs/172-a-limping-leader-passed-the-lead-round.md)
+- 683: [leaders that limped handed the lead back to a replica whose entries reached nobody](bugs/683-the-lead-went-back-to-a-narrow-link.md)
+- 173: [a late message of a retired replica sets the time back](bugs/173-a-retired-replica-sets-the-time-back.md)
+- 175: [a replaced object store forgot a twin's longer history](bugs/175-a-replaced-store-forgets-the-longer-history.md)
+- 180: [a waiver gave up legs that an honest node had](bugs/180-a-waiver-gave-up-legs-of-a-node-that-was-down.md)
+- 185: [after `resume-log`, a slow replica deleted the first segment of the new history](bugs/185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
+- 194: [a twin deleted the backup that stood in for a replica's anchor](bugs/194-a-twin-deletes-what-stood-in-for-an-anchor.md)
+- 700: [a sound anchor was given up for a damaged one](bugs/700-a-damaged-backup-became-the-anchor.md)
+- 831: [tidying deleted an anchor whose catalog was damaged](bugs/831-tidying-deleted-a-damaged-anchor.md)
+- 924: [a backup of a lost branch could become the anchor](bugs/924-a-lost-backup-became-the-anchor.md)
+- 925: [an anchor whose catalog was missing at a start was not reported](bugs/925-a-missing-anchor-is-not-reported-after-a-start.md)
+- 926: [a deletion that lands late takes a part that has been stored again](bugs/926-a-late-deletion-takes-a-part-that-was-stored-again.md)
+- 927: [a part that has been deleted can still be needed again](bugs/927-a-deleted-part-can-still-be-needed-again.md)
+- 942: [after a resumption, a member with new keys can wait for its operator](bugs/942-a-member-waits-after-a-resumption.md)
+- 941: [on a starved machine, trades that an overload has held up are told that they expired](bugs/941-expiry-is-said-on-a-starved-machine.md) (open)
+- 928: [a missing anchor that no catalog records is not reported after a start](bugs/928-an-anchor-that-no-catalog-records.md)
+- 832: [a deletion that lands late takes the anchor](bugs/832-a-late-deletion-takes-the-anchor.md)
+- 833: [a restart kept a full store full](bugs/833-a-restart-kept-a-full-store-full.md)
+- 701: [a revocation could reach the store and never the journal](bugs/701-a-revocation-was-stored-before-it-was-journalled.md)
+- 760: [a node that had restarted showed a revocation before it had been kept](bugs/760-a-restarted-node-showed-a-revocation-too-soon.md)
+- 950: [an object store that was busy counted as damaged](bugs/950-a-busy-store-counted-as-damaged.md)
+- 961: [`resume-log` gave up commits that the archive held](bugs/961-an-offset-rested-on-an-old-look.md)
 
 **A client was told something untrue.**
 
-- 201: [a repeated command said `REFUSED` of a trade that had committed](201-a-repeat-said-refused-of-a-commit.md)
-- 202: [a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
-- 203: [the library said "this send did not go out" of a send that settled](203-not-sent-was-said-after-a-send.md)
-- 204: [a token that ran out hid a trade that had gone out](204-an-expired-token-hid-a-trade.md)
-- 870: [a member's id was taken for another member's name](870-an-id-was-taken-for-a-name.md)
-- 871: [`--settle-by` passed over a time's zone](871-a-time-zone-was-passed-over.md)
-- 872: [a command whose reader had gone exited with 0](872-a-closed-pipe-meant-success.md)
-- 873: [a command that had made up its id invited a second payment](873-advice-that-would-pay-twice.md)
-- 875: [keys that were in force already were reported as new](875-old-keys-were-reported-as-new.md)
-- 876: [`resume-log` blamed the disks of a ledger that was running](876-resume-log-blamed-sound-disks.md)
-- 921: [a node in another PID namespace was taken for stopped](921-a-hidden-node-passed-for-stopped.md)
-- 922: [a repeated waiver was reported as made](922-a-repeated-waiver-was-reported-as-made.md)
-- 205: [an issuer's read at a reported offset missed a commit before it](205-a-read-missed-a-commit.md)
-- 206: [a read of a receipt condemned a sound store](206-a-receipt-condemned-a-sound-store.md)
-- 207: [the receipt of a commit that was given up still verified](207-a-receipt-of-a-commit-that-was-given-up.md)
-- 208: [after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
-- 209: [funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
-- 210: [`OVERLOADED_UNTIL_DEADLINE` was said when a counterparty was only paused](210-overload-said-of-a-paused-counterparty.md)
-- 211: [`OVERLOADED_UNTIL_DEADLINE` was said when a stranger was over its quota](211-overload-said-of-a-strangers-quota.md)
-- 212: [`ListUpdates` ended early at a twin that lagged](212-a-listing-ended-early.md)
-- 213: [a balance in lots passed 2^63, and from 2^64 was shown wrong](213-balance-in-lots-past-the-limit.md)
-- 214: [a paused node answered `PENDING` and dropped the trade](214-a-pending-trade-was-dropped.md)
-- 215: [a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
-- 216: [a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
-- 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
-- 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
-- 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
-- 220: [a node pruned history that no client had had a chance to read](220-history-pruned-before-it-could-be-read.md)
-- 240: [a follower that had just started followed a leader that was put back](240-a-follower-that-started-followed-a-snapshot.md)
-- 241: [a snapshot of an earlier run halted the log](241-a-snapshot-of-an-earlier-run-halted-the-log.md)
-- 242: [a follower that was put back by a moment stayed behind](242-a-follower-put-back-by-a-moment.md)
-- 243: [old disks that bring a retirement back end sound replicas](243-a-retirement-that-comes-back-ends-replicas.md)
-- 244: [a fork with a slow clock leaves a segment that stops the archive](244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](what-the-storm-of-disasters-leaves-out.md)
-- 250: [a claim of keys was given up, and its replica never made it again](250-a-claim-of-keys-was-given-up.md)
-- 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
-- 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
-- 280: [the console said "Not accepted" of a trade that had committed](280-the-console-said-not-accepted-of-a-commit.md)
-- 281: [the console could not revoke a mandate at a node that lagged](281-the-console-could-not-revoke-at-a-node-that-lagged.md)
-- 282: [after `resume-log`, a replica confirmed a grant that its twin then revoked](282-a-grant-was-answered-and-then-undone.md)
-- 283: [the console forgot the id of a send that it could not confirm](283-the-console-forgot-an-unconfirmed-id.md)
-- 284: [a restart made a replica forget which backups were its own](284-a-restart-forgot-which-backups-were-its-own.md)
-- 285: [older records put a timeout or a sequencer's address back into the cluster's file](285-older-records-put-a-setting-back.md)
-- 286: [a feed could choose a frozen host again and again](286-a-feed-kept-choosing-a-frozen-host.md)
-- 287: [a seed file lost its access control list](287-a-seed-file-lost-its-access-control-list.md)
-- 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
-- 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
-- 290: [the real object store does not halt sequencers that went on from old disks](290-the-real-store-does-not-halt-old-disks.md)
-- 291: [time stayed behind after the sequencers' machines were suspended](291-time-stays-behind-after-a-suspension.md)
-- 292: [`GetTrade` said `UNKNOWN` of a coordination that had been cancelled](292-cancelled-instruction-was-not-refused.md)
-- 293: [a slow leader on a calm ledger passed for overload](293-a-slow-leader-passed-for-overload.md)
-- 294: [a replay metered a process that had ended](294-replay-meters-a-process-that-has-ended.md)
-- 295: [a coordinator was told `REFUSED`, and then `ABORTED`](295-refused-and-then-aborted.md)
-- 296: [late instructions keep an overload alive](296-late-instructions-keep-an-overload-alive.md)
-- 495: [a second restart pruned history that no client had had a chance to read](495-a-second-restart-pruned-unread-history.md)
-- 660: [a pace that had held up nothing was given as the reason for a refusal](660-a-strangers-pace-passed-for-overload.md)
-- 661: [the code of an old refusal changed after 64 further overloads](661-an-old-refusal-changed-its-code.md)
-- 662: [a cancellation passed the instruction that its own node was keeping back](662-a-cancellation-passed-its-instruction.md)
-- 663: [a replay searched and signalled a process that had ended](663-a-replay-used-an-old-process-id.md)
-- 664: [leaders that followed each other quickly kept an overload alive](664-leaders-hand-an-overload-on.md)
-- 665: [a stranger over its quota made a slow leader pass for overload again](665-a-strangers-quota-and-a-slow-leader.md)
-- 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](666-refused-and-aborted-behind-many-expiries.md)
-- 720: [`resume-log` denied an order that had been obeyed](720-a-repeated-order-was-told-of-nothing.md)
-- 800: [old disks vouched for themselves by what they archived](800-old-disks-vouched-for-themselves.md)
-- 721: [a resumed log can have trades before its offset that no client was told of](721-a-resumed-log-keeps-what-was-never-committed.md)
-- 722: [a preview of `resume-log` could report a loss of everything](722-a-preview-reported-success.md)
-- 702: [the console took another trade under the same id for the answer to an unconfirmed send](702-another-trade-settled-an-unconfirmed-id.md)
-- 951: [the JSON API committed something other than what was sent](951-json-is-read-exactly.md)
-- 952: [a changed deadline was accepted and ignored](952-a-changed-deadline-was-ignored.md)
-- 953: [a trade that could never settle showed as waiting](953-a-dead-trade-showed-as-waiting.md)
-- 954: [`reconciliation` left out what it had not compared](954-holdings-not-compared.md)
-- 955: [a cancelled instruction "may have settled, or may yet"](955-a-cancelled-instruction-may-have-settled.md)
-- 956: [a party that was not the issuer got an empty register](956-empty-answers-that-hid-ignorance.md)
-- 958: [a genuine receipt with a byte order mark was called no receipt](958-files-as-editors-save-them.md)
-- 960: [`REFUSED`, and then committed](960-refused-and-then-committed.md)
-- 962: [a suspension was blamed on the other side](962-a-suspension-was-blamed-on-the-other-side.md)
-- 963: [lowering a mandate's total refilled it](963-amending-a-mandate-refilled-it.md)
-- 964: [a second click revoked the next mandate](964-buttons-slid-under-the-pointer.md)
-- 965: [one deal, entered by both banks, settled twice](965-one-deal-entered-twice.md)
-- 966: ["no such trade", of one that had committed](966-no-such-trade-of-one-that-had-committed.md)
-- 968: [a lost answer, a long amount and a stale rate](968-the-console-said-what-it-did-not-know.md)
-- 969: [side by side dropped an equal leg, and showed a leak that was none](969-side-by-side-dropped-a-leg.md)
-- 978: [small wrong answers at the edge](978-small-wrong-answers-at-the-edge.md)
-- 1110: [a short extension passed for a repeat](1110-a-short-extension-passed-for-a-repeat.md)
-- 1111: [sides waited for a call that had been refused for good](1111-sides-waited-for-a-refused-call.md)
+- 201: [a repeated command said `REFUSED` of a trade that had committed](bugs/201-a-repeat-said-refused-of-a-commit.md)
+- 202: [a replica that was cut off expired every command](bugs/202-a-cut-off-replica-expired-every-command.md)
+- 203: [the library said "this send did not go out" of a send that settled](bugs/203-not-sent-was-said-after-a-send.md)
+- 204: [a token that ran out hid a trade that had gone out](bugs/204-an-expired-token-hid-a-trade.md)
+- 870: [a member's id was taken for another member's name](bugs/870-an-id-was-taken-for-a-name.md)
+- 871: [`--settle-by` passed over a time's zone](bugs/871-a-time-zone-was-passed-over.md)
+- 872: [a command whose reader had gone exited with 0](bugs/872-a-closed-pipe-meant-success.md)
+- 873: [a command that had made up its id invited a second payment](bugs/873-advice-that-would-pay-twice.md)
+- 875: [keys that were in force already were reported as new](bugs/875-old-keys-were-reported-as-new.md)
+- 876: [`resume-log` blamed the disks of a ledger that was running](bugs/876-resume-log-blamed-sound-disks.md)
+- 921: [a node in another PID namespace was taken for stopped](bugs/921-a-hidden-node-passed-for-stopped.md)
+- 922: [a repeated waiver was reported as made](bugs/922-a-repeated-waiver-was-reported-as-made.md)
+- 205: [an issuer's read at a reported offset missed a commit before it](bugs/205-a-read-missed-a-commit.md)
+- 206: [a read of a receipt condemned a sound store](bugs/206-a-receipt-condemned-a-sound-store.md)
+- 207: [the receipt of a commit that was given up still verified](bugs/207-a-receipt-of-a-commit-that-was-given-up.md)
+- 208: [after a pause, an instruction without an expiry got 3 s](bugs/208-an-instruction-got-three-seconds.md)
+- 209: [funded trades were told `EXPIRED` under overload](bugs/209-expiry-said-under-overload.md)
+- 210: [`OVERLOADED_UNTIL_DEADLINE` was said when a counterparty was only paused](bugs/210-overload-said-of-a-paused-counterparty.md)
+- 211: [`OVERLOADED_UNTIL_DEADLINE` was said when a stranger was over its quota](bugs/211-overload-said-of-a-strangers-quota.md)
+- 212: [`ListUpdates` ended early at a twin that lagged](bugs/212-a-listing-ended-early.md)
+- 213: [a balance in lots passed 2^63, and from 2^64 was shown wrong](bugs/213-balance-in-lots-past-the-limit.md)
+- 214: [a paused node answered `PENDING` and dropped the trade](bugs/214-a-pending-trade-was-dropped.md)
+- 215: [a larger instruction took new funds ahead of smaller ones](bugs/215-larger-instruction-jumps-the-queue.md)
+- 216: [a rotation that was made again after `resume-log` aborted a sound trade](bugs/216-a-rotation-made-again.md)
+- 217: [after a theft, an instruction showed as failed although its legs had committed](bugs/217-failed-although-its-legs-committed.md)
+- 218: [reconciliation stopped in silence](bugs/218-reconciliation-stopped-in-silence.md)
+- 219: [three smaller wrong answers](bugs/219-smaller-wrong-answers.md)
+- 220: [a node pruned history that no client had had a chance to read](bugs/220-history-pruned-before-it-could-be-read.md)
+- 240: [a follower that had just started followed a leader that was put back](bugs/240-a-follower-that-started-followed-a-snapshot.md)
+- 241: [a snapshot of an earlier run halted the log](bugs/241-a-snapshot-of-an-earlier-run-halted-the-log.md)
+- 242: [a follower that was put back by a moment stayed behind](bugs/242-a-follower-put-back-by-a-moment.md)
+- 243: [old disks that bring a retirement back end sound replicas](bugs/243-a-retirement-that-comes-back-ends-replicas.md)
+- 244: [a fork with a slow clock leaves a segment that stops the archive](bugs/244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md)
+- 250: [a claim of keys was given up, and its replica never made it again](bugs/250-a-claim-of-keys-was-given-up.md)
+- 260: [a change of mandates that was made again started a total afresh twice](bugs/260-a-total-started-afresh-twice.md)
+- 275: [a client over its quota was sent away for more than 10 s](bugs/275-retry-after-a-quota.md)
+- 280: [the console said "Not accepted" of a trade that had committed](bugs/280-the-console-said-not-accepted-of-a-commit.md)
+- 281: [the console could not revoke a mandate at a node that lagged](bugs/281-the-console-could-not-revoke-at-a-node-that-lagged.md)
+- 282: [after `resume-log`, a replica confirmed a grant that its twin then revoked](bugs/282-a-grant-was-answered-and-then-undone.md)
+- 283: [the console forgot the id of a send that it could not confirm](bugs/283-the-console-forgot-an-unconfirmed-id.md)
+- 284: [a restart made a replica forget which backups were its own](bugs/284-a-restart-forgot-which-backups-were-its-own.md)
+- 285: [older records put a timeout or a sequencer's address back into the cluster's file](bugs/285-older-records-put-a-setting-back.md)
+- 286: [a feed could choose a frozen host again and again](bugs/286-a-feed-kept-choosing-a-frozen-host.md)
+- 287: [a seed file lost its access control list](bugs/287-a-seed-file-lost-its-access-control-list.md)
+- 288: [a revocation reported success while its mandates stood](bugs/288-a-revocation-crossed-lost-keys.md)
+- 289: [the repeat of an instruction that had ended was sent again and again](bugs/289-an-ended-instruction-was-sent-again.md)
+- 290: [the real object store does not halt sequencers that went on from old disks](bugs/290-the-real-store-does-not-halt-old-disks.md)
+- 291: [time stayed behind after the sequencers' machines were suspended](bugs/291-time-stays-behind-after-a-suspension.md)
+- 292: [`GetTrade` said `UNKNOWN` of a coordination that had been cancelled](bugs/292-cancelled-instruction-was-not-refused.md)
+- 293: [a slow leader on a calm ledger passed for overload](bugs/293-a-slow-leader-passed-for-overload.md)
+- 294: [a replay metered a process that had ended](bugs/294-replay-meters-a-process-that-has-ended.md)
+- 295: [a coordinator was told `REFUSED`, and then `ABORTED`](bugs/295-refused-and-then-aborted.md)
+- 296: [late instructions keep an overload alive](bugs/296-late-instructions-keep-an-overload-alive.md)
+- 495: [a second restart pruned history that no client had had a chance to read](bugs/495-a-second-restart-pruned-unread-history.md)
+- 660: [a pace that had held up nothing was given as the reason for a refusal](bugs/660-a-strangers-pace-passed-for-overload.md)
+- 661: [the code of an old refusal changed after 64 further overloads](bugs/661-an-old-refusal-changed-its-code.md)
+- 662: [a cancellation passed the instruction that its own node was keeping back](bugs/662-a-cancellation-passed-its-instruction.md)
+- 663: [a replay searched and signalled a process that had ended](bugs/663-a-replay-used-an-old-process-id.md)
+- 664: [leaders that followed each other quickly kept an overload alive](bugs/664-leaders-hand-an-overload-on.md)
+- 665: [a stranger over its quota made a slow leader pass for overload again](bugs/665-a-strangers-quota-and-a-slow-leader.md)
+- 666: [`REFUSED` could still be followed by `ABORTED` when many instructions ended together](bugs/666-refused-and-aborted-behind-many-expiries.md)
+- 720: [`resume-log` denied an order that had been obeyed](bugs/720-a-repeated-order-was-told-of-nothing.md)
+- 800: [old disks vouched for themselves by what they archived](bugs/800-old-disks-vouched-for-themselves.md)
+- 721: [a resumed log can have trades before its offset that no client was told of](bugs/721-a-resumed-log-keeps-what-was-never-committed.md)
+- 722: [a preview of `resume-log` could report a loss of everything](bugs/722-a-preview-reported-success.md)
+- 702: [the console took another trade under the same id for the answer to an unconfirmed send](bugs/702-another-trade-settled-an-unconfirmed-id.md)
+- 951: [the JSON API committed something other than what was sent](bugs/951-json-is-read-exactly.md)
+- 952: [a changed deadline was accepted and ignored](bugs/952-a-changed-deadline-was-ignored.md)
+- 953: [a trade that could never settle showed as waiting](bugs/953-a-dead-trade-showed-as-waiting.md)
+- 954: [`reconciliation` left out what it had not compared](bugs/954-holdings-not-compared.md)
+- 955: [a cancelled instruction "may have settled, or may yet"](bugs/955-a-cancelled-instruction-may-have-settled.md)
+- 956: [a party that was not the issuer got an empty register](bugs/956-empty-answers-that-hid-ignorance.md)
+- 958: [a genuine receipt with a byte order mark was called no receipt](bugs/958-files-as-editors-save-them.md)
+- 960: [`REFUSED`, and then committed](bugs/960-refused-and-then-committed.md)
+- 962: [a suspension was blamed on the other side](bugs/962-a-suspension-was-blamed-on-the-other-side.md)
+- 963: [lowering a mandate's total refilled it](bugs/963-amending-a-mandate-refilled-it.md)
+- 964: [a second click revoked the next mandate](bugs/964-buttons-slid-under-the-pointer.md)
+- 965: [one deal, entered by both banks, settled twice](bugs/965-one-deal-entered-twice.md)
+- 966: ["no such trade", of one that had committed](bugs/966-no-such-trade-of-one-that-had-committed.md)
+- 968: [a lost answer, a long amount and a stale rate](bugs/968-the-console-said-what-it-did-not-know.md)
+- 969: [side by side dropped an equal leg, and showed a leak that was none](bugs/969-side-by-side-dropped-a-leg.md)
+- 978: [small wrong answers at the edge](bugs/978-small-wrong-answers-at-the-edge.md)
+- 1110: [a short extension passed for a repeat](bugs/1110-a-short-extension-passed-for-a-repeat.md)
+- 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
-- 301: [a new leader never ended its check](301-a-new-leader-never-ends-its-check.md)
-- 302: [a node that restored was sent no trades](302-restored-issuer-gets-no-trades.md)
-- 303: [one node that was down made funded instructions among healthy nodes expire](303-silent-node-strands-other-instructions.md)
-- 304: [a full archive was never pruned](304-full-archive-is-never-pruned.md)
-- 305: [the archive crowded out the backups that would have let it be pruned](305-archive-crowds-out-backups.md)
-- 306: [sequencers whose disks had filled during an outage of the store freed nothing when it was back](306-full-sequencer-disks-halt-for-good.md)
-- 307: [pruning fell behind without bound or alarm](307-pruning-falls-behind.md)
-- 308: [a leader without the object store kept the lead](308-leader-without-the-store.md)
-- 309: [a leader whose entries got nowhere kept the lead](309-leader-whose-entries-get-nowhere.md)
-- 310: [a wiped sequencer never caught up](310-sequencer-never-catches-up.md)
-- 311: [a loss of power at the object server made the sequencers refuse it as an older copy](311-unsynced-mark-condemns-the-object-store.md)
-- 312: [one unreadable sector on one sequencer halted the ledger after a loss of power](312-unreadable-sector-halts-the-sequencers.md)
-- 313: [no command ended a halt without the dead sequencer's address](313-no-way-on-without-the-dead-sequencers-address.md)
-- 314: [a routine rotation stranded a node that then lost its disk](314-routine-rotation-strands-a-wiped-node.md)
-- 315: [over its quota, a member could not cancel an instruction](315-cancellation-over-quota.md)
-- 316: [over its quota, a member could not revoke a mandate](316-revocation-over-quota.md)
-- 317: [a dead twin's hold never lapsed once backups failed](317-dead-twins-hold-stops-backups-for-good.md)
-- 318: [a restored replica filled the quota for good](318-a-restored-replica-fills-its-quota-for-good.md)
-- 319: [one empty segment ended pruning](319-one-empty-segment-ends-pruning.md)
-- 320: [one wrong bit in a segment stranded a twin](320-damaged-segment-strands-a-twin.md)
-- 321: [a damaged marker halted the ledger](321-damaged-marker-halts-the-ledger.md)
-- 322: [a node that started while its share hung answered nothing](322-a-hung-share-freezes-a-starting-node.md)
-- 323: [a sound node could not start while the object store was away](323-sound-node-needs-the-store-to-start.md)
-- 324: [a shorter history freed nothing on a full disk](324-full-disk-is-not-cured-by-shorter-history.md)
-- 325: [a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
-- 326: [one member's slow link got a sender's unrelated trades refused](326-one-slow-link.md)
-- 327: [`sudo harbourline new-keys` stopped the node](327-new-keys-under-sudo.md)
-- 328: [a retirement was confirmed before it was saved](328-retirement-is-confirmed-before-it-is-saved.md)
-- 329: [an object server that failed while it labelled a new store never finished](329-half-labelled-store-stays-unlabelled.md)
-- 330: [a restart of the sequencers refilled every quota](330-quota-after-restart.md)
-- 331: [a disk that hung just after a hand-over](331-a-hung-disk-after-a-hand-over.md)
-- 331: [an abandoned backup under rotated keys stopped all tidying](331-abandoned-backup-outranks-new-ones.md)
-- 331: [an `admit` that was killed late said "is a member already"](331-an-admission-killed-late.md)
-- 331: [clocks that were ahead for one start](331-clocks-ahead-for-one-start.md)
-- 331: [`BACKUP_DAMAGED` was raised though nothing had harmed the store](331-false-backup-damaged.md)
-- 331: [`govern --dir BUNDLE` dropped `this_machine`](331-govern-in-a-bundle.md)
-- 331: [out of descriptors, a participant exited with `BAD_KEY_FILE`](331-out-of-descriptors.md)
-- 331: [one passing error in reading set a sound store aside](331-passing-read-error-condemns-a-store.md)
-- 331: [a replica whose object store hung kept its readers](331-readers-of-a-replica-whose-store-hangs.md)
-- 331: [a rescan crossed every tombstone in one step](331-rescan-crosses-every-tombstone.md)
-- 331: ["revoke all" failed beyond 10,000 instruments](331-revoke-all-was-too-large.md)
-- 331: [sixteen seeds that were never announced pushed out the pass that counts](331-seeds-that-were-never-announced.md)
-- 331: [an upload was given up after 30 s although it moved](331-slow-upload-is-given-up.md)
-- 331: [two untruths in the runbook](331-two-untruths-in-the-runbook.md)
-- 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
-- 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
-- 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
-- 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
-- 365: [a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
-- 366: [a follower on a slow link took far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
-- 367: [a full archive left a hole where a member reads back its votes](367-a-hole-where-votes-are-read-back.md)
-- 368: [`harbourline run` started a replaced sequencer again](368-a-replaced-sequencer-is-started-again.md)
-- 370: [a burst for a member that lags held up its sender's other trades](370-a-burst-holds-up-other-trades.md)
-- 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
-- 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
-- 377: [a replica's old machine made the object store look like an older copy](377-an-old-machine-made-the-store-look-old.md)
-- 680: [a backup that was under way as new keys were made got no voucher](680-a-backup-under-way-got-no-voucher.md)
-- 893: [a backup was promised although its voucher had been refused](893-a-backup-without-its-voucher-was-promised.md)
-- 681: [a backup that had been given up was named as the anchor](681-an-abandoned-backup-as-the-anchor.md)
-- 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
-- 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
-- 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
-- 383: [a robbed node on an old disk asked for a backup that need not exist](383-a-robbed-node-asked-for-too-late-a-backup.md)
-- 384: [a robbed node stopped for votes that it did not need](384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md)
-- 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
-- 386: [a leader kept the lead for snapshots that never arrived](386-a-leader-stayed-for-snapshots-that-never-arrived.md)
-- 390: [under overload, instructions that were taken starved behind new ones](390-taken-instructions-starve-behind-new-ones.md)
-- 392: [cancellations and changes of mandates were refused as a quota was raised](392-overload-as-a-quota-was-raised.md)
-- 393: [a sequencer that was started on a full disk ended](393-sequencer-ends-when-started-on-a-full-disk.md)
-- 667: [a busy member hung up on a leader that it had only not listened to](667-a-busy-member-hung-up-on-its-leader.md)
-- 668: [a mediator that waited for its own threads passed for silent](668-a-busy-mediator-passed-for-silent.md)
-- 840: [a line of the log followed the error with which a node ended](840-a-line-of-the-log-followed-the-error.md)
-- 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
-- 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
-- 704: [a backup that was taken at a start held the whole log while the store was full](704-a-backup-at-a-start-held-the-whole-log.md)
-- 723: [a snapshot that was stuck in its connection kept the leader from stepping down](723-a-stuck-snapshot-kept-the-lead.md)
-- 724: [a client of old disks could miss the trades of the real branch](724-a-client-of-old-disks-misses-the-real-branch.md)
-- 810: [a position does not say where a branch began that was started twice](810-a-branch-that-was-started-twice.md)
-- 910: [a member of a lost branch halted the log again after every order](910-a-member-halted-the-log-after-every-order.md)
-- 911: [a member was sent back, and its clients were told nothing](911-lost-offsets-that-no-order-had-doubted.md)
-- 912: [clients of old disks kept a deposed leader's last entries](912-clients-kept-a-deposed-leaders-entries.md)
-- 913: [the offsets of a deposed leader's last entries were never in doubt](913-a-deposed-leaders-offsets-are-never-in-doubt.md)
-- 914: [the earlier runs of a lost branch were not given up](914-earlier-runs-of-a-lost-branch.md)
-- 915: [a note from before an order was taken to have had the archive](915-a-note-from-before-an-order.md)
-- 916: [a claim of keys at an offset in doubt was not searched for again](916-a-claim-of-keys-in-doubt.md)
-- 917: [a lost claim of keys is not made again once its offset has been passed](917-a-lost-claim-whose-offset-was-passed.md)
-- 761: [a damaged catalog cost the earlier backups their vouchers](761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
-- 762: [the first backup after a twin's held the whole log while the store was full](762-a-backup-after-a-twins-held-the-whole-log.md)
-- 763: [a rotation during a restore stranded a node that had no record](763-a-rotation-during-a-restore-strands-a-node.md)
-- 957: [a funded, matched instruction was never tried, and expired](957-a-funded-instruction-was-never-tried.md)
-- 959, 971, 973 and 975: [how the feed reaches its database](959-the-feed-and-libpq.md)
-- 967: [a match that was made too early could never settle](967-a-match-made-too-early-was-stuck.md)
-- 970: [with an expired API certificate, all was well](970-credentials-that-run-out.md)
-- 972: [behind nginx, a quiet stream gave neither updates nor an error](972-a-quiet-stream-behind-nginx.md)
-- 974: [a bucket with Object Lock took no upload, and some servers no deletion](974-a-bucket-with-object-lock.md)
-- 975: [a renewed key of the object store was not read](975-a-renewed-store-key-was-not-read.md)
-- 976: [Entra ID's and Keycloak's claims granted nothing](976-claims-as-providers-write-them.md)
-- 977: [`wrap-keys` failed on a module that demands a zeroed nonce](977-a-module-that-chooses-its-nonce.md)
-- 978: [six tabs of the demo starved each other](978-six-tabs-starved-each-other.md)
+- 301: [a new leader never ended its check](bugs/301-a-new-leader-never-ends-its-check.md)
+- 302: [a node that restored was sent no trades](bugs/302-restored-issuer-gets-no-trades.md)
+- 303: [one node that was down made funded instructions among healthy nodes expire](bugs/303-silent-node-strands-other-instructions.md)
+- 304: [a full archive was never pruned](bugs/304-full-archive-is-never-pruned.md)
+- 305: [the archive crowded out the backups that would have let it be pruned](bugs/305-archive-crowds-out-backups.md)
+- 306: [sequencers whose disks had filled during an outage of the store freed nothing when it was back](bugs/306-full-sequencer-disks-halt-for-good.md)
+- 307: [pruning fell behind without bound or alarm](bugs/307-pruning-falls-behind.md)
+- 308: [a leader without the object store kept the lead](bugs/308-leader-without-the-store.md)
+- 309: [a leader whose entries got nowhere kept the lead](bugs/309-leader-whose-entries-get-nowhere.md)
+- 310: [a wiped sequencer never caught up](bugs/310-sequencer-never-catches-up.md)
+- 311: [a loss of power at the object server made the sequencers refuse it as an older copy](bugs/311-unsynced-mark-condemns-the-object-store.md)
+- 312: [one unreadable sector on one sequencer halted the ledger after a loss of power](bugs/312-unreadable-sector-halts-the-sequencers.md)
+- 313: [no command ended a halt without the dead sequencer's address](bugs/313-no-way-on-without-the-dead-sequencers-address.md)
+- 314: [a routine rotation stranded a node that then lost its disk](bugs/314-routine-rotation-strands-a-wiped-node.md)
+- 315: [over its quota, a member could not cancel an instruction](bugs/315-cancellation-over-quota.md)
+- 316: [over its quota, a member could not revoke a mandate](bugs/316-revocation-over-quota.md)
+- 317: [a dead twin's hold never lapsed once backups failed](bugs/317-dead-twins-hold-stops-backups-for-good.md)
+- 318: [a restored replica filled the quota for good](bugs/318-a-restored-replica-fills-its-quota-for-good.md)
+- 319: [one empty segment ended pruning](bugs/319-one-empty-segment-ends-pruning.md)
+- 320: [one wrong bit in a segment stranded a twin](bugs/320-damaged-segment-strands-a-twin.md)
+- 321: [a damaged marker halted the ledger](bugs/321-damaged-marker-halts-the-ledger.md)
+- 322: [a node that started while its share hung answered nothing](bugs/322-a-hung-share-freezes-a-starting-node.md)
+- 323: [a sound node could not start while the object store was away](bugs/323-sound-node-needs-the-store-to-start.md)
+- 324: [a shorter history freed nothing on a full disk](bugs/324-full-disk-is-not-cured-by-shorter-history.md)
+- 325: [a feed never caught up under a quota, and waited for a frozen database for ever](bugs/325-a-feed-never-caught-up.md)
+- 326: [one member's slow link got a sender's unrelated trades refused](bugs/326-one-slow-link.md)
+- 327: [`sudo harbourline new-keys` stopped the node](bugs/327-new-keys-under-sudo.md)
+- 328: [a retirement was confirmed before it was saved](bugs/328-retirement-is-confirmed-before-it-is-saved.md)
+- 329: [an object server that failed while it labelled a new store never finished](bugs/329-half-labelled-store-stays-unlabelled.md)
+- 330: [a restart of the sequencers refilled every quota](bugs/330-quota-after-restart.md)
+- 331: [a disk that hung just after a hand-over](bugs/331-a-hung-disk-after-a-hand-over.md)
+- 331: [an abandoned backup under rotated keys stopped all tidying](bugs/331-abandoned-backup-outranks-new-ones.md)
+- 331: [an `admit` that was killed late said "is a member already"](bugs/331-an-admission-killed-late.md)
+- 331: [clocks that were ahead for one start](bugs/331-clocks-ahead-for-one-start.md)
+- 331: [`BACKUP_DAMAGED` was raised though nothing had harmed the store](bugs/331-false-backup-damaged.md)
+- 331: [`govern --dir BUNDLE` dropped `this_machine`](bugs/331-govern-in-a-bundle.md)
+- 331: [out of descriptors, a participant exited with `BAD_KEY_FILE`](bugs/331-out-of-descriptors.md)
+- 331: [one passing error in reading set a sound store aside](bugs/331-passing-read-error-condemns-a-store.md)
+- 331: [a replica whose object store hung kept its readers](bugs/331-readers-of-a-replica-whose-store-hangs.md)
+- 331: [a rescan crossed every tombstone in one step](bugs/331-rescan-crosses-every-tombstone.md)
+- 331: ["revoke all" failed beyond 10,000 instruments](bugs/331-revoke-all-was-too-large.md)
+- 331: [sixteen seeds that were never announced pushed out the pass that counts](bugs/331-seeds-that-were-never-announced.md)
+- 331: [an upload was given up after 30 s although it moved](bugs/331-slow-upload-is-given-up.md)
+- 331: [two untruths in the runbook](bugs/331-two-untruths-in-the-runbook.md)
+- 340: [a stall of all replicas passed for one slow disk](bugs/340-a-shared-stall-passes-for-a-slow-disk.md)
+- 341: [a resumed log did not reach the replicas with old disks](bugs/341-a-resumed-log-does-not-reach-old-disks.md)
+- 345: [a store that had just been labelled again passed for an older copy](bugs/345-a-new-label-passes-for-an-older-copy.md)
+- 361: [after the decision timeout is shortened, a restored replica promises too much](bugs/361-a-shorter-timeout-promises-too-much.md)
+- 365: [a leader stepped down while its only follower took a snapshot](bugs/365-a-leader-stepped-down-under-a-snapshot.md)
+- 366: [a follower on a slow link took far longer to catch up than the link needs](bugs/366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
+- 367: [a full archive left a hole where a member reads back its votes](bugs/367-a-hole-where-votes-are-read-back.md)
+- 368: [`harbourline run` started a replaced sequencer again](bugs/368-a-replaced-sequencer-is-started-again.md)
+- 370: [a burst for a member that lags held up its sender's other trades](bugs/370-a-burst-holds-up-other-trades.md)
+- 375: [the log halted again just after `resume-log`](bugs/375-resume-log-halts-again.md)
+- 376: [a rotation strands a node that has just been restored](bugs/376-rotation-strands-a-node-that-has-just-been-restored.md)
+- 377: [a replica's old machine made the object store look like an older copy](bugs/377-an-old-machine-made-the-store-look-old.md)
+- 680: [a backup that was under way as new keys were made got no voucher](bugs/680-a-backup-under-way-got-no-voucher.md)
+- 893: [a backup was promised although its voucher had been refused](bugs/893-a-backup-without-its-voucher-was-promised.md)
+- 681: [a backup that had been given up was named as the anchor](bugs/681-an-abandoned-backup-as-the-anchor.md)
+- 380: [a leader that could not commit kept the lead if one of its links was cut](bugs/380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
+- 381: [the survivors of a disaster were slow to raise the alarm](bugs/381-survivors-were-slow-to-raise-the-alarm.md)
+- 382: [a disk with a resumption that never took effect was not refused](bugs/382-a-disk-with-a-stray-resumption-never-catches-up.md)
+- 383: [a robbed node on an old disk asked for a backup that need not exist](bugs/383-a-robbed-node-asked-for-too-late-a-backup.md)
+- 384: [a robbed node stopped for votes that it did not need](bugs/384-a-robbed-node-stopped-for-votes-that-it-did-not-need.md)
+- 385: [a replica with an old store waited for a backup that nobody had](bugs/385-an-old-store-waits-for-a-backup-that-nobody-has.md)
+- 386: [a leader kept the lead for snapshots that never arrived](bugs/386-a-leader-stayed-for-snapshots-that-never-arrived.md)
+- 390: [under overload, instructions that were taken starved behind new ones](bugs/390-taken-instructions-starve-behind-new-ones.md)
+- 392: [cancellations and changes of mandates were refused as a quota was raised](bugs/392-overload-as-a-quota-was-raised.md)
+- 393: [a sequencer that was started on a full disk ended](bugs/393-sequencer-ends-when-started-on-a-full-disk.md)
+- 667: [a busy member hung up on a leader that it had only not listened to](bugs/667-a-busy-member-hung-up-on-its-leader.md)
+- 668: [a mediator that waited for its own threads passed for silent](bugs/668-a-busy-mediator-passed-for-silent.md)
+- 840: [a line of the log followed the error with which a node ended](bugs/840-a-line-of-the-log-followed-the-error.md)
+- 397: [after `resume-log`, a counterparty without room stopped another member](bugs/397-a-laggard-stops-a-repetition.md)
+- 398: [a rotation that came back after `resume-log` left its member without a backup](bugs/398-a-replayed-rotation-strands-a-member.md)
+- 704: [a backup that was taken at a start held the whole log while the store was full](bugs/704-a-backup-at-a-start-held-the-whole-log.md)
+- 723: [a snapshot that was stuck in its connection kept the leader from stepping down](bugs/723-a-stuck-snapshot-kept-the-lead.md)
+- 724: [a client of old disks could miss the trades of the real branch](bugs/724-a-client-of-old-disks-misses-the-real-branch.md)
+- 810: [a position does not say where a branch began that was started twice](bugs/810-a-branch-that-was-started-twice.md)
+- 910: [a member of a lost branch halted the log again after every order](bugs/910-a-member-halted-the-log-after-every-order.md)
+- 911: [a member was sent back, and its clients were told nothing](bugs/911-lost-offsets-that-no-order-had-doubted.md)
+- 912: [clients of old disks kept a deposed leader's last entries](bugs/912-clients-kept-a-deposed-leaders-entries.md)
+- 913: [the offsets of a deposed leader's last entries were never in doubt](bugs/913-a-deposed-leaders-offsets-are-never-in-doubt.md)
+- 914: [the earlier runs of a lost branch were not given up](bugs/914-earlier-runs-of-a-lost-branch.md)
+- 915: [a note from before an order was taken to have had the archive](bugs/915-a-note-from-before-an-order.md)
+- 916: [a claim of keys at an offset in doubt was not searched for again](bugs/916-a-claim-of-keys-in-doubt.md)
+- 917: [a lost claim of keys is not made again once its offset has been passed](bugs/917-a-lost-claim-whose-offset-was-passed.md)
+- 761: [a damaged catalog cost the earlier backups their vouchers](bugs/761-a-damaged-catalog-cost-earlier-backups-their-vouchers.md)
+- 762: [the first backup after a twin's held the whole log while the store was full](bugs/762-a-backup-after-a-twins-held-the-whole-log.md)
+- 763: [a rotation during a restore stranded a node that had no record](bugs/763-a-rotation-during-a-restore-strands-a-node.md)
+- 957: [a funded, matched instruction was never tried, and expired](bugs/957-a-funded-instruction-was-never-tried.md)
+- 959, 971, 973 and 975: [how the feed reaches its database](bugs/959-the-feed-and-libpq.md)
+- 967: [a match that was made too early could never settle](bugs/967-a-match-made-too-early-was-stuck.md)
+- 970: [with an expired API certificate, all was well](bugs/970-credentials-that-run-out.md)
+- 972: [behind nginx, a quiet stream gave neither updates nor an error](bugs/972-a-quiet-stream-behind-nginx.md)
+- 974: [a bucket with Object Lock took no upload, and some servers no deletion](bugs/974-a-bucket-with-object-lock.md)
+- 975: [a renewed key of the object store was not read](bugs/975-a-renewed-store-key-was-not-read.md)
+- 976: [Entra ID's and Keycloak's claims granted nothing](bugs/976-claims-as-providers-write-them.md)
+- 977: [`wrap-keys` failed on a module that demands a zeroed nonce](bugs/977-a-module-that-chooses-its-nonce.md)
+- 978: [six tabs of the demo starved each other](bugs/978-six-tabs-starved-each-other.md)
 
 **A stranger, a member or a thief could harm others.**
 
-- 401: [one request with no credentials killed the object server](401-stranger-crashes-the-object-server.md)
-- 402: [a member on the same host passed for another's API](402-a-neighbour-passes-for-an-api.md)
-- 403: [an applicant that named an existing machine was handed that machine's secrets](403-an-applicant-names-anothers-machine.md)
-- 404: [a counterparty could make an instruction and a mandate irrevocable](404-irrevocable-instructions.md)
-- 405: [a removed governor retired a sequencer](405-removed-governor-retires-a-sequencer.md)
-- 406: [a stranger filled a member's disk with trades that the member had rejected](406-a-stranger-fills-a-disk.md)
-- 407: [one member could keep any node silent](407-costly-repeats.md)
-- 408: [a hostile side could shut its coordinator's node out](408-padded-parcel.md)
-- 409: [one parcel that had expired stopped all retries at the coordinator's node](409-lapsed-parcel.md)
-- 410: [unread answers filled a node's memory](410-unread-answers-filled-memory.md)
-- 411: [a grantee that could only give measured the grantor's holdings](411-a-giver-measures-the-receiver.md)
-- 412: [a thief could crash a node for ever](412-decoys-overflow-the-attempts.md)
-- 413: [a thief made thousands of commits that each needed a waiver](413-a-waiver-for-each-commit.md)
-- 414: [one tenant used up the object server's inodes](414-tenant-uses-up-the-inodes.md)
-- 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
-- 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
-- 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
-- 418: [open requests kept memory that no budget counted](418-open-requests-kept-memory.md)
-- 419: [a tenant could fill the object server's memory](419-a-tenant-fills-the-object-servers-memory.md)
-- 420: [a token that held no longer kept its calls open](420-a-dead-token-kept-its-calls.md)
-- 421: [a tenant that hung up got round the object server's bounds](421-a-tenant-hangs-up.md)
-- 422: [a listing's memory had no bound](422-a-listing-had-no-bound.md)
-- 423: [a deletion that was repeated took a later backup](423-a-deletion-was-repeated.md)
-- 424: [the parties of a node shared one sealing key](424-parties-shared-a-sealing-key.md)
-- 425: [reading counted against no quota](425-reading-has-no-quota.md)
-- 426: [a former governor read later names](426-a-former-governor-reads-later-names.md)
-- 427: [the archive's key could not be replaced](427-the-archives-key-cannot-be-replaced.md)
-- 428: [a planted catalog stopped the tidying of backups](428-a-planted-catalog-stopped-the-tidying.md)
-- 429: [unread headers outlived their token](429-unread-headers-outlived-their-token.md)
-- 430: [a repeated deletion raced with a put](430-a-repeated-deletion-raced-with-a-put.md)
-- 460: [spare records brought a sequencer's stolen key back](460-spare-records-bring-a-stolen-key-back.md)
-- 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
-- 470: [a member that wrote faster than the object store had others' trades refused](470-one-member-fills-the-backlog.md)
-- 480: [a grantee that could only give still measured the grantor's holdings, by timing](480-a-giver-timed-the-receivers-room.md)
-- 481: [a restart made a node forget that it had lost its records of revocations](481-a-restart-hid-that-both-records-were-lost.md)
-- 482: [an old disk's journal of revocations outranked a damaged copy in the object store](482-an-old-disk-outranked-a-damaged-copy.md)
-- 483: [a damaged journal of revocations passed for whole](483-a-damaged-journal-passed-for-whole.md)
-- 484: [a listing showed a revocation before it had been kept](484-a-listing-showed-a-revocation-too-soon.md)
-- 488: [a token's connections were not counted](488-connections-are-not-counted.md)
-- 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
-- 604: [an object server logged a routine refusal as an error](604-a-refused-put-was-logged-as-an-error.md)
-- 605: [a waiting call blamed the log for its own node's pause](605-a-call-blamed-the-log-for-its-own-pause.md)
-- 740: [a thief's open connection outlasted a sequencer's new key](740-a-thiefs-connection-outlasted-the-key.md)
-- 741: [the addresses that a thief had announced outlasted it too](741-a-thiefs-addresses-outlasted-the-key.md)
-- 742: [a node's first message showed the path who was calling](742-a-first-message-named-its-node.md)
-- 743: [the room for cancellations went beyond a member's quota](743-the-overdraft-went-beyond-the-quota.md)
-- 890: [a small quota can be exceeded by urgent submissions](890-a-small-quota-is-exceeded-by-revocations.md) (a limit)
-- 891: [the sequencer and the object store can tell that a member revokes or cancels](891-a-revocation-can-be-told-from-other-notices.md) (a limit)
-- 892: [a waiver does not free a robbed node while a member withholds its answer](892-a-waiver-waits-for-a-hostile-member.md) (a limit)
-- 744: [reads that had waited together were all answered together](744-reads-that-waited-together-passed-together.md)
-- 745: [a put that was repeated replaced a later object](745-a-put-was-repeated.md)
-- 746: [a file that was left over kept the archive's key from being replaced](746-a-leftover-file-kept-the-archives-key.md)
-- 747: [a few unread headers on each of many connections outlived their token](747-few-headers-on-many-connections.md)
-- 748: [a file from an earlier replacement brought a stolen archive key back](748-an-older-leftover-brought-a-stolen-key-back.md)
-- 874: [`rekey-archive` took a stalled sequencer for stopped](874-a-stalled-sequencer-passed-for-stopped.md)
-- 920: [a sequencer's key that had been replaced was certified again](920-a-replaced-key-was-certified-again.md)
-- 923: [`rekey-archive` took a sequencer with a replaced key for stopped](923-a-sequencer-with-a-replaced-key-passed-for-stopped.md)
-- 703: [a seed file was given its folder's access control list](703-a-seed-file-got-its-folders-list.md)
+- 401: [one request with no credentials killed the object server](bugs/401-stranger-crashes-the-object-server.md)
+- 402: [a member on the same host passed for another's API](bugs/402-a-neighbour-passes-for-an-api.md)
+- 403: [an applicant that named an existing machine was handed that machine's secrets](bugs/403-an-applicant-names-anothers-machine.md)
+- 404: [a counterparty could make an instruction and a mandate irrevocable](bugs/404-irrevocable-instructions.md)
+- 405: [a removed governor retired a sequencer](bugs/405-removed-governor-retires-a-sequencer.md)
+- 406: [a stranger filled a member's disk with trades that the member had rejected](bugs/406-a-stranger-fills-a-disk.md)
+- 407: [one member could keep any node silent](bugs/407-costly-repeats.md)
+- 408: [a hostile side could shut its coordinator's node out](bugs/408-padded-parcel.md)
+- 409: [one parcel that had expired stopped all retries at the coordinator's node](bugs/409-lapsed-parcel.md)
+- 410: [unread answers filled a node's memory](bugs/410-unread-answers-filled-memory.md)
+- 411: [a grantee that could only give measured the grantor's holdings](bugs/411-a-giver-measures-the-receiver.md)
+- 412: [a thief could crash a node for ever](bugs/412-decoys-overflow-the-attempts.md)
+- 413: [a thief made thousands of commits that each needed a waiver](bugs/413-a-waiver-for-each-commit.md)
+- 414: [one tenant used up the object server's inodes](bugs/414-tenant-uses-up-the-inodes.md)
+- 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](bugs/415-what-was-taken-back-counted-again.md)
+- 416: [whoever was on the path could pretend that a backup was stored](bugs/416-forged-answers-of-the-object-server.md)
+- 417: [a stolen `api.key` or `node.key` held for ever](bugs/417-stolen-tls-keys.md)
+- 418: [open requests kept memory that no budget counted](bugs/418-open-requests-kept-memory.md)
+- 419: [a tenant could fill the object server's memory](bugs/419-a-tenant-fills-the-object-servers-memory.md)
+- 420: [a token that held no longer kept its calls open](bugs/420-a-dead-token-kept-its-calls.md)
+- 421: [a tenant that hung up got round the object server's bounds](bugs/421-a-tenant-hangs-up.md)
+- 422: [a listing's memory had no bound](bugs/422-a-listing-had-no-bound.md)
+- 423: [a deletion that was repeated took a later backup](bugs/423-a-deletion-was-repeated.md)
+- 424: [the parties of a node shared one sealing key](bugs/424-parties-shared-a-sealing-key.md)
+- 425: [reading counted against no quota](bugs/425-reading-has-no-quota.md)
+- 426: [a former governor read later names](bugs/426-a-former-governor-reads-later-names.md)
+- 427: [the archive's key could not be replaced](bugs/427-the-archives-key-cannot-be-replaced.md)
+- 428: [a planted catalog stopped the tidying of backups](bugs/428-a-planted-catalog-stopped-the-tidying.md)
+- 429: [unread headers outlived their token](bugs/429-unread-headers-outlived-their-token.md)
+- 430: [a repeated deletion raced with a put](bugs/430-a-repeated-deletion-raced-with-a-put.md)
+- 460: [spare records brought a sequencer's stolen key back](bugs/460-spare-records-bring-a-stolen-key-back.md)
+- 465: [a forged backup that a node was restored from gets a voucher](bugs/465-a-restored-forgery-gets-a-voucher.md)
+- 470: [a member that wrote faster than the object store had others' trades refused](bugs/470-one-member-fills-the-backlog.md)
+- 480: [a grantee that could only give still measured the grantor's holdings, by timing](bugs/480-a-giver-timed-the-receivers-room.md)
+- 481: [a restart made a node forget that it had lost its records of revocations](bugs/481-a-restart-hid-that-both-records-were-lost.md)
+- 482: [an old disk's journal of revocations outranked a damaged copy in the object store](bugs/482-an-old-disk-outranked-a-damaged-copy.md)
+- 483: [a damaged journal of revocations passed for whole](bugs/483-a-damaged-journal-passed-for-whole.md)
+- 484: [a listing showed a revocation before it had been kept](bugs/484-a-listing-showed-a-revocation-too-soon.md)
+- 488: [a token's connections were not counted](bugs/488-connections-are-not-counted.md)
+- 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](bugs/491-a-small-envelope-kept-large-ones.md)
+- 604: [an object server logged a routine refusal as an error](bugs/604-a-refused-put-was-logged-as-an-error.md)
+- 605: [a waiting call blamed the log for its own node's pause](bugs/605-a-call-blamed-the-log-for-its-own-pause.md)
+- 740: [a thief's open connection outlasted a sequencer's new key](bugs/740-a-thiefs-connection-outlasted-the-key.md)
+- 741: [the addresses that a thief had announced outlasted it too](bugs/741-a-thiefs-addresses-outlasted-the-key.md)
+- 742: [a node's first message showed the path who was calling](bugs/742-a-first-message-named-its-node.md)
+- 743: [the room for cancellations went beyond a member's quota](bugs/743-the-overdraft-went-beyond-the-quota.md)
+- 890: [a small quota can be exceeded by urgent submissions](bugs/890-a-small-quota-is-exceeded-by-revocations.md) (a limit)
+- 891: [the sequencer and the object store can tell that a member revokes or cancels](bugs/891-a-revocation-can-be-told-from-other-notices.md) (a limit)
+- 892: [a waiver does not free a robbed node while a member withholds its answer](bugs/892-a-waiver-waits-for-a-hostile-member.md) (a limit)
+- 744: [reads that had waited together were all answered together](bugs/744-reads-that-waited-together-passed-together.md)
+- 745: [a put that was repeated replaced a later object](bugs/745-a-put-was-repeated.md)
+- 746: [a file that was left over kept the archive's key from being replaced](bugs/746-a-leftover-file-kept-the-archives-key.md)
+- 747: [a few unread headers on each of many connections outlived their token](bugs/747-few-headers-on-many-connections.md)
+- 748: [a file from an earlier replacement brought a stolen archive key back](bugs/748-an-older-leftover-brought-a-stolen-key-back.md)
+- 874: [`rekey-archive` took a stalled sequencer for stopped](bugs/874-a-stalled-sequencer-passed-for-stopped.md)
+- 920: [a sequencer's key that had been replaced was certified again](bugs/920-a-replaced-key-was-certified-again.md)
+- 923: [`rekey-archive` took a sequencer with a replaced key for stopped](bugs/923-a-sequencer-with-a-replaced-key-passed-for-stopped.md)
+- 703: [a seed file was given its folder's access control list](bugs/703-a-seed-file-got-its-folders-list.md)
 
 **The tests could not see these.**
 
-- 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
-- 502: [the simulator excused failures, and its default left most kinds of run out](502-the-simulator-excused-failures.md)
-- 503: [the simulator never drew the faults that mattered](503-faults-that-were-never-drawn.md)
-- 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
-- 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
-- 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
-- 600: [sizes told parties apart](600-sizes-tell-parties-apart.md)
-- 601: [two races in the outside check](601-two-races-in-the-outside-check.md)
-- 602: [a full archive stayed full](602-a-full-archive-stayed-full.md) (open in part)
-- 603: [elections prolonged an overload](603-elections-prolong-an-overload.md)
-- [taking the fixes of 101 to 110 and 301 out again](taking-the-fixes-out.md)
-- 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
-- 682: [the simulator failed sound runs with a full object store in two ways](682-sound-runs-with-a-full-store.md)
-- 551: [a disk that turns up ends another replica](551-a-disk-that-turns-up-ends-another-replica.md)
-- 552: [`resume-log` names an offset before what a disk holds](552-an-offset-before-what-a-disk-holds.md)
-- 640: [sequencers that all ran on from snapshots asked no witness](640-all-machines-run-on-from-snapshots.md)
-- 641: [a leader that had made entries twice was elected for them after a start](641-a-forked-leader-was-elected-after-a-start.md)
-- 940: [one member could halt the log again after every order](940-one-member-halted-the-log-after-every-order.md)
-- 935: [the simulator's operator did not follow the guide where no witness could vouch](935-halts-for-want-of-a-witness.md)
-- 811: [a log that had stalled made the store's note too old to vouch](811-a-stalled-log-outdated-the-stores-note.md)
-- 780: [four replicas of five waited for a witness](780-votes-in-touch-were-not-counted.md)
-- 781: [a candidate's questions made each of its elections fail](781-a-candidate-voided-its-own-canvass.md)
-- 782: [nobody could vouch for two replicas that had just started](782-no-witness-for-a-replica-that-had-just-started.md)
-- 820: [a snapshot from the middle of the restart rule went on from old answers](820-a-snapshot-from-the-restart-rule.md)
-- 821: [sequencers that were all put back by under a second asked no witness](821-all-put-back-by-a-moment.md)
-- 620: [an object store that was swapped in the middle of an order stopped the archive](620-a-swapped-store-stops-the-archive.md)
-- 621: [a fork with a slow clock undid revocations](621-a-fork-with-a-slow-clock-undid-revocations.md)
-- 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](622-a-real-disk-was-overwritten-in-silence.md)
-- 625: [a second start overwrote a disk that had been turned away](625-a-second-start-overwrote-the-last-witness.md)
-- 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](626-a-lost-offset-that-the-kept-branch-has-passed.md)
-- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](627-a-member-alone-knows-of-a-fork.md)
-- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](628-an-unmarked-commit-is-overwritten.md)
+- 501: [the simulator judged only what a replica had applied](bugs/501-the-simulator-judges-the-commit-index.md)
+- 502: [the simulator excused failures, and its default left most kinds of run out](bugs/502-the-simulator-excused-failures.md)
+- 503: [the simulator never drew the faults that mattered](bugs/503-faults-that-were-never-drawn.md)
+- 504: [the simulator failed sound runs in four ways](bugs/504-the-simulator-failed-sound-runs.md)
+- 505: [the outside check excused too much](bugs/505-the-outside-check-excused-too-much.md)
+- 506: [tests that could fail by chance, or hang](bugs/506-tests-that-fail-by-chance.md)
+- 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)
+- 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
+- 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md) (open in part)
+- 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)
+- [taking the fixes of 101 to 110 and 301 out again](reviews/taking-the-fixes-out.md)
+- 550: [the simulated disk could tear a write that had been synced](bugs/550-simulated-disk-forgets-a-sync.md)
+- 682: [the simulator failed sound runs with a full object store in two ways](bugs/682-sound-runs-with-a-full-store.md)
+- 551: [a disk that turns up ends another replica](bugs/551-a-disk-that-turns-up-ends-another-replica.md)
+- 552: [`resume-log` names an offset before what a disk holds](bugs/552-an-offset-before-what-a-disk-holds.md)
+- 640: [sequencers that all ran on from snapshots asked no witness](bugs/640-all-machines-run-on-from-snapshots.md)
+- 641: [a leader that had made entries twice was elected for them after a start](bugs/641-a-forked-leader-was-elected-after-a-start.md)
+- 940: [one member could halt the log again after every order](bugs/940-one-member-halted-the-log-after-every-order.md)
+- 935: [the simulator's operator did not follow the guide where no witness could vouch](bugs/935-halts-for-want-of-a-witness.md)
+- 811: [a log that had stalled made the store's note too old to vouch](bugs/811-a-stalled-log-outdated-the-stores-note.md)
+- 780: [four replicas of five waited for a witness](bugs/780-votes-in-touch-were-not-counted.md)
+- 781: [a candidate's questions made each of its elections fail](bugs/781-a-candidate-voided-its-own-canvass.md)
+- 782: [nobody could vouch for two replicas that had just started](bugs/782-no-witness-for-a-replica-that-had-just-started.md)
+- 820: [a snapshot from the middle of the restart rule went on from old answers](bugs/820-a-snapshot-from-the-restart-rule.md)
+- 821: [sequencers that were all put back by under a second asked no witness](bugs/821-all-put-back-by-a-moment.md)
+- 620: [an object store that was swapped in the middle of an order stopped the archive](bugs/620-a-swapped-store-stops-the-archive.md)
+- 621: [a fork with a slow clock undid revocations](bugs/621-a-fork-with-a-slow-clock-undid-revocations.md)
+- 622: [a real disk that turned up after an unnoticed fork was overwritten in silence](bugs/622-a-real-disk-was-overwritten-in-silence.md)
+- 625: [a second start overwrote a disk that had been turned away](bugs/625-a-second-start-overwrote-the-last-witness.md)
+- 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](bugs/626-a-lost-offset-that-the-kept-branch-has-passed.md)
+- 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](bugs/627-a-member-alone-knows-of-a-fork.md)
+- 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](bugs/628-an-unmarked-commit-is-overwritten.md)

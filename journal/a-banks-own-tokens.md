@@ -33,5 +33,5 @@ the test of that error tripped over. The API's configuration is now checked befo
 
 ## What is left
 
-A stream that was open outlived the withdrawal of its key, until [bug 417](417-stolen-tls-keys.md) was fixed. Keys are kept in memory only, so a node that restarts while
+A stream that was open outlived the withdrawal of its key, until [bug 417](bugs/417-stolen-tls-keys.md) was fixed. Keys are kept in memory only, so a node that restarts while
 its provider is down takes only its own tokens.

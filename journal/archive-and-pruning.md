@@ -1,6 +1,6 @@
 # The archive, and pruning it
 
-> This decision has been partly replaced by the fix of [bug 110](110-resumed-log-strands-every-member.md) and the fix of [bug 122](122-a-member-that-is-down-holds-the-archive.md).
+> This decision has been partly replaced by the fix of [bug 110](bugs/110-resumed-log-strands-every-member.md) and the fix of [bug 122](bugs/122-a-member-that-is-down-holds-the-archive.md).
 
 A member may stay down for hours. Its envelopes must not be lost, must not fill a sequencer's disk, and must be cheap to
 fetch when it returns. All of this is in `7fccd89`.

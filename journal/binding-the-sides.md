@@ -1,7 +1,7 @@
 # Binding the sides
 
 **Each named side is a blinded leaf under the root, which its host must approve.** Built at `bba3181`.
-[The protocol](../docs/protocol.md#binding-the-sides) has the rules.
+[The protocol](../docs/concepts/protocol.md#binding-the-sides) has the rules.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The canary audit
 
-From `82d1474`. [Measuring](../docs/measuring.md#the-canary-audit) says what it searches. All figures are from one
+From `82d1474`. [Measuring](../docs/develop/measuring.md#the-canary-audit) says what it searches. All figures are from one
 32-core machine that was busy with other work.
 
 ## The problem

@@ -30,7 +30,7 @@ marked â€ , the cores together waited 24 to 67 s for it, and in the one marked â
 
 ## Waits and aborts
 
-Waits are in milliseconds. The p99 of all fundable trades is [the number](../docs/measuring.md#the-job-and-the-number). That
+Waits are in milliseconds. The p99 of all fundable trades is [the number](../docs/develop/measuring.md#the-job-and-the-number). That
 of committed trades flatters, and is here to show queueing.
 
 | `OPTIONS` | `SEED` | p99 | goodput | fundable within 1 s | hot aborted | `CONTENDED` | `TIMED_OUT` | committed: p50 | p99 |

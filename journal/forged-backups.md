@@ -1,6 +1,6 @@
 # Forged backups
 
-> This decision has been partly replaced by the fix of [bug 314](314-routine-rotation-strands-a-wiped-node.md).
+> This decision has been partly replaced by the fix of [bug 314](bugs/314-routine-rotation-strands-a-wiped-node.md).
 
 **After a rotation, a node restores only a chain that ends in a piece under the announced keys. If there is none it waits, until its
 operator names the backup to trust.**
@@ -35,7 +35,7 @@ A node now reports which keys its newest backup is under. The command waits up t
 
 If the disk is lost before the node has read the rotation, nothing tells its last backup from a forgery: both were made by somebody with the
 old seed. That is also so after a routine rotation, since a node cannot know that nobody stole anything. It waits with `BACKUP_UNVOUCHED`, and
-[an operator decides](../docs/recovery.md#after-a-rotation). The simulator plays that operator.
+[an operator decides](../docs/operate/recovery.md#after-a-rotation). The simulator plays that operator.
 
 ## False promises
 

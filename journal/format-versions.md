@@ -6,7 +6,7 @@
 Postcard has no field names, so another build's bytes often decode, as something else. Bytes that did not decode were taken for damage, and damage is
 repaired by deleting it. Only a segment's header had a number, and nobody had ever raised it.
 
-**What was built,** at `0f072ee`: one number for every format, a five-byte mark, and one error. [docs/versions.md](../docs/versions.md) has the behaviour.
+**What was built,** at `0f072ee`: one number for every format, a five-byte mark, and one error. [docs/versions.md](../docs/operate/upgrade.md) has the behaviour.
 
 ## The choices
 

@@ -39,7 +39,7 @@ slows a sender and cannot stop it. Under the same flood every trade then committ
 That figure was too good. The flooder was one of its own recipients and never reported, so it held itself to 512 a
 second. With a flooder that reports, the samples show trades taking 0.4 to 0.9 s, steady over 20 s, while about 1,000
 requests a second got in. The test now does that, and floods with votes as well, which were exempt until
-[`19c0db4`](fault-tests-that-went-slack.md).
+[`19c0db4`](reviews/fault-tests-that-went-slack.md).
 
 The price: a member that sends more than 512 requests a second *to one silent node* is held to that, and its other
 requests queue behind them. What the reports cost at full speed has not been measured.
@@ -72,7 +72,7 @@ Raft messages that are well formed, current and false are not fuzzed, since repl
 
 ## Still open
 
-These come from reading the code. None moves anybody's money, and none has been tried. A [later review](attacking-the-protocol.md) took them up.
+These come from reading the code. None moves anybody's money, and none has been tried. A [later review](reviews/attacking-the-protocol.md) took them up.
 
 - **Filling a disk.** A member can leave a contribution of up to 4 MiB at any node under each new id, and nothing ever
   removes one that is not used, even once it has expired. It can likewise add aborted trades to any party's history.

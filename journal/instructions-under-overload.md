@@ -1,6 +1,6 @@
 # Instructions under overload
 
-> This decision has been partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](209-expiry-said-under-overload.md).
+> This decision has been partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](bugs/209-expiry-said-under-overload.md).
 
 **A node stops new instructions at the gates that their attempts will need, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry.**
 

@@ -1,6 +1,6 @@
 # Losing most of the sequencers' disks
 
-Built at `f24b6a7`. [docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) has the procedure.
+Built at `f24b6a7`. [docs/recovery.md](../docs/operate/recovery.md#when-most-of-the-sequencers-disks-are-lost) has the procedure.
 
 ## The problem
 

@@ -82,7 +82,7 @@ all that is in flight again, and the wait is up to 378 ms.
 
 ## On separate machines
 
-These are two runs of `bench --seed 7 --replicas 2 --cluster …` at `fcb5c91`, on 15 machines with 90 cores in all, as in [the guide](../docs/deploy.md#measuring-across-machines).
+These are two runs of `bench --seed 7 --replicas 2 --cluster …` at `fcb5c91`, on 15 machines with 90 cores in all, as in [the guide](../docs/operate/deploy.md#measuring-across-machines).
 Each fault lasted 12 s, and struck the three replicas in turn, so it mostly met the leader. The figures are p99s of single seconds, in ms: the median of the eight before, the worse of the first two, and the worst
 of the next ten. Every fundable trade committed. The canary audit was not run.
 

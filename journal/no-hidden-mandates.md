@@ -5,7 +5,7 @@
 ## The problem
 
 A change went out as one ciphertext for each issuer's node, and another for the grantor's own. Nothing tied them together. A thief of a member's keys could
-[grant at the issuer alone](attacking-the-fixes.md), or revoke at the grantor alone. The issuer's mandate then outlasted the rotation, was in no listing, and was missed
+[grant at the issuer alone](reviews/attacking-the-fixes.md), or revoke at the grantor alone. The issuer's mandate then outlasted the rotation, was in no listing, and was missed
 by "revoke all", which is spelt out from the listing. Its grantee could go on measuring the balance, or locking it.
 `a_mandate_that_is_sent_to_the_issuer_alone_has_no_effect` failed before the fix: the issuer's node looked at the funds both before a rotation and a revocation of all, and after.
 

@@ -1,8 +1,8 @@
 # Old disks, found in time
 
-> This decision has been partly replaced by the fix of [bug 103](103-old-sequencer-disks-spend-cash-twice.md).
+> This decision has been partly replaced by the fix of [bug 103](bugs/103-old-sequencer-disks-spend-cash-twice.md).
 
-Built at `a691cb0`. [docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
+Built at `a691cb0`. [docs/recovery.md](../docs/operate/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
 
 ## The problem
 
@@ -13,7 +13,7 @@ the clients' record after a disaster. A replica that had not itself restarted ne
 
 ## Three witnesses
 
-The bounded wait below has since been given up: see [bug 103](103-old-sequencer-disks-spend-cash-twice.md).
+The bounded wait below has since been given up: see [bug 103](bugs/103-old-sequencer-disks-spend-cash-twice.md).
 
 | option | verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Even counts of replicas, and the prefix rule
 
-**The problem.** With three or five replicas, one machine that runs on from a snapshot unseen can lose a commit ([135](135-a-snapshot-that-no-witness-contradicts.md)).
+**The problem.** With three or five replicas, one machine that runs on from a snapshot unseen can lose a commit ([135](bugs/135-a-snapshot-that-no-witness-contradicts.md)).
 Two majorities of an odd count may share only that machine. Two majorities of four or six share two replicas, so the other one remembers.
 
 That is not enough by itself. A leader that is put back stamps new entries under the ids of those that it has forgotten, so its term has two branches. Raft compares two logs of one

@@ -57,7 +57,7 @@ The seeds missed a real one: an account that had only ever held lots overflowed 
 
 **We assumed that a restore cures an altered disk.** The test on real processes wiped the node and expected the alarm to clear, which it did
 once. The next time it came back: the node had taken a full backup after the change, and a full backup copies the disk. The test now puts the row back by hand, and
-[the page for operators](../docs/reconciliation.md) says when a restore will not help. Holding back full backups during an alarm would
+[the page for operators](../docs/integrate/reconciliation.md) says when a restore will not help. Holding back full backups during an alarm would
 narrow that gap, but a hostile peer could then hold them back for ever.
 
 ## What is left

@@ -1,6 +1,6 @@
 # Reporting overload in time
 
-> This decision has been partly replaced by the fix of [bug 209](209-expiry-said-under-overload.md).
+> This decision has been partly replaced by the fix of [bug 209](bugs/209-expiry-said-under-overload.md).
 
 **A node reports an overload from its first moment and among its votes, a saturated API counts as one, and the report of a run counts the driver's own lateness apart.**
 

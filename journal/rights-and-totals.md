@@ -4,13 +4,13 @@
 
 Two breaches were found from outside at `33de29a`. The central bank gave the mandate that a redemption needs, with a limit of 1,000, and
 bank-a issued itself 20,000 EUR. And "revoke all" at a replica that had just been paused was confirmed 2.2 ms after a grant, which the grantee
-then used to take everything. [The API](../docs/api.md#mandates) says what holds now.
+then used to take everything. [The API](../docs/integrate/api.md#mandates) says what holds now.
 
 ## Why 120,000 seeds saw neither
 
 The simulator's only notion of consent was "this pair of parties never had a mandate". It did issue and redeem in other parties' names, and
 called that correct. It did revoke at lagging twins, and never asked what a revocation had ended. We had even met the second bug
-[before](attacking-the-protocol.md), and written a transcript that required the racing grant to survive.
+[before](reviews/attacking-the-protocol.md), and written a transcript that required the racing grant to survive.
 
 Now a model (`simulator/src/witness/mandates.rs`, `472ab6e`) is given only the clients' calls, the offsets that they were told, and the votes.
 It judges both ways: what commits must be covered, and what is covered must not get `NO_MANDATE`. It also judges the issuer's vote, since a
@@ -63,7 +63,7 @@ unoptimised build on a crowded machine, once. A call can carry 10,000 pairs, and
 | --- | --- |
 | `CancelInstruction` said `UNKNOWN_INSTRUCTION`, for good, of an instruction that could still settle | Fixed by a read barrier through the log. We had documented this, and had taught the simulator's clients to retry it |
 | One twin refuses a change because a grant in it has lapsed, while the other's copy is on its way | Fixed: a change expires with its first grant. We saw it when the simulator's new short mandates were refused |
-| `UNKNOWN_PARTY` or `UNKNOWN_INSTRUMENT` just after governance added it | Left at first, as that call sends nothing. But it can be a retry of a trade that has committed, so it was [fixed later](attacking-the-fixes.md) |
+| `UNKNOWN_PARTY` or `UNKNOWN_INSTRUMENT` just after governance added it | Left at first, as that call sends nothing. But it can be a retry of a trade that has committed, so it was [fixed later](reviews/attacking-the-fixes.md) |
 | A cancellation is addressed by the instruction that the replica has read, which may have lapsed and been given again with other legs | Left. The party's own node decides in the log's order, so nothing settles. A new counterparty or issuer is not told |
 
 ## Each fix, taken out again

@@ -2,7 +2,7 @@
 
 > This was docs/performance.md, and is kept whole, with the aims of its time. [The manual](../docs/performance.md) has the current figures and targets.
 
-[measuring.md](../docs/measuring.md) defines the job and its figures. This page says where we stand on **one machine**, misses included.
+[measuring.md](../docs/develop/measuring.md) defines the job and its figures. This page says where we stand on **one machine**, misses included.
 [performance-machines.md](runs-on-separate-machines.md) has the runs on separate machines, and the aims that need them.
 
 A run is at full size, 150 participants and 50 million contracts, with all nodes and the driver on one 32-core virtual machine that runs nothing else. The rate
@@ -34,7 +34,7 @@ that they worked. Those from `cff0310` and `dac49ad` are from quiet ones, where 
 | an ordinary participant under 256 MiB | at the peak, 42 MiB for the median, and 182 to 197 for the largest | met |
 
 These aims were not measured here: a wiped node's return after 13 million trades, the gap when the leader is stopped on purpose, and 30 calm minutes.
-[sizing.md](../docs/sizing.md) has what is known of restores, and [the journal](machines-that-limp.md) has more runs with machines that limp.
+[sizing.md](../docs/operate/sizing.md) has what is known of restores, and [the journal](machines-that-limp.md) has more runs with machines that limp.
 
 ## What the fixes of format version 2 cost
 
@@ -62,7 +62,7 @@ Recovery was timed in the same way, with `--seconds 40 --fault 10000:kill:sequen
 
 The costs are in availability and in formats. [Each bug's entry](README.md#bugs) has its own, and these are the largest.
 
-- Data, links and receipts of format version 1 are [refused by name](../docs/versions.md), so a cluster must be made anew.
+- Data, links and receipts of format version 1 are [refused by name](../docs/operate/upgrade.md), so a cluster must be made anew.
 - After most sequencers have restarted, nothing is ordered until the object store, every participant's node or governance has vouched for the log.
 - A leader orders nothing while no majority has answered it lately, and an election after a stall waits up to 1 s for the object store.
 - After a leader has died, its successor waits out its lease, so ordering resumes no sooner than 130 ms later. The recovery table above is from before that change.
@@ -85,7 +85,7 @@ The costs are in availability and in formats. [Each bug's entry](README.md#bugs)
 
 No cost shows at the peak. The waits follow the last row, so the lower p99 is no gain. Recovery was not timed again. These are the largest other costs.
 
-- Data and links of format version 2 are [refused by name](../docs/versions.md), so a cluster must be made anew.
+- Data and links of format version 2 are [refused by name](../docs/operate/upgrade.md), so a cluster must be made anew.
 - If one of three sequencers is down, and the other two lose touch for 0.6 s, they elect no leader until the object store or every participant's node has vouched for the log.
 - A resumed log waits for the object store or for every participant, and a replica answers no client until its member has accounted for the lost history, which takes up to 20 s if its twin is away.
 - A revocation or a cancellation waits for one upload to the object store, and so do the answers that would show it.
@@ -106,7 +106,7 @@ No cost shows at the peak. The waits follow the last row, so the lower p99 is no
 | bytes sequenced a trade | 3,189, 3,192, 3,192 | **4,153, 4,153, 4,154** |
 | written to disk a trade, KB | 22.1, 22.4, 22.1 | **26.3, 26.4, 26.2** |
 
-The median wait is 2 ms longer, and the log takes 30% more bytes, which **misses** the aim of 4,096 a trade. The bytes are the price of [padding names and ids](600-sizes-tell-parties-apart.md), so that no length tells parties apart.
+The median wait is 2 ms longer, and the log takes 30% more bytes, which **misses** the aim of 4,096 a trade. The bytes are the price of [padding names and ids](bugs/600-sizes-tell-parties-apart.md), so that no length tells parties apart.
 No cost shows in the p99 or in CPU.
 
 The final code, `fe12ef6`, was run three times on another machine of 32 cores, with no runs of `544b398` beside it. It had a p50 of 13.7, 13.3 and 14.6 ms, a p99 of **63.3**, 47.7 and **56.0** ms, 3.22, 3.10 and 3.37 ms of CPU a trade, and about 4,150 bytes sequenced a trade.
@@ -132,15 +132,15 @@ Recovery was timed alternately, with `--seconds 40 --fault 10000:kill:sequencer-
 
 At the median, a restart of all sequencers takes half a second longer. These are the largest other costs.
 
-- Data and links of format version 3 are [refused by name](../docs/versions.md), so a cluster must be made anew.
-- If one of three sequencers is down and a participant's node is away, a clock that steps forward by 50 ms halts ordering until either is back. So does [a pause of a second](135-a-snapshot-that-no-witness-contradicts.md#a-snapshot-that-looks-like-a-pause) of another sequencer's whole process.
+- Data and links of format version 3 are [refused by name](../docs/operate/upgrade.md), so a cluster must be made anew.
+- If one of three sequencers is down and a participant's node is away, a clock that steps forward by 50 ms halts ordering until either is back. So does [a pause of a second](bugs/135-a-snapshot-that-no-witness-contradicts.md#a-snapshot-that-looks-like-a-pause) of another sequencer's whole process.
 - After most sequencers' machines have been suspended, or their clocks stepped by 50 ms, ordering goes on up to 2 s later.
-- If most sequencers start after an outage of the object store, or on a new one, ordering [waits for every participant's nodes](800-old-disks-vouched-for-themselves.md), or for `resume-log`.
+- If most sequencers start after an outage of the object store, or on a new one, ordering [waits for every participant's nodes](bugs/800-old-disks-vouched-for-themselves.md), or for `resume-log`.
 - `resume-log` needs every sequencer that is not retired to be up, and names no offset until the log's end is 10 s old. After a fork, a mandate that was narrowed or granted again on the kept branch is revoked too.
 - Each position says where its branch was last started, which adds about 33 bytes to every entry, and to every batch that a member is sent. That was not timed.
 - Entries, orders, marks of overload, the leaders' notes and the catalogs of backups have a few more fields. In the API, `AbandonedRange` has `doubted_through`, which an older verifier of receipts passes over.
-- After a fork, clients may undo more than was lost, and a member that was away can halt the log for one more order. So can one whose lost history [was started twice](810-a-branch-that-was-started-twice.md), with no fork.
-- If nothing shows where a lost history left the log, every earlier gap of the log counts as abandoned. Members then [revoke narrowed mandates](913-a-deposed-leaders-offsets-are-never-in-doubt.md), and at worst all of them revoke every mandate and cancel every open instruction. That needs no fork, if the lost history was started twice.
+- After a fork, clients may undo more than was lost, and a member that was away can halt the log for one more order. So can one whose lost history [was started twice](bugs/810-a-branch-that-was-started-twice.md), with no fork.
+- If nothing shows where a lost history left the log, every earlier gap of the log counts as abandoned. Members then [revoke narrowed mandates](bugs/913-a-deposed-leaders-offsets-are-never-in-doubt.md), and at worst all of them revoke every mandate and cancel every open instruction. That needs no fork, if the lost history was started twice.
 - After a fork with a slow clock, keys alone no longer prove the receipts of the kept branch from the fork to the order. If the fork's place is unknown, they may prove none from before the order.
 - After a start, a participant's replica keeps every backup from its anchor on, and lets no more of the log go, until the archive has reached its last backup.
 - A sequencer that restarts with entries that were never committed copies them to a file of about 12 MiB at most, and keeps eight such files.
@@ -176,7 +176,7 @@ the lead stayed where it was from the start of the clock.
 so we do not know whether it would have suffered as much.
 
 **The floor.** Three rounds of two round trips and a sync would take about 1.5 ms here. Our sequencer alone took 1.25 ms a round when measured for `6d2669c`,
-so about 4 ms. A trade now waits for [two syncs](../docs/protocol.md#early-verdicts), and the floor has not been measured again.
+so about 4 ms. A trade now waits for [two syncs](../docs/concepts/protocol.md#early-verdicts), and the floor has not been measured again.
 
 ![Wait against load](../docs/plots/wait-against-load.svg)
 

@@ -19,7 +19,7 @@ replicas of the main cash issuer. No guarantee broke in any. The canary audit pa
 
 ## Lost power and lost disks, on the present store
 
-The table above is from before participants had their [present store](../docs/sizing.md). This is one run at `97eda43` of `bench --seed 7 --replicas 2 --seconds 330 --cluster …`, on 15 machines with
+The table above is from before participants had their [present store](../docs/operate/sizing.md). This is one run at `97eda43` of `bench --seed 7 --replicas 2 --seconds 330 --cluster …`, on 15 machines with
 90 cores in all, whose disks lose unsynced writes with the power. A machine of participants lost power, then an object server's, and then all sequencers, participants and object servers
 together. Three disks were wiped. Every guarantee held, and the canary audit passed on every machine. Of 1,292,845 fundable trades, 443 timed out and the rest committed.
 

@@ -16,8 +16,8 @@ third, repaired with the second:
 - The median wall clock steers, by at most one per cent.
 - Time jumps only under a leader that has not seen the log alive since it started, and then only to the *earliest* of
   the replicas' clocks. The restart rule means that it has heard them all.
-- A jump of more than two hours waits until most of the members that are up agree ([bug 331](331-clocks-ahead-for-one-start.md)).
-- It also jumps once all their clocks are ahead of it, as after the machines have been suspended ([bug 291](291-time-stays-behind-after-a-suspension.md)).
+- A jump of more than two hours waits until most of the members that are up agree ([bug 331](bugs/331-clocks-ahead-for-one-start.md)).
+- It also jumps once all their clocks are ahead of it, as after the machines have been suspended ([bug 291](bugs/291-time-stays-behind-after-a-suspension.md)).
 - Each submission takes the next microsecond. An idle leader appends an empty entry every 50 ms.
 
 The cost: if one clock is an hour behind at a cold start, up to an hour of the outage is made up at one per cent, which

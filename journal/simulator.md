@@ -1,6 +1,6 @@
 # The simulator
 
-[docs/simulator.md](../docs/simulator.md) says what it draws and checks. This is how it came to be so, and how far it
+[docs/simulator.md](../docs/develop/simulator.md) says what it draws and checks. This is how it came to be so, and how far it
 can be believed.
 
 ## The problem

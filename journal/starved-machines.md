@@ -1,7 +1,7 @@
 # Starved machines
 
 **Decided on 4 January 2027, and in force.** Two kinds of test had failed on an overloaded machine, and were
-[only recorded](fault-tests-that-went-slack.md): the floods, with `NODE_SILENT`, and an election among five sequencers that took 3.5 s.
+[only recorded](reviews/fault-tests-that-went-slack.md): the floods, with `NODE_SILENT`, and an election among five sequencers that took 3.5 s.
 Both had a cause in the system. Neither test was changed.
 
 ## The floods

@@ -5,7 +5,7 @@
 Settle one delivery-versus-payment trade among three to eight parties: from the moment it is due until it is committed
 and readable, with its proceeds spendable, at every party's node. The job, the number and the workload were fixed before
 any code was written, so that no version can move the goal to where it happens to stand.
-[docs/measuring.md](../docs/measuring.md) has the definitions.
+[docs/measuring.md](../docs/develop/measuring.md) has the definitions.
 
 ## The number, and why this one
 

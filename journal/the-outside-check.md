@@ -1,6 +1,6 @@
 # The outside check
 
-Our tests are written by those who wrote the code, and share their misreadings. So the [promises](../docs/promises.md) are listed and checked by
+Our tests are written by those who wrote the code, and share their misreadings. So the [promises](../checks/promises/PROMISES.md) are listed and checked by
 somebody who may read the documents and `proto/`, and no source. The check is in Python, so that it cannot borrow a line from the nodes or from our own checker.
 
 It first *records* what clients send and get back while nodes fail, and only then *judges* the record. So a rule that is corrected can be held against the
@@ -107,7 +107,7 @@ That checker also made the check follow the documents where they had changed:
 - H3 lets `CONTENDED` come at once, but only to a trade that would have fitted a total limit without those in flight.
 - F4 lets an operator vouch for a backup, and S5 holds that to a rotation.
 
-It replaced five things of its own after they had failed. [The journal](what-the-outside-check-missed.md#what-was-wrong-with-the-check-itself) has each.
+It replaced five things of its own after they had failed. [The journal](reviews/what-the-outside-check-missed.md#what-was-wrong-with-the-check-itself) has each.
 
 The latest checker has read those five and accepts them. When instructions got one id and one life cycle, that checker made I1 to I11 follow, and added I12 to I16 and Q1.
-It changed one new rule and one new forgery after they had failed, and one episode after it had crashed. Another reader made Q1 stricter. **No second reader has yet reported on those three changes.** [The journal](checking-one-life-cycle.md) has what changed and why.
+It changed one new rule and one new forgery after they had failed, and one episode after it had crashed. Another reader made Q1 stricter. **No second reader has yet reported on those three changes.** [The journal](reviews/checking-one-life-cycle.md) has what changed and why.

@@ -41,7 +41,7 @@ and a large directory is published 10,000 entries at a time. What bounds the reg
 
 ## The price
 
-At first the directory's key was never rotated, which [bug 417](417-stolen-tls-keys.md#the-directorys-key) has changed. A new one would have to be wrapped for every member, about 12 KB at each rotation, which is the
+At first the directory's key was never rotated, which [bug 417](bugs/417-stolen-tls-keys.md#the-directorys-key) has changed. A new one would have to be wrapped for every member, about 12 KB at each rotation, which is the
 growth that we set out to remove. So a retired seed still opened later names, for somebody who also had a sequencer's copy of the log.
 Any token of any node shows those names.
 

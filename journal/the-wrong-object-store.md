@@ -51,7 +51,7 @@ The replica's table goes to two small files in turn. One file that is replaced b
 Losing the store while a participant is stopped is one lost disk, and used to cost that participant its trades. Replicas now keep what backups do not cover, up to `spare_bytes`. Keeping it without a
 bound would let one stopped member fill every sequencer. Keeping only that member's share would last some 25 times longer at the same cost, but needs a second kind of segment, on disk and in snapshots.
 **So the promise is bounded.** At the peak's 16 MB of log a second, 256 MiB is about 16 s, and at a tenth of it nearly three minutes. These figures are arithmetic, and were not measured.
-The bound was [lifted later](attacking-recovery.md), by that second kind.
+The bound was [lifted later](reviews/attacking-recovery.md), by that second kind.
 
 ## What the simulator found in my first version
 

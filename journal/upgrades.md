@@ -4,7 +4,7 @@
 Raising it to 5 would have hidden every backup, since names and page encryption were bound to the build's number, and would have made the whole archive look forged.
 Users need more than reading, too. Until governors say so, the old binary must be able to come back, on the same disks or from backups that the new one took.
 
-**What was built,** at `538e282e` and `7a7983ca`. [docs/versions.md](../docs/versions.md) is the manual.
+**What was built,** at `538e282e` and `7a7983ca`. [docs/versions.md](../docs/operate/upgrade.md) is the manual.
 
 ## The choices
 

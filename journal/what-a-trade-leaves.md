@@ -31,7 +31,7 @@ we did not touch, 5% and 15%. So these runs say nothing about CPU.
 | option | what it gives | |
 | --- | --- | --- |
 | Numbers for names, differences for offsets, short numbers in keys, and the proof within an update | the table above, and five rows fewer | built at `81ce2c6` |
-| Not keeping the trade's secret, which [now derives from the header](../docs/protocol.md#the-commit) | 32 B at each node | the same |
+| Not keeping the trade's secret, which [now derives from the header](../docs/concepts/protocol.md#the-commit) | 32 B at each node | the same |
 | One row for a node, and an index for each party | Nothing: a node has 1.02 parties in a trade, and the index would cost more than the copies | argued |
 | Flags packed by hand, and values that share their first bytes with the row before | about 400 B more, for a format that no type declares, and work in every read of a block | argued |
 | Compressed blocks | little, since half of the bytes are random. And sizes would tell of memos | argued |

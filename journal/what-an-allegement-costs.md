@@ -36,4 +36,4 @@ A limit has a trap: a dropped allegement would leave an honest pair unmatched fo
 instructing, is not counted, and each allegement says whether its sender has heard from the other side, which then sends its own once more.
 A test sends 20 MB, and finds less than 4 MiB on the disk, another member still heard, and the space back at the expiry.
 
-Contributions to a coordinator and aborted trades are still not bounded in this way, as [promises.md](../docs/promises.md) says.
+Contributions to a coordinator and aborted trades are still not bounded in this way, as [promises.md](../checks/promises/PROMISES.md) says.

@@ -1,6 +1,6 @@
 # Workloads for a national market
 
-`peak` has no central counterparty, no burst that lasts, 600 parties, no gridlock, nobody down and one site. [docs/workloads.md](../docs/workloads.md) has the options that were added.
+`peak` has no central counterparty, no burst that lasts, 600 parties, no gridlock, nobody down and one site. [docs/workloads.md](../docs/develop/workloads.md) has the options that were added.
 They are options of `peak`, and not further generators, so that they combine and share its mix. Four sets of old options gave the same bytes as `72e20d23`, and a test pins four digests.
 The wave has [an entry of its own](a-wave-with-a-known-optimum.md).
 

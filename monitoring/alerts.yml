@@ -1,4 +1,4 @@
-# An alert has the same name as its section of docs/runbook.md, and as the finding of `harbourline status`.
+# An alert has the same name as its section of docs/operate/runbook.md, and as the finding of `harbourline status`.
 # `promtool test rules alerts.test.yml` checks them.
 groups:
   - name: harbourline
@@ -10,7 +10,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The sequencers have halted, because their log may lack commits."
-          runbook: docs/runbook.md#log_lost
+          runbook: docs/operate/runbook.md#log_lost
 
       - alert: NO_LEADER
         expr: count(up{job="harbourline", role="sequencer"}) unless count(harbourline_leader == 1 and harbourline_ready == 1)
@@ -18,7 +18,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No sequencer replica leads and is ready, so no new trade is ordered."
-          runbook: docs/runbook.md#no_leader
+          runbook: docs/operate/runbook.md#no_leader
 
       - alert: NO_MEDIATOR
         expr: max(harbourline_alarm{code="NO_MEDIATOR"} and on (instance) harbourline_ready == 1) == 1
@@ -26,14 +26,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No mediator is keeping up, so no trade is decided."
-          runbook: docs/runbook.md#no_mediator
+          runbook: docs/operate/runbook.md#no_mediator
 
       - alert: LEADER_UNSTABLE
         expr: sum(increase(harbourline_sequencer_elections_won_total[10m])) > 3
         labels: { severity: warning }
         annotations:
           summary: "The sequencer keeps changing its leader."
-          runbook: docs/runbook.md#leader_unstable
+          runbook: docs/operate/runbook.md#leader_unstable
 
       # ---- A member, as the mediators see it
       - alert: MEMBER_SILENT
@@ -42,7 +42,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Trades that need {{ $labels.member }} are turned away."
-          runbook: docs/runbook.md#member_silent
+          runbook: docs/operate/runbook.md#member_silent
 
       - alert: MEMBER_OVERLOADED
         expr: max by (member) (avg_over_time(harbourline_member_overloaded[5m])) > 0.5
@@ -50,14 +50,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.member }} is sent more than it can read."
-          runbook: docs/runbook.md#member_overloaded
+          runbook: docs/operate/runbook.md#member_overloaded
 
       - alert: VOTES_MISSED
         expr: max by (member) (increase(harbourline_member_missed_votes_total[5m])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Trades have timed out for want of a vote from {{ $labels.member }}."
-          runbook: docs/runbook.md#votes_missed
+          runbook: docs/operate/runbook.md#votes_missed
 
       # ---- One node
       - alert: KEYS_STOLEN
@@ -65,21 +65,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Somebody else approves trades with the keys of {{ $labels.instance }}."
-          runbook: docs/runbook.md#keys_stolen
+          runbook: docs/operate/runbook.md#keys_stolen
 
       - alert: BOOKS_DIFFER
         expr: harbourline_alarm{code="BOOKS_DIFFER"} == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} and another node disagree about contracts that they share."
-          runbook: docs/runbook.md#books_differ
+          runbook: docs/operate/runbook.md#books_differ
 
       - alert: BOOKS_UNCOMPARED
         expr: harbourline_alarm{code="BOOKS_UNCOMPARED"} == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has long not compared the contracts that it shares with another node."
-          runbook: docs/runbook.md#books_uncompared
+          runbook: docs/operate/runbook.md#books_uncompared
 
       - alert: VERSION_MISMATCH
         expr: harbourline_alarm{code="VERSION_MISMATCH"} == 1
@@ -87,7 +87,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has refused a link or data of another format version."
-          runbook: docs/runbook.md#version_mismatch
+          runbook: docs/operate/runbook.md#version_mismatch
 
       - alert: NODE_DOWN
         expr: up{job="harbourline"} == 0
@@ -95,7 +95,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbook.md#node_down
+          runbook: docs/operate/runbook.md#node_down
 
       - alert: NODE_NOT_READY
         expr: harbourline_ready == 0
@@ -103,7 +103,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /healthz says what it waits for."
-          runbook: docs/runbook.md#node_not_ready
+          runbook: docs/operate/runbook.md#node_not_ready
 
       - alert: NODE_BEHIND
         expr: (harbourline_lag_seconds >= 1 or changes(harbourline_offset_seconds[1m]) == 0) and harbourline_ready == 1
@@ -111,14 +111,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not keeping up with the log."
-          runbook: docs/runbook.md#node_behind
+          runbook: docs/operate/runbook.md#node_behind
 
       - alert: NODE_RESTARTING
         expr: changes(harbourline_start_seconds[15m]) > 2
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps ending, and being started again."
-          runbook: docs/runbook.md#node_restarting
+          runbook: docs/operate/runbook.md#node_restarting
 
       - alert: TRADES_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_decision_seconds_bucket[5m])) > 0.5
@@ -126,7 +126,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "At {{ $labels.instance }}, over 1% of trades take half a second to be decided."
-          runbook: docs/runbook.md#trades_slow
+          runbook: docs/operate/runbook.md#trades_slow
 
       - alert: CALLS_REFUSED
         expr: rate(harbourline_calls_refused_total{code=~"OVERLOADED|QUOTA_EXCEEDED|UNAVAILABLE|INTERNAL|UNAUTHENTICATED"}[5m]) > 1
@@ -134,7 +134,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} keeps answering {{ $labels.code }}."
-          runbook: docs/runbook.md#calls_refused
+          runbook: docs/operate/runbook.md#calls_refused
 
       - alert: BACKUP_FAILING
         expr: max without (code) (harbourline_alarm{code="BACKUP_FAILING"} == 1 or harbourline_backup_age_seconds > 900)
@@ -142,14 +142,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has no recent backup."
-          runbook: docs/runbook.md#backup_failing
+          runbook: docs/operate/runbook.md#backup_failing
 
       - alert: CERTIFICATE_EXPIRING
         expr: harbourline_alarm{code="CERTIFICATE_EXPIRING"} == 1
         labels: { severity: warning }
         annotations:
           summary: "The API's certificate at {{ $labels.instance }} expires within 30 days, or is not valid."
-          runbook: docs/runbook.md#certificate_expiring
+          runbook: docs/operate/runbook.md#certificate_expiring
 
       - alert: IDENTITY_PROVIDER_FAILING
         expr: harbourline_alarm{code="IDENTITY_PROVIDER_FAILING"} == 1
@@ -157,7 +157,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot fetch its identity provider's keys."
-          runbook: docs/runbook.md#identity_provider_failing
+          runbook: docs/operate/runbook.md#identity_provider_failing
 
       - alert: NODE_SLOW
         expr: harbourline_alarm{code="NODE_SLOW"} == 1
@@ -165,7 +165,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is much slower than most members. Its status says in what."
-          runbook: docs/runbook.md#node_slow
+          runbook: docs/operate/runbook.md#node_slow
 
       - alert: SEQUENCER_SLOW
         expr: harbourline_alarm{code="SEQUENCER_SLOW"} == 1
@@ -173,7 +173,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is much slower than the other replicas, which have taken over its work."
-          runbook: docs/runbook.md#sequencer_slow
+          runbook: docs/operate/runbook.md#sequencer_slow
 
       - alert: ARCHIVE_FAILING
         expr: harbourline_alarm{code="ARCHIVE_FAILING"} == 1
@@ -181,7 +181,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot move old segments of the log to the object store."
-          runbook: docs/runbook.md#archive_failing
+          runbook: docs/operate/runbook.md#archive_failing
 
       - alert: ARCHIVE_GAP
         expr: harbourline_alarm{code="ARCHIVE_GAP"} == 1
@@ -189,7 +189,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} finds that the archive has lost envelopes which no backup covers."
-          runbook: docs/runbook.md#archive_gap
+          runbook: docs/operate/runbook.md#archive_gap
 
       - alert: PRUNING_HELD
         expr: harbourline_alarm{code="PRUNING_HELD"} == 1
@@ -197,21 +197,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot prune the archive, since a member reports no backup."
-          runbook: docs/runbook.md#pruning_held
+          runbook: docs/operate/runbook.md#pruning_held
 
       - alert: LOG_DAMAGED
         expr: harbourline_alarm{code="LOG_DAMAGED"} == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has set aside part of its log, which was damaged or may hold lost commits."
-          runbook: docs/runbook.md#log_damaged
+          runbook: docs/operate/runbook.md#log_damaged
 
       - alert: SPARE_FULL
         expr: harbourline_alarm{code="SPARE_FULL"} == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} passes submissions over, since a member is far behind with its disk."
-          runbook: docs/runbook.md#spare_full
+          runbook: docs/operate/runbook.md#spare_full
 
       - alert: QUOTA_LOW
         expr: harbourline_alarm{code="QUOTA_LOW"} == 1
@@ -219,7 +219,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} finds that a member is using up its quota."
-          runbook: docs/runbook.md#quota_low
+          runbook: docs/operate/runbook.md#quota_low
 
       - alert: SYNC_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_sequencer_sync_seconds_bucket[5m])) > 0.05
@@ -227,7 +227,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} takes over 50 ms for 1% of its syncs."
-          runbook: docs/runbook.md#sync_slow
+          runbook: docs/operate/runbook.md#sync_slow
 
       - alert: DISK_LOW
         expr: harbourline_disk_free_bytes / harbourline_disk_size_bytes < 0.1
@@ -235,4 +235,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The data disk of {{ $labels.instance }} is over 90% full."
-          runbook: docs/runbook.md#disk_low
+          runbook: docs/operate/runbook.md#disk_low

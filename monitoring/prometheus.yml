@@ -1,4 +1,4 @@
-# Scrapes every node of one cluster. docs/operations.md says how to use it.
+# Scrapes every node of one cluster. docs/operate/monitor.md says how to use it.
 global:
   scrape_interval: 5s
   # A paused node accepts the connection, and never answers.

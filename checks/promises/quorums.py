@@ -1,4 +1,4 @@
-"""Episodes at the edges of the table in docs/recovery.md, which says what each count of sequencers survives."""
+"""Episodes at the edges of the table in docs/operate/recovery.md, which says what each count of sequencers survives."""
 
 from faults import RECOVERY_S, Faults
 from world import MAJORITY, MAY_BE_DOWN

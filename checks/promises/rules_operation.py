@@ -1,4 +1,4 @@
-"""The promises about secrecy, tokens, errors and faults. The numbers are those of docs/promises.md."""
+"""The promises about secrecy, tokens, errors and faults. The numbers are those of checks/promises/PROMISES.md."""
 
 import math
 import re
@@ -8,7 +8,7 @@ from pathlib import Path
 from promises import expected, promise
 from world import HOST, MEMBER, NEVER_SENT, PARTICIPANTS, stakeholders
 
-ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
+ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/integrate/errors.md"
 # If its deadline passes as an error arrives, the check's gRPC library keeps the trailer but writes the rest itself.
 OWN_DEADLINE = ("DEADLINE_EXCEEDED", "Stream removed (Deadline Exceeded)")
 NODE_AWAY = ("grpc:UNAVAILABLE", "grpc:DEADLINE_EXCEEDED", "grpc:CANCELLED", "NOT_READY")

@@ -7,7 +7,7 @@ from books import Books
 from promises import promise
 from world import FINAL_STATES
 
-TOLD_WITHIN_US = 30_000_000  # This check's own. docs/instructions.md says "within a few seconds".
+TOLD_WITHIN_US = 30_000_000  # This check's own. docs/integrate/instructions.md says "within a few seconds".
 
 
 def repeated_calls(books: Books) -> dict[tuple[str, str, str], list[dict]]:

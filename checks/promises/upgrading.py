@@ -1,6 +1,6 @@
 """A ledger that a build of format 4 has begun with three sequencers is upgraded under load, and then grows.
 
-The steps are those of docs/versions.md, and of "Adding sequencers" in docs/governance.md.
+The steps are those of docs/operate/upgrade.md, and of "Adding sequencers" in docs/operate/governance.md.
 """
 
 import os

@@ -130,7 +130,7 @@ def metrics_count_truly():
     root = os.path.dirname(os.path.abspath(__file__)) + "/../.."
     served = {name.split("{")[0] for node in c.nodes for name in metrics(c, node)}
     used = set(re.findall(r"harbourline_(\w+)", open(root + "/monitoring/alerts.yml").read() + open(root + "/monitoring/dashboard.json").read()))
-    table = open(root + "/docs/operations.md").read().split("| from | metric |")[1].split("\n\n")[0]
+    table = open(root + "/docs/operate/monitor.md").read().split("| from | metric |")[1].split("\n\n")[0]
     used |= {name for row in table.splitlines()[2:] for name in re.findall(r"`(\w+)", row.split("|")[2])}
     must(not (missing := {name for name in used if not {name, name + "_bucket"} & served}), "no node serves", missing)
 

@@ -24,7 +24,7 @@ service:
   type: ClusterIP
   annotations: {}
 
-# docs/sizing.md says how much a year takes.
+# docs/operate/sizing.md says how much a year takes.
 storage:
   size: 100Gi
   className: ""

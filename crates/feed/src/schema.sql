@@ -1,4 +1,4 @@
--- The tables that `harbourline feed` keeps. docs/feed.md explains them.
+-- The tables that `harbourline feed` keeps. docs/integrate/feed.md explains them.
 -- Every row names the party whose feed wrote it, so that several feeds can share a database.
 CREATE SCHEMA IF NOT EXISTS harbourline;
 SET LOCAL search_path = harbourline;

@@ -137,7 +137,7 @@ pub mod traces {
 
     /// The examples of the documentation, which together are a trace.
     pub fn samples() -> Vec<Vec<u8>> {
-        let lines = include_str!("../../../docs/traces.md").lines();
+        let lines = include_str!("../../../docs/develop/traces.md").lines();
         let examples = lines.filter(|line| line.starts_with(r#"{"type""#));
         vec![Vec::from_iter(examples).join("\n").into()]
     }

@@ -1,8 +1,9 @@
 //! The dependency graph states the privacy claim: those who order and decide trades cannot so much
-//! as name a party, an amount or a contract.
+//! as name a party, an amount or a contract. It also keeps I/O out of the protocol.
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::process::Command;
 
 use toml::{Table, Value};
 
@@ -57,4 +58,32 @@ fn the_walk_follows_dependencies_of_dependencies() {
     // The binary reaches the Merkle tree only through other crates.
     assert!(linked_into("harbourline").contains("harbourline-tree"));
     assert!(linked_into("participant").contains("harbourline-ledger"));
+}
+
+/// Every package that is linked into this one when it is built without its default features.
+fn packages_in(package: &str) -> BTreeSet<String> {
+    let mut tree = Command::new(env!("CARGO"));
+    tree.args(["tree", "--frozen", "--no-default-features", "--edges=normal", "--prefix=none"]);
+    let output = tree.args(["--package", package]).output().expect("cargo runs");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let listing = String::from_utf8(output.stdout).expect("text");
+    listing.lines().filter_map(|line| Some(line.split_once(' ')?.0.to_owned())).collect()
+}
+
+#[test]
+fn the_protocols_crates_link_no_runtime_socket_or_object_store() {
+    let io = ["mio", "object_store", "rustls", "socket2", "tokio"];
+    let in_shell = packages_in("harbourline-shell");
+    assert!(io.iter().all(|it| in_shell.contains(*it)), "{in_shell:?}");
+    for name in ["base", "commit", "envelope", "ledger", "seal", "signing", "stream", "tree"] {
+        let linked = packages_in(&format!("harbourline-{name}"));
+        assert!(io.iter().all(|it| !linked.contains(*it)), "{name} links {linked:?}");
+    }
+}
+
+#[test]
+fn the_binary_of_the_image_has_neither_the_simulator_nor_the_driver() {
+    let linked = packages_in("harbourline");
+    assert!(linked.contains("harbourline-sequencer"));
+    assert!(!linked.contains("harbourline-simulator") && !linked.contains("harbourline-workload"));
 }

@@ -125,7 +125,7 @@ fn collect_names(folder: &Path, names: &mut BTreeSet<String>) {
 fn every_test_that_stands_for_a_promise_exists() {
     let mut names = BTreeSet::new();
     collect_names(&root().join("crates"), &mut names);
-    let mut tests = Page::read(root().join("docs/promises.md")).code_spans;
+    let mut tests = Page::read(root().join("checks/promises/PROMISES.md")).code_spans;
     // A test's name is a sentence, and a transcript is a text file.
     tests.retain(|span| span.matches('_').count() >= 3 || span.ends_with(".txt"));
     assert!(!tests.is_empty());

@@ -18,7 +18,7 @@ use support::{PATIENCE, TestCluster, binary, consortium, harbourline};
 use tokio::process::Command;
 
 const PAGES: [&str; 2] =
-    [include_str!("../../../README.md"), include_str!("../../../docs/quickstart.md")];
+    [include_str!("../../../README.md"), include_str!("../../../docs/integrate/quickstart.md")];
 
 /// `cargo test` has done this already, and another build would replace the binary under other tests.
 const BUILD: &str = "scripts/setup && cargo build && ";

@@ -2,7 +2,7 @@
 
 use crate::Health;
 
-/// Each has a section of docs/runbook.md, and a rule in monitoring/alerts.yml.
+/// Each has a section of docs/operate/runbook.md, and a rule in monitoring/alerts.yml.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Alarm {
     ArchiveFailing,

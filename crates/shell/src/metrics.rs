@@ -4,7 +4,7 @@
 //! instrument, a trade's id, an amount or a memo**: only fixed codes, and the names of members.
 //!
 //! Only shells count. Each keeps its metrics in a `static LazyLock`, which it forces as it starts,
-//! so that a count is exported while it is still zero. docs/operations.md lists them all.
+//! so that a count is exported while it is still zero. docs/operate/monitor.md lists them all.
 
 use std::sync::{LazyLock, Mutex, MutexGuard};
 

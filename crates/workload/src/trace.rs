@@ -1,7 +1,7 @@
 //! A trace: a recorded or generated stretch of business, to be replayed against a cluster.
 //!
 //! It says what the members do and what breaks, and nothing about how the ledger works.
-//! docs/traces.md describes the file. Every name becomes an index into the [`World`].
+//! docs/develop/traces.md describes the file. Every name becomes an index into the [`World`].
 //!
 //! Only the world and the faults are held in memory. The trades come in blocks whenever they are
 //! asked for: those of a file from a scratch file, and generated ones by drawing them again.

@@ -1,4 +1,4 @@
-//! `docs/errors.md` lists every code, and no other.
+//! `docs/integrate/errors.md` lists every code, and no other.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use ledger::Code;
 
-const PAGE: &str = include_str!("../../../../docs/errors.md");
+const PAGE: &str = include_str!("../../../../docs/integrate/errors.md");
 
 #[test]
 fn the_page_says_of_each_problem_what_the_api_says() {
@@ -14,7 +14,10 @@ fn the_page_says_of_each_problem_what_the_api_says() {
         let retry = if code.retryable() { "yes" } else { "no" };
         let status = api::to_status((*code).into()).code();
         let row = format!("| `{code}` | {retry} | {status:?} | {} |", code.advice());
-        assert!(PAGE.lines().any(|line| line == row), "docs/errors.md lacks the row\n{row}");
+        assert!(
+            PAGE.lines().any(|line| line == row),
+            "docs/integrate/errors.md lacks the row\n{row}"
+        );
     }
 }
 
@@ -30,7 +33,7 @@ fn the_page_lists_exactly_the_codes_in_the_source() {
     let gone = Vec::from_iter(on_page.difference(&in_source));
     assert!(
         missing.is_empty() && gone.is_empty(),
-        "docs/errors.md: add {missing:?}, drop {gone:?}"
+        "docs/integrate/errors.md: add {missing:?}, drop {gone:?}"
     );
 }
 

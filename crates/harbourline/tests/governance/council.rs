@@ -1,4 +1,4 @@
-//! Several governors, each with a folder of its own, as docs/governance.md has them.
+//! Several governors, each with a folder of its own, as docs/operate/governance.md has them.
 
 use std::fs;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Keys under a PKCS#11 token, as docs/hardware.md has them. `scripts/setup --hardware` installs SoftHSM.
+//! Keys under a PKCS#11 token, as docs/operate/hardware.md has them. `scripts/setup --hardware` installs SoftHSM.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -13,8 +13,8 @@ use crate::support::{TestCluster, harbourline, success};
 const RULES: &str = include_str!("../../../../monitoring/alerts.yml");
 const RULES_TESTS: &str = include_str!("../../../../monitoring/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
-const MANUAL: &str = include_str!("../../../../docs/operations.md");
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const MANUAL: &str = include_str!("../../../../docs/operate/monitor.md");
+const RUNBOOK: &str = include_str!("../../../../docs/operate/runbook.md");
 
 async fn scrape_all(test: &TestCluster) -> String {
     let mut all = String::new();

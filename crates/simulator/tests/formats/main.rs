@@ -1,6 +1,6 @@
 //! Snapshot tests of every stored and wire format, which fail if one changes within a version.
 //!
-//! The folder `vN` holds the snapshots of format version N. docs/versions.md says what to do when
+//! The folder `vN` holds the snapshots of format version N. docs/operate/upgrade.md says what to do when
 //! one differs. `HARBOURLINE_BLESS=1` writes those of the current version afresh. The others never change.
 
 // Helpers may panic as freely as the tests that call them.

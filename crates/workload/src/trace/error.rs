@@ -49,7 +49,7 @@ pub enum TraceCode {
 }
 
 impl TraceCode {
-    /// Stable, and listed in docs/traces.md.
+    /// Stable, and listed in docs/develop/traces.md.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Unreadable => "TRACE_UNREADABLE",

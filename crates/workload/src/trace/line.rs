@@ -88,7 +88,7 @@ impl<'a> Line<'a> {
             // Serde counts lines within the one line that it was given.
             let reason = described.rsplit_once(" at line ").map_or(&*described, |(text, _)| text);
             let message = format!(
-                "{reason} at column {}. Write one JSON object a line, as in docs/traces.md.",
+                "{reason} at column {}. Write one JSON object a line, as in docs/develop/traces.md.",
                 error.column()
             );
             TraceError::new(TraceCode::Malformed, message)
@@ -98,7 +98,8 @@ impl<'a> Line<'a> {
 
 pub(super) fn required<T>(field: Option<T>, name: &str) -> Result<T, TraceError> {
     field.ok_or_else(|| {
-        let message = format!("the field `{name}` is missing. Add it, as in docs/traces.md.");
+        let message =
+            format!("the field `{name}` is missing. Add it, as in docs/develop/traces.md.");
         TraceError::new(TraceCode::Malformed, message)
     })
 }

@@ -1,4 +1,4 @@
-//! The workload `peak`: the consortium's busiest hour. docs/measuring.md says what it promises.
+//! The workload `peak`: the consortium's busiest hour. docs/develop/measuring.md says what it promises.
 //!
 //! The trades are drawn first, and the opening holdings are then sized to pay for them. The other
 //! way round, a long run would drain its busiest parties, and stop being the load that it claims.

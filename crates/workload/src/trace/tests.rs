@@ -136,7 +136,7 @@ fn every_kind_of_line_is_understood_and_written_back() {
 
 #[test]
 fn the_examples_in_the_documentation_make_a_trace() {
-    let page = include_str!("../../../../docs/traces.md");
+    let page = include_str!("../../../../docs/develop/traces.md");
     let lines: Vec<_> = page.lines().filter(|line| line.starts_with('{')).collect();
     let trace = Whole::read(lines.join("\n").as_bytes()).unwrap();
     assert_eq!((trace.funding(), trace.faults.len()), (vec![Fundable], 1));

@@ -167,7 +167,7 @@ enum Action {
     /// Prune the archive without waiting for a participant's backups, from now on
     ///
     /// If the participant has not read what is pruned, or loses its disk and has no backup that covers
-    /// it, its node can never serve again. Read docs/recovery.md first.
+    /// it, its node can never serve again. Read docs/operate/recovery.md first.
     ReleaseArchive {
         /// A participant, by its name or as an alarm names it
         member: String,
@@ -179,7 +179,7 @@ enum Action {
     },
     /// Let a participant go on without legs that it was never sent, and that no other node can give it
     ///
-    /// Its node never applies those legs. Read KEYS_STOLEN in docs/runbook.md first.
+    /// Its node never applies those legs. Read KEYS_STOLEN in docs/operate/runbook.md first.
     WaiveLegs {
         /// A participant, by its name or as an alarm names it
         member: String,
@@ -192,7 +192,7 @@ enum Action {
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
     /// Without --lost-after it changes nothing, names the offset after which commits may be lost
-    /// and the last that is kept, and exits with 1. Read docs/recovery.md first.
+    /// and the last that is kept, and exits with 1. Read docs/operate/recovery.md first.
     ResumeLog {
         /// Give up every commit after this offset, which must be the one that the command named
         #[arg(long, value_name = "OFFSET")]
@@ -230,7 +230,7 @@ enum Action {
     /// Put this build's format version in force, and name the nodes that still run an older build
     ///
     /// Until then the previous release can be put back. Afterwards a node with an older build stops,
-    /// and catches up once it has been replaced. Read docs/versions.md first.
+    /// and catches up once it has been replaced. Read docs/operate/upgrade.md first.
     Upgrade {
         #[command(flatten)]
         governed: Governed,

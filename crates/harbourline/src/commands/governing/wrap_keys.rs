@@ -42,7 +42,7 @@ impl Hardware {
 #[derive(clap::Args)]
 #[command(after_help = "\
 It replaces each plain secret with one that only the token can open. Keep a copy in the safe first:
-without the token's key, the node's backups cannot be read. Read docs/hardware.md.
+without the token's key, the node's backups cannot be read. Read docs/operate/hardware.md.
 
 Example:
   harbourline wrap-keys bundle/nodes/bank-a/keys --module /usr/lib/softhsm/libsofthsm2.so --token bank-a --pin-file /run/pin")]

@@ -16,7 +16,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It exits with 1 unless the receipt is genuine. docs/receipts.md says exactly what that proves.
+It exits with 1 unless the receipt is genuine. docs/integrate/receipts.md says exactly what that proves.
 
 Example:
   harbourline verify t1.json --keys keys.json")]

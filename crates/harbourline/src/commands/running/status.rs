@@ -23,7 +23,7 @@ const FAR_BEHIND_MS: u64 = 1000;
 #[derive(clap::Args)]
 #[command(after_help = "\
 It asks each node's health port, so it needs only cluster.toml, and no key or token.
-Each finding has a code, which docs/runbook.md explains.
+Each finding has a code, which docs/operate/runbook.md explains.
 
 Exit codes:
   0  all is well

@@ -1,7 +1,7 @@
 //! The three ways in. Each makes an [`TradeCommand`], which [`LedgerSnapshot::advance`] takes to its outcome.
 //!
 //! A trade command is safe to repeat, on any replica and after any crash. It sends only while the node has
-//! not met the id (`standing.rs`), and under a tag that lets the sequencer drop a rival which is
+//! not met the id (`dedup.rs`), and under a tag that lets the sequencer drop a rival which is
 //! still on its way. What it sends is made in `request.rs` or `notices.rs`.
 
 use std::time::Duration;

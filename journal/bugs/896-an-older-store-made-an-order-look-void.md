@@ -1,0 +1,17 @@
+# Bug 896: an older copy of the object store made an order look void
+
+**How it showed.** A second reading of [131](131-a-void-order-lost-commits-before-the-next-offset.md) suspected it, and a test then showed it. An order had succeeded, and the log had gone on. The next disaster left one disk, and a copy of the store from before that order.
+`resume-log` named the first order's offset again. Nothing was lost, but members were told that commits which stand had not happened.
+
+**What caused it.** Only the store said whether an order had succeeded.
+
+**How it was fixed.** Once a leader has seen the archive record an order, each entry says so (`Stamp::recorded_order_at`). An order counts as void only if neither the store nor the log has that record.
+
+**Which test shows it.** `an_order_that_an_older_store_lacks_is_not_named_again`, in `sequencer/src/tests/resumption.rs`, failed without the fix.
+
+**What it cost.** One more byte in each entry, and eight once the log has been resumed, in format version 4.
+
+**Why the rest is no bug.** If the store is put back, and every disk that is left stopped before it heard that the archive had the order, then its offset is still named again. All that survives is then just what a void order leaves, for which that answer is the only safe one.
+`a_void_order_gives_up_nothing_before_the_offset_of_the_next` demands it. It is true in both cases, as the command says only that later commits may be lost. Nothing more is given up, and a client that goes back there is told again of what stands. Steps 3 and 6 of [the way on](../../docs/operate/recovery.md#the-way-on) say so.
+
+**A second reader** found, by reading, no way for the log to record an order that the archive never had.
