@@ -563,6 +563,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 502: [the simulator excused failures, and its default left most kinds of run out](bugs/502-the-simulator-excused-failures.md)
 - 503: [the simulator never drew the faults that mattered](bugs/503-faults-that-were-never-drawn.md)
 - 504: [the simulator failed sound runs in four ways](bugs/504-the-simulator-failed-sound-runs.md)
+- 1130: [the simulator forgot what a swapped disk had acknowledged](bugs/1130-the-simulator-forgot-a-swapped-disk.md)
 - 505: [the outside check excused too much](bugs/505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](bugs/506-tests-that-fail-by-chance.md)
 - 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)

@@ -125,10 +125,8 @@ impl Simulation<'_> {
         let Some((replica, platter)) = wreck.disks.pop() else { return Ok(()) };
         narrate!(self.env, "the lost disk of sequencer-{replica} turns up");
         self.env.tally.count(Group::Faults, "lost disks that turned up after the recovery");
-        self.env.witness.log.before_damage(replica);
         self.env.witness.log.strays.insert(replica);
-        self.nodes.crash(&mut self.env, replica, Loss::Nothing);
-        self.nodes.sequencers[replica].put_back(&mut self.env, platter);
+        self.swap_disk(replica, platter);
         self.start_within(millis(500), [replica].into_iter())?;
         self.trade_for(millis(500))?;
         self.wait_for_the_last_outcome()
@@ -201,12 +199,18 @@ impl Simulation<'_> {
         let replicas = Vec::from_iter(disks.iter().map(|(replica, _)| *replica));
         narrate!(self.env, "the lost disks of {replicas:?} are put back");
         for (replica, platter) in disks {
-            self.nodes.crash(&mut self.env, replica, Loss::Nothing);
-            self.nodes.sequencers[replica].put_back(&mut self.env, platter);
+            self.swap_disk(replica, platter);
         }
         let still_lost = Vec::from_iter(wreck.disks.iter().map(|(replica, _)| *replica));
         self.env.witness.log.put_back_all_but(&still_lost);
         self.start_within(millis(500), replicas.into_iter())
+    }
+
+    /// The disk that is taken out may have acknowledged entries that the `platter` lacks.
+    fn swap_disk(&mut self, replica: ProcessId, platter: Platter) {
+        self.env.witness.log.before_damage(replica);
+        self.nodes.crash(&mut self.env, replica, Loss::Nothing);
+        self.nodes.sequencers[replica].put_back(&mut self.env, platter);
     }
 
     /// The archive lacks only the last segment, so whatever disks are lost, no more of the log is.

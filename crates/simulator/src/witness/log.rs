@@ -312,6 +312,11 @@ impl TrueLog {
         self.once_synced.extend(synced.into_iter().map(|it| (replica, key(it))));
     }
 
+    /// A replica that is ready has told the leader what its disk holds now, so nothing else counts for it.
+    pub fn reports_ready(&mut self, replica: ProcessId) {
+        self.once_synced.retain(|(holder, _)| *holder != replica);
+    }
+
     /// A replica is moved, and its old machine keeps the disk that it had.
     pub fn replace_disk(&mut self, replica: ProcessId, new: SimulatedDisk) {
         self.left_behind.push((replica, std::mem::replace(&mut self.disks[replica], new)));
@@ -696,5 +701,15 @@ mod tests {
         log.damaged = Some(0);
         let breach = log.committed(0, position).expect_err("no disk has ever had it");
         assert!(breach.0.contains("only 0 disks have synced"), "{}", breach.0);
+    }
+
+    #[test]
+    fn what_a_disk_has_lost_counts_only_until_its_replica_is_ready_again() {
+        for (ready, has_majority) in [(2, true), (1, false)] {
+            let mut log = forked();
+            log.once_synced.extend([0, 1].map(|replica| (replica, key(at(40, 2)))));
+            log.reports_ready(ready);
+            assert_eq!(log.committed(0, at(40, 2)).is_ok(), has_majority, "{ready} is ready");
+        }
     }
 }
