@@ -1,7 +1,7 @@
 # Bug 1130: the simulator forgot what a swapped disk had acknowledged
 
 **How it showed.** Seed 155000810054, with four sequencers, failed with "sequencer-0 committed 1800000005486451, which only 2 disks have synced".
-The first suspects were [the prefix rule](prefix-rule.md) and the changes to resumption. Neither had a part in it.
+The first suspects were [the prefix rule](../prefix-rule.md) and the changes to resumption. Neither had a part in it.
 
 **What caused it.** The simulator's witness was wrong. A trace of the replicas' messages and disks shows that three of the four had synced that entry, whose index is 201.
 
