@@ -190,7 +190,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Faults on real processes](faults-on-real-processes.md) | A fault test must show, by a witness other than the driver, that its fault struck while trades were in flight. | current |
 | [The outside check](the-outside-check.md) | A check that is written from the documents alone records what clients see while nodes fail, and only then judges the record. | current |
 | [The canary audit](canary-audit.md) | The audit searches memory and decrypted traffic as well as disks, and must also find each memo where it belongs. | current |
-| [A faster CI](a-faster-ci.md) | All tests run in one pool under cargo-nextest, and everything else runs beside them. | current |
+| [A faster CI](a-faster-ci.md) | Real clusters and simulations run in two pools under cargo-nextest, and everything else runs beside them. | current |
+| [Reshaping the tree](reshaping-the-tree.md) | A script cut the crates by layer and the modules by feature, and gave the types the field's names, with no change of behaviour. | current |
 
 ## Measurements
 

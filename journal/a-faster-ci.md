@@ -1,5 +1,43 @@
 # A faster CI
 
-**The problem.** `scripts/test` took 1,262 s on 32 cores at `72e20d23`, and timed none of its steps. It ran clippy, the build, 79 test programs, the outside check and the scripts of known issues one after another.
+**The problem.** `scripts/test` took 1,262 s on 32 cores at `72e20d23`, for 1,682 tests, and timed none of its steps. It ran clippy, the build, 79 test programs, the outside check and the scripts of known issues one after another.
 
-**The decision.** All tests run in one pool under cargo-nextest, and everything else runs beside them.
+**The decision.** The tests run under cargo-nextest in two pools side by side. One has all that keep real time, and a cluster under load or with a browser takes three of its slots. The other has the simulations and models, at the lowest priority.
+Clippy and the lints run beside the build, and the outside check beside the tests.
+
+## What was tried
+
+The first two ran on a machine that was busy with other work, so they show how each fails and not what it would take.
+
+| arrangement | result |
+| --- | --- |
+| One pool, with a slot for each core. | About 30 browsers started at once, each with a cluster. The load passed 500, and six of the first 190 tests failed because their nodes were starved. |
+| One pool, with a test group of 20 slots for clusters, and weights within it. | **362 of 1,872 tests never ran**, and only the summary's "1510/1872" said so. The group stopped where its first test of three slots was due. We did not trace that inside nextest 0.9.132. Do not combine groups with weights. |
+| Two pools, with weights and no group. | Every test ran, and none failed by chance in the two runs so far. |
+| The script of bug 941 beside the tests, at the lowest priority. | It reached its limit of 600 s. It now runs once the other clusters have ended. |
+| Clippy at the lowest priority. | It took 651 s, behind the simulations. At a middling priority it ends with the build. |
+
+## The result
+
+This is one run in a fresh clone of `4b2fcb1e`, with 1,889 tests. The tools were installed already, and a few other jobs shared the machine.
+
+| step | began at, s | took, s |
+| --- | --- | --- |
+| build, beside clippy and the lints | 0 | 213 |
+| tests in real time | 225 | 311 |
+| tests in simulated time | 225 | 388 |
+| outside check | 225 | 177 |
+| script of bug 941 | 613 | 195 |
+| all | | **808** |
+
+That is 64% of the old time, and **misses the aim of a half**. The run took 245 minutes of CPU, so 32 cores cannot do it in under 460 s. What is left to gain is the script of 941, which leaves CI when that bug is fixed,
+and the CPU of the simulations, which are built at `opt-level = 1`. Neither a higher level nor merging the test programs has been tried.
+
+## Two tests that were wrong
+
+- `unread_reflection_ends_its_connection…` failed once. It counted 174 streams in seven of nine runs, and 347 in the others, against a limit of 378. Its channel dialled again if the node closed the connection between two calls, and twice running was a failure. It now dials once.
+- The script of 941 starved its cores before its cluster had started, so in a development build it waited for 237 s and showed nothing. It now starves them from the first trade on. It still depends on timing: of its first two runs, one showed the bug, and in the other no trade was told of the overload.
+
+## The profile `quick`
+
+It has 16 codegen units and no link-time optimisation. A fresh build took 34 minutes of CPU, where `release` took 46, and it has no long serial step at its end. Neither its wall time on a quiet machine nor its cost for each trade has been measured.
