@@ -41,3 +41,8 @@ and the CPU of the simulations, which are built at `opt-level = 1`. Neither a hi
 ## The profile `quick`
 
 It has 16 codegen units and no link-time optimisation. A fresh build took 34 minutes of CPU, where `release` took 46, and it has no long serial step at its end. Neither its wall time on a quiet machine nor its cost for each trade has been measured.
+
+## A second reading
+
+It found that the new script had dropped the two checks of `promtool`, and that a step which was killed before it wrote its verdict would have passed. Both are mended.
+It also found one corner in which the simulator's narrowed `spared_without` is looser than the check before it: `note_unproven` can excuse a committed entry whose majority was damaged before a cold start. That is open.

@@ -12,7 +12,7 @@ if len(cores) < CORES:
     print("COULD NOT RUN: it needs %d cores" % CORES)
     sys.exit(2)
 os.sched_setaffinity(0, cores)
-busy = []
+busy, timers = [], []
 
 
 def starve(is_on):
@@ -25,8 +25,11 @@ def starve(is_on):
 
 # The cores are starved only while trades are open, because a development build cannot even start on starved ones.
 def when_the_clock_starts():
+    while timers:
+        timers.pop().cancel()
     starve(True)
-    threading.Timer(STARVED_S, starve, [False]).start()
+    timers.append(threading.Timer(STARVED_S, starve, [False]))
+    timers[0].start()
 
 
 runpy.run_path(str(Path(__file__).with_name("209-expiry-said-under-overload.py")), {"WHEN_THE_CLOCK_STARTS": when_the_clock_starts})
