@@ -13,25 +13,25 @@ The first two ran on a machine that was busy with other work, so they show how e
 | --- | --- |
 | One pool, with a slot for each core. | About 30 browsers started at once, each with a cluster. The load passed 500, and six of the first 190 tests failed because their nodes were starved. |
 | One pool, with a test group of 20 slots for clusters, and weights within it. | **362 of 1,872 tests never ran**, and only the summary's "1510/1872" said so. The group stopped where its first test of three slots was due. We did not trace that inside nextest 0.9.132. Do not combine groups with weights. |
-| Two pools, with weights and no group. | Every test ran, and none failed by chance in the two runs so far. |
+| Two pools, with weights and no group. | Every test ran, and none failed by chance in three runs. |
 | The script of bug 941 beside the tests, at the lowest priority. | It reached its limit of 600 s. It now runs once the other clusters have ended. |
 | Clippy at the lowest priority. | It took 651 s, behind the simulations. At a middling priority it ends with the build. |
 
 ## The result
 
-This is one run in a fresh clone of `4b2fcb1e`, with 1,889 tests. The tools were installed already, and a few other jobs shared the machine.
+Each column is one run in a fresh clone, with 1,889 tests and with the tools installed already. The first shared the machine with a few other jobs, and still had the old script of 941, which ran last and alone.
 
-| step | began at, s | took, s |
+| step, s | `4b2fcb1e` | `d8debff7` |
 | --- | --- | --- |
-| build, beside clippy and the lints | 0 | 213 |
-| tests in real time | 225 | 311 |
-| tests in simulated time | 225 | 388 |
-| outside check | 225 | 177 |
-| script of bug 941 | 613 | 195 |
-| all | | **808** |
+| build, beside clippy and the lints | 213 | 236 |
+| tests in real time | 311 | 305 |
+| tests in simulated time | 388 | 347 |
+| outside check | 177 | 165 |
+| script of bug 941 | 195 | 38 |
+| all | 808 | **597** |
 
-That is 64% of the old time, and **misses the aim of a half**. The run took 245 minutes of CPU, so 32 cores cannot do it in under 460 s. What is left to gain is the script of 941, which leaves CI when that bug is fixed,
-and the CPU of the simulations, which are built at `opt-level = 1`. Neither a higher level nor merging the test programs has been tried.
+That is 47% of the old time, which was taken on another machine and included installing packages. The run took 262 minutes of CPU, so 32 cores cannot do it in under 490 s.
+What is left to gain is the CPU of the simulations, which are built at `opt-level = 1`. Neither a higher level nor merging the test programs has been tried.
 
 ## Two tests that were wrong
 
