@@ -1,5 +1,6 @@
 //! Between the API's messages and the ledger's types, in both directions.
 
+mod controls;
 mod holdings;
 mod instructions;
 mod mandates;

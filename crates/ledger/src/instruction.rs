@@ -232,6 +232,14 @@ pub enum Obstacle {
     PartySuspended(Party),
     /// Governance has suspended the member that hosts this party.
     NodeSuspended(Party),
+    /// The latest settlement date that the node knows of, which is this offset, has not come.
+    Date(Offset),
+    /// The calendar is closed, or is past its cut-off for cash.
+    Closed,
+    /// This party, which may be the party itself, has put its instruction on hold.
+    Hold(Party),
+    /// This party has asked to cancel a matched offer.
+    CancelRequested(Party),
 }
 
 impl Obstacle {
@@ -264,6 +272,10 @@ impl fmt::Display for Obstacle {
             Self::InstrumentSuspended(it) => write!(f, "{it}, which is suspended"),
             Self::PartySuspended(party) => write!(f, "{party}, which is suspended"),
             Self::NodeSuspended(party) => write!(f, "the node of {party}, which is suspended"),
+            Self::Date(_) => write!(f, "its settlement date"),
+            Self::Closed => write!(f, "the next business day to open"),
+            Self::Hold(party) => write!(f, "{party} to release its hold"),
+            Self::CancelRequested(party) => write!(f, "{party}, which has asked to cancel"),
         }
     }
 }

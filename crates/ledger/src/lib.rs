@@ -4,7 +4,9 @@
 //! sequencer nor the mediator depends on this crate, so neither can so much as name a contract.
 
 mod amount;
+mod calendar;
 mod contract;
+mod controls;
 mod instruction;
 mod mandate;
 mod names;
@@ -14,9 +16,11 @@ mod timeline;
 mod trade;
 
 pub use amount::Amount;
+pub use calendar::{BusinessDay, Calendar, Hours, MAX_BUSINESS_DAYS, Window};
 pub use contract::{
     Balance, Comparison, Contract, ContractId, ContractRun, LotName, ReconciliationReport,
 };
+pub use controls::{Amendment, Controls, Priority};
 pub use instruction::{
     Allegement, Attempt, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
     InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,

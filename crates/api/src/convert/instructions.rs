@@ -133,6 +133,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
 impl From<Obstacle> for v1::Obstacle {
     fn from(obstacle: Obstacle) -> Self {
         let text = obstacle.to_string();
+        let until = if let Obstacle::Date(from) = obstacle { from.0 } else { 0 };
         let (kind, party, instrument) = match obstacle {
             Obstacle::NotInstructed(party) => (Kind::NotInstructed, Some(party), None),
             Obstacle::InstructedOtherwise(party) => (Kind::InstructedOtherwise, Some(party), None),
@@ -145,8 +146,18 @@ impl From<Obstacle> for v1::Obstacle {
             Obstacle::InstrumentSuspended(it) => (Kind::Suspended, None, Some(it)),
             Obstacle::PartySuspended(party) => (Kind::Suspended, Some(party), None),
             Obstacle::NodeSuspended(party) => (Kind::NodeSuspended, Some(party), None),
+            Obstacle::Date(_) => (Kind::Date, None, None),
+            Obstacle::Closed => (Kind::Closed, None, None),
+            Obstacle::Hold(party) => (Kind::Hold, Some(party), None),
+            Obstacle::CancelRequested(party) => (Kind::CancelRequested, Some(party), None),
         };
-        Self { kind: kind.into(), party: or_empty(party), instrument: or_empty(instrument), text }
+        Self {
+            kind: kind.into(),
+            party: or_empty(party),
+            instrument: or_empty(instrument),
+            text,
+            until,
+        }
     }
 }
 
@@ -167,6 +178,10 @@ impl TryFrom<v1::Obstacle> for Obstacle {
                 None => Self::InstrumentSuspended(obstacle.instrument.parse()?),
             },
             Kind::NodeSuspended => Self::NodeSuspended(obstacle.party.parse()?),
+            Kind::Date => Self::Date(Offset(obstacle.until)),
+            Kind::Closed => Self::Closed,
+            Kind::Hold => Self::Hold(obstacle.party.parse()?),
+            Kind::CancelRequested => Self::CancelRequested(obstacle.party.parse()?),
             Kind::Others | Kind::Unspecified => Self::Others,
         })
     }

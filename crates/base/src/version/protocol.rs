@@ -13,6 +13,8 @@ pub struct Protocol(Version);
 /// A rule or a stored form that the builds of some earlier format lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// Instructions have settlement dates, holds and priorities, can be amended, and keep to a calendar.
+    Controls,
     /// The stored changes of an instruction name the suspensions that hold it up.
     SuspensionObstacles,
     /// An instruction expires as soon as that of a party which it needs has.
@@ -28,6 +30,7 @@ pub enum Feature {
 impl Feature {
     fn since(self) -> Version {
         match self {
+            Self::Controls => Version(5),
             Self::UniquePartNames => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),

@@ -171,6 +171,10 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::InstrumentSuspended(instrument) => ("suspended", None, Some(instrument)),
         Obstacle::PartySuspended(party) => ("suspended", Some(party), None),
         Obstacle::NodeSuspended(party) => ("node_suspended", Some(party), None),
+        Obstacle::Date(_) => ("date", None, None),
+        Obstacle::Closed => ("closed", None, None),
+        Obstacle::Hold(party) => ("hold", Some(party), None),
+        Obstacle::CancelRequested(party) => ("cancel_requested", Some(party), None),
     };
     json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })
 }

@@ -1,0 +1,166 @@
+//! The business days that governance lists. They bind only instructions that have a settlement date.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Offset, Problem};
+
+/// A calendar has room for some sixteen years of weekdays.
+pub const MAX_BUSINESS_DAYS: usize = 4096;
+
+/// One day's hours. Each span includes its start and excludes its end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BusinessDay {
+    /// The day's name, such as `2031-03-14`. Only the offsets decide anything.
+    pub date: String,
+    pub opens_at: Offset,
+    pub cash_cut_off: Offset,
+    pub closes_at: Offset,
+}
+
+/// The part of each business day in which an instruction may settle. A later variant is narrower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hours {
+    /// It has no settlement date, so the calendar does not bind it.
+    #[default]
+    Always,
+    UntilClose,
+    /// It has a leg in a currency.
+    UntilCashCutOff,
+}
+
+impl Hours {
+    pub const ALL: [Self; 3] = [Self::Always, Self::UntilClose, Self::UntilCashCutOff];
+}
+
+/// When an instruction may settle. The default is at any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub from: Offset,
+    pub hours: Hours,
+}
+
+/// Business days in order, none of which overlap. A calendar without any is always open.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<BusinessDay>")]
+pub struct Calendar(Vec<BusinessDay>);
+
+impl BusinessDay {
+    fn end(&self, hours: Hours) -> Offset {
+        if hours == Hours::UntilCashCutOff { self.cash_cut_off } else { self.closes_at }
+    }
+}
+
+impl Calendar {
+    pub fn days(&self) -> &[BusinessDay] {
+        &self.0
+    }
+
+    pub fn is_open(&self, hours: Hours, at: Offset) -> bool {
+        hours == Hours::Always
+            || self.0.is_empty()
+            || self.day_ending_after(hours, at).is_some_and(|day| day.opens_at <= at)
+    }
+
+    /// Whether a trade may be sequenced at that offset.
+    pub fn allows(&self, window: Window, at: Offset) -> bool {
+        window.from <= at && self.is_open(window.hours, at)
+    }
+
+    /// Whether the first cut-off of the window has passed.
+    pub fn is_failing(&self, Window { from, hours }: Window, at: Offset) -> bool {
+        hours != Hours::Always
+            && self.day_ending_after(hours, from).is_some_and(|day| day.end(hours) <= at)
+    }
+
+    /// The first opening, cut-off or close after that offset.
+    pub fn next_change(&self, after: Offset) -> Option<Offset> {
+        let day = self.day_ending_after(Hours::UntilClose, after)?;
+        [day.opens_at, day.cash_cut_off, day.closes_at].into_iter().find(|it| after < *it)
+    }
+
+    fn day_ending_after(&self, hours: Hours, at: Offset) -> Option<&BusinessDay> {
+        self.0.get(self.0.partition_point(|day| day.end(hours) <= at))
+    }
+}
+
+impl TryFrom<Vec<BusinessDay>> for Calendar {
+    type Error = Problem;
+
+    fn try_from(days: Vec<BusinessDay>) -> Result<Self, Problem> {
+        if days.len() > MAX_BUSINESS_DAYS {
+            return Err(Problem::new(Code::TooLarge, "A calendar has at most 4,096 days"));
+        }
+        let refuse = |why: String| Err(Problem::new(Code::InvalidRequest, why));
+        for (number, BusinessDay { date, opens_at, cash_cut_off, closes_at }) in (1..).zip(&days) {
+            if !date.parse::<jiff::civil::Date>().is_ok_and(|it| it.to_string() == *date) {
+                return refuse(format!("The date of day {number} is not one such as 2031-03-14"));
+            }
+            if !(opens_at < cash_cut_off && cash_cut_off <= closes_at) {
+                let rule = "must be after `opens_at`, and not after `closes_at`";
+                return refuse(format!("On {date}, `cash_cut_off` {rule}"));
+            }
+        }
+        for (earlier, later) in days.iter().zip(days.iter().skip(1)) {
+            if later.date <= earlier.date || later.opens_at < earlier.closes_at {
+                let (earlier, later) = (&earlier.date, &later.date);
+                return refuse(format!(
+                    "{later} is listed after {earlier}, and does not follow it"
+                ));
+            }
+        }
+        Ok(Self(days))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn day(date: &str, hours: [u64; 3]) -> BusinessDay {
+        let [opens_at, cash_cut_off, closes_at] = hours.map(Offset);
+        BusinessDay { date: date.into(), opens_at, cash_cut_off, closes_at }
+    }
+
+    fn two_days() -> Calendar {
+        vec![day("2031-03-14", [2, 4, 5]), day("2031-03-17", [7, 8, 8])].try_into().unwrap()
+    }
+
+    #[test]
+    fn cash_stops_at_the_cut_off_and_everything_dated_at_the_close() {
+        let open =
+            |hours| Vec::from_iter((0..10).filter(|at| two_days().is_open(hours, Offset(*at))));
+        assert_eq!(open(Hours::UntilCashCutOff), [2, 3, 7]);
+        assert_eq!(open(Hours::UntilClose), [2, 3, 4, 7]);
+        assert_eq!(open(Hours::Always).len(), 10);
+        assert!(Calendar::default().is_open(Hours::UntilCashCutOff, Offset(6)));
+        let changes = std::iter::successors(Some(Offset(0)), |at| two_days().next_change(*at));
+        assert_eq!(Vec::from_iter(changes.map(|it| it.0)), [0, 2, 4, 5, 7, 8]);
+    }
+
+    #[test]
+    fn a_trade_is_failing_from_the_first_cut_off_after_its_date() {
+        let fails_at = |from, hours| {
+            (0..10)
+                .find(|at| two_days().is_failing(Window { from: Offset(from), hours }, Offset(*at)))
+        };
+        assert_eq!(fails_at(1, Hours::UntilCashCutOff), Some(4));
+        assert_eq!(fails_at(4, Hours::UntilCashCutOff), Some(8));
+        assert_eq!(fails_at(4, Hours::UntilClose), Some(5));
+        assert_eq!(fails_at(0, Hours::Always), None);
+    }
+
+    #[test]
+    fn days_that_are_out_of_order_or_no_dates_are_refused() {
+        let first = day("2031-03-14", [2, 4, 5]);
+        for second in [
+            day("2031-03-14", [7, 8, 9]),
+            day("2031-03-17", [4, 8, 9]),
+            day("2031-03-17", [7, 7, 9]),
+            day("2031-03-17", [7, 9, 8]),
+            day("2031-04-31", [7, 8, 9]),
+            day("20310417", [7, 8, 9]),
+        ] {
+            assert!(Calendar::try_from(vec![first.clone(), second.clone()]).is_err(), "{second:?}");
+        }
+    }
+}
