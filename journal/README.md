@@ -393,6 +393,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 969: [side by side dropped an equal leg, and showed a leak that was none](bugs/969-side-by-side-dropped-a-leg.md)
 - 978: [small wrong answers at the edge](bugs/978-small-wrong-answers-at-the-edge.md)
 - 1110: [a short extension passed for a repeat](bugs/1110-a-short-extension-passed-for-a-repeat.md)
+- 1140 and 1141: [what was left of changed deadlines](bugs/1140-what-was-left-of-changed-deadlines.md)
 - 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
 
 **An ordinary fault stopped the ledger or a member.**

@@ -323,7 +323,7 @@ class Client:
 
         if isinstance(settle_by, timedelta):
             try:
-                return send(expires_at, self.offset(settle_by))
+                return send(expires_at, _mark(self.offset(settle_by), settle_by))
             except Problem as problem:
                 standing = problem.standing_deadline
                 if not (standing and _may_have_span(standing, settle_by)):
@@ -397,15 +397,17 @@ class Client:
                 return
 
 
-def _may_have_span(deadline: Deadline, span: timedelta) -> bool:
-    """Whether a call can have reckoned it as `span` ahead, and reached the log within LIFETIME.
+def _mark(deadline: int, span: timedelta) -> int:
+    """Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust."""
+    return deadline - (deadline - 2 * (span // timedelta(milliseconds=1)) - 1) % 64_000
 
-    A slow call looks like one with a shorter span, so the allowance is at most a third of the span.
-    """
-    allowance = min(max(span / 3, CLOCK_TOLERANCE), LIFETIME)
+
+def _may_have_span(deadline: Deadline, span: timedelta) -> bool:
+    """Whether a call reckoned it as `span` ahead, and reached the log within LIFETIME."""
     microsecond = timedelta(microseconds=1)
     took = span // microsecond - (deadline.at - deadline.given_at)
-    return -CLOCK_TOLERANCE // microsecond <= took <= allowance // microsecond
+    is_near = -CLOCK_TOLERANCE // microsecond <= took <= LIFETIME // microsecond
+    return is_near and _mark(deadline.at, span) == deadline.at
 
 
 def _in_doubt(last: Exception, request: Json) -> Problem:

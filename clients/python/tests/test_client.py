@@ -297,10 +297,12 @@ class ClientTest(unittest.TestCase):
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
 
-    def test_an_extension_of_a_short_span_does_not_pass_for_a_repeat(self) -> None:
-        standing = harbourline.Deadline(at=4_990_001, given_at=1)
-        repeats = [it for it in (3, 5, 10, 30) if _may_have_span(standing, timedelta(seconds=it))]
-        self.assertEqual(repeats, [5])
+    def test_only_the_same_span_passes_for_a_repeat(self) -> None:
+        end = 1_800_000_000_000_000
+        standing = harbourline.Deadline(at=end - 53_999, given_at=end - 4_990_000)
+        spans = (timedelta(milliseconds=it) for it in range(70_000))
+        repeats = [it for it in spans if _may_have_span(standing, it)]
+        self.assertEqual(repeats, [timedelta(seconds=5)])
 
     def test_a_repeat_keeps_its_deadline_and_another_deadline_is_refused(self) -> None:
         sender, legs = client("bank-c"), [Leg("bank-c", "bank-c", "EUR", 1)]
@@ -310,7 +312,7 @@ class ClientTest(unittest.TestCase):
                 self.assertEqual(status.status, "pending")
             self.addCleanup(sender.cancel, "bank-c", trade_id)
         stands = sender.instruction("bank-c", "again-within").settle_by
-        for other in HOUR / 2, 2 * HOUR, stands + 1:
+        for other in HOUR / 2, 2 * HOUR, HOUR + timedelta(seconds=1), stands + 1:
             with self.assertRaises(Problem) as caught:
                 sender.instruct("bank-c", "again-within", legs, settle_by=other)
             standing = caught.exception.standing_deadline

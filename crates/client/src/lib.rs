@@ -46,6 +46,7 @@ mod receipts;
 mod replica;
 mod retry;
 mod selection;
+mod span;
 mod trades;
 
 pub use api::ReadAt;

@@ -15,10 +15,8 @@ use seal::Registry;
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::retry::Backoff;
+use crate::span::{has_span, mark};
 use crate::{Client, DEFAULT_LIFETIME};
-
-/// The most by which a client's reckoning of the ledger's time is taken to run ahead.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// When a call that hands in a trade returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +100,7 @@ impl Client {
     }
 
     /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).
+    /// It first moves that back by less than 64 ms, so that its last digits name the span.
     ///
     /// A refusal is final only if no earlier send of the id had a later deadline, and a clock that
     /// was behind gives one that is too early. So a refusal is passed on only once the clock, read
@@ -115,7 +114,7 @@ impl Client {
         &self,
         key: &TradeKey,
         span: impl Into<Option<Duration>>,
-        mut deadline: Offset,
+        deadline: Offset,
         send: impl Fn(Offset) -> F,
     ) -> Result<TradeStatus, Problem>
     where
@@ -123,7 +122,9 @@ impl Client {
     {
         let (began, mut backoff) = (Instant::now(), Backoff::default());
         let named = span.into();
-        let is_meant = |it: &Deadline| named.is_none_or(|span| may_have_span(*it, span));
+        let is_meant = |it: &Deadline| named.is_none_or(|span| has_span(*it, span));
+        let marked = |deadline| named.map_or(deadline, |span| mark(deadline, span));
+        let mut deadline = marked(deadline);
         let span = named.unwrap_or(DEFAULT_LIFETIME);
         loop {
             let status = match send(deadline).await {
@@ -145,7 +146,7 @@ impl Client {
                 doubt.raise();
                 doubt.explain_order(last, key, deadline.into())
             })?;
-            let due = now.minus(began.elapsed()).plus(span);
+            let due = marked(now.minus(began.elapsed()).plus(span));
             if due <= status.offset {
                 return Ok(status);
             }
@@ -367,15 +368,6 @@ impl Client {
     }
 }
 
-/// Whether the deadline can have been reckoned as `span` ahead, by a call that then took up to
-/// [`DEFAULT_LIFETIME`] to reach the log. A slow call looks like one with a shorter span, so the
-/// allowance is at most a third of the span, or a real extension would pass for a repeat.
-fn may_have_span(Deadline { at, given_at }: Deadline, span: Duration) -> bool {
-    let left = at.since(given_at);
-    let allowance = (span / 3).clamp(CLOCK_TOLERANCE, DEFAULT_LIFETIME);
-    (left.saturating_sub(CLOCK_TOLERANCE)..=left + allowance).contains(&span)
-}
-
 fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
     Call::Submit(v1::SubmitRequest {
         submitter: trade.key.submitter.to_string(),
@@ -438,31 +430,6 @@ where
                 backoff.wait(problem.retry_after).await;
             }
             result => return result,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether `span` passes for a repeat of a call that reached the log with `left` to go. Both are in ms.
-    fn is_repeat(left: u64, span: u64) -> bool {
-        let (given_at, [left, span]) = (Offset(1), [left, span].map(Duration::from_millis));
-        may_have_span(Deadline { at: given_at.plus(left), given_at }, span)
-    }
-
-    #[test]
-    fn an_extension_of_a_short_span_does_not_pass_for_a_repeat() {
-        for (left, span) in [(1_990, 4_000), (4_990, 10_000), (4_990, 30_000), (29_990, 50_000)] {
-            assert!(!is_repeat(left, span), "{span} ms after {left} ms");
-        }
-    }
-
-    #[test]
-    fn a_call_that_was_slow_to_reach_the_log_can_be_repeated() {
-        for (left, span) in [(1_100, 2_000), (21_000, 30_000), (3_571_000, 3_600_000)] {
-            assert!(is_repeat(left, span), "{span} ms after {left} ms");
         }
     }
 }

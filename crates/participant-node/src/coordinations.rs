@@ -2,6 +2,7 @@
 //!
 //! Such a coordination is not in the log while it waits for its sides, so the ledger snapshot cannot compare a repeat
 //! with it. A repeat with an earlier expiry would be refused in time, and the first call could still commit.
+//! Twins also tell each other through the log, which a replica that is alone is spared.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,15 +10,15 @@ use std::sync::Arc;
 use ledger::{Coordination, Deadline, Party, TradeKey};
 use parking_lot::Mutex;
 
-type MemberPolicy = (TradeKey, BTreeSet<Party>);
+type Terms = (TradeKey, BTreeSet<Party>);
 
 #[derive(Clone, Default)]
-pub struct OpenCoordinations(Arc<Mutex<BTreeMap<MemberPolicy, Vec<Deadline>>>>);
+pub struct OpenCoordinations(Arc<Mutex<BTreeMap<Terms, Vec<Deadline>>>>);
 
 /// One call's entry, which goes when this is dropped.
 pub struct OpenCoordination {
     all: OpenCoordinations,
-    terms: MemberPolicy,
+    terms: Terms,
     deadline: Deadline,
 }
 

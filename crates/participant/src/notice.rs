@@ -74,6 +74,8 @@ pub enum Notice {
     Refusal { party: Party, key: TradeKey, role: Role, is_overloaded: bool, named: BTreeSet<Party> },
     /// From a party's host to itself, and to the host of a party that may be waiting for it: its time is over.
     Expiry { from: Party, key: TradeKey, to: Party },
+    /// From a coordinator's host to itself, if it has twins: a call without a settle-by time waits for its sides.
+    CoordinationHeld { key: TradeKey, until: Offset },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

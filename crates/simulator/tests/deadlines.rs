@@ -112,6 +112,28 @@ fn a_repeat_with_another_time_is_refused_with_the_time_that_stands() {
     }
 }
 
+/// Each call here is made from the log alone, as a twin's is.
+#[test]
+fn a_twin_refuses_an_earlier_expiry_than_that_of_a_coordination_which_the_other_holds() {
+    let mut stage = Stage::default();
+    stage.registry.roster.certificates.insert(member("c"), vec![Default::default(); 2]);
+    stage.publish_registry();
+    let [early, end, late] = [5, 10, 20].map(|it| stage.now().plus(it * SECOND));
+    for standing in [end, late] {
+        for _ in 0..2 {
+            assert_eq!(give(&mut stage, "c", Term::Once(standing)), Ok(TradeState::Pending));
+        }
+        for other in [stage.now(), early] {
+            let problem = give(&mut stage, "c", Term::Once(other)).unwrap_err();
+            assert_eq!(problem.standing_deadline.map(|it| it.at), Some(standing), "{problem}");
+        }
+    }
+    pass(&mut stage, 15 * SECOND);
+    assert_eq!(give(&mut stage, "c", Term::Once(end)).unwrap_err().code, Code::IdConflict);
+    pass(&mut stage, 6 * SECOND);
+    assert_eq!(give(&mut stage, "c", Term::Once(end)), Ok(TradeState::Refused));
+}
+
 #[test]
 fn a_side_that_also_coordinates_can_repeat_each_of_its_two_times() {
     let mut stage = Stage::default();

@@ -19,6 +19,8 @@ pub enum Feature {
     SuspensionObstacles,
     /// An instruction expires as soon as that of a party which it needs has.
     SharedExpiry,
+    /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
+    HeldCoordinations,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
     /// A participant's store has a row for the protocol version.
@@ -34,6 +36,7 @@ impl Feature {
             Self::UniquePartNames => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
+            Self::HeldCoordinations => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
         }

@@ -127,7 +127,7 @@ impl Command for SubmitCommand {
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;
         let is_far_enough = match self.until {
-            Until::Taken => true,
+            Until::Taken => !progress.awaits_twin,
             Until::Sequenced => is_complete,
             Until::Final => is_final,
         };

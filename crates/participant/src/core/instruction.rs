@@ -3,6 +3,7 @@
 pub(crate) mod allegements;
 pub(crate) mod contributions;
 pub(crate) mod expiries;
+mod held_coordinations;
 pub(crate) mod life_cycle;
 pub(crate) mod reminders;
 pub(crate) mod shared_expiry;

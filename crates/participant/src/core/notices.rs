@@ -38,6 +38,9 @@ impl Step<'_> {
                 {
                     self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
                 }
+                Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
+                    self.on_coordination_held(key, *until, delivery.timestamp)?;
+                }
                 Notice::Refusal { party, key, role, is_overloaded, named } if is_own(party) => {
                     let row = ((party.clone(), key.clone()), *role);
                     self.file_refusal(row, *is_overloaded, named, delivery.timestamp)?;

@@ -33,6 +33,10 @@ impl Context {
         self.keyring.protocol()
     }
 
+    pub(crate) fn replica_count(&self) -> usize {
+        self.keyring.roster().certificates.get(&self.me()).map_or(1, Vec::len)
+    }
+
     pub fn registry(&self) -> Registry {
         Registry { roster: self.keyring.roster().clone(), directory: (*self.directory).clone() }
     }

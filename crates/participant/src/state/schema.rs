@@ -129,6 +129,8 @@ pub const INSTRUCTIONS: Table<InstructionKey, Option<Instruction>> = Table::new(
 /// The time that a party gave in each role, while it has both and is open. Its life has only the earlier.
 /// No vote depends on these rows, and what an earlier build filed has none.
 pub const DEADLINES: Table<(InstructionKey, Role), Deadline> = Table::new(b'$');
+/// The latest expiry until which one of the member's replicas may hold a coordination that has no settle-by time.
+pub const HELD_COORDINATIONS: Table<TradeKey, Deadline> = Table::new(b';');
 /// The ids under which a call without an expiry was refused, and whether for overload. None is ever pruned.
 pub const REFUSALS: Table<(InstructionKey, Role), bool> = Table::new(b'!');
 /// Each party's changes of state, numbered from 0.

@@ -54,6 +54,7 @@ impl Step<'_> {
                 Timer::InstructionRecord => self.on_time_up(&case, at)?,
                 Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
                 Timer::Contribution => self.expire_contribution(&case, at)?,
+                Timer::HeldCoordination => self.forget_held_coordination(&case, end),
             }
         }
     }

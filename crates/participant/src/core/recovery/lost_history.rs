@@ -43,8 +43,7 @@ impl Step<'_> {
         has_withdrawn: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let certificates = &self.context.keyring.roster().certificates;
-        let replica_count = certificates.get(&self.context.me()).map_or(1, Vec::len);
+        let replica_count = self.context.replica_count();
         for end in ends.iter().take(MAX_HISTORIES_AT_ONCE).filter(|end| **end < now) {
             let mut accounts = LOST_HISTORIES.get(&self.db, end)?.unwrap_or_default();
             if accounts.is_closed {

@@ -21,7 +21,7 @@ use crate::snapshot::submissions::admission;
 use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{CONTRIBUTORS, InstructionKey, Role};
+use crate::state::schema::{CONTRIBUTORS, HELD_COORDINATIONS, InstructionKey, Role};
 use crate::{CoordinatorSignal, Notice, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
@@ -59,6 +59,8 @@ pub struct Progress {
     pub awaited: Vec<MemberId>,
     /// Whether the trade command's own message is in the log, so that it needs nobody to see it through.
     pub is_sequenced: bool,
+    /// The call must not be answered yet, since the log has still to tell the replica's twin of it.
+    pub awaits_twin: bool,
 }
 
 impl TradeCommand {
@@ -240,7 +242,7 @@ impl LedgerSnapshot<'_> {
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
-            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
+            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced, awaits_twin: false })
         };
         let is_on_its_way = trade_command.sent_until.is_some_and(|until| self.offset < until);
         match standing {
@@ -256,6 +258,18 @@ impl LedgerSnapshot<'_> {
             // An error would say that the send did not go out.
             DedupStatus::Barred(problem) if !is_on_its_way => return Err(problem.into()),
             DedupStatus::Barred(_) | DedupStatus::Absent => {}
+        }
+        let held = match &trade_command.task {
+            Task::Coordinate(it, Term::Once(_)) if self.logs_held_coordinations() => {
+                HELD_COORDINATIONS.get(self.db, &it.key)?
+            }
+            _ => None,
+        };
+        if let Some(later) = held.filter(|it| trade_command.expires_at < it.at)
+            && !trade_command.has_default_expiry
+            && !is_on_its_way
+        {
+            return Err(Problem::other_deadline(&trade_command.key, later).into());
         }
         if self.offset >= trade_command.expires_at {
             if trade_command.is_of_the_coordinator()
@@ -293,6 +307,13 @@ impl LedgerSnapshot<'_> {
             Task::Coordinate(it, term) => {
                 let awaited = self.awaited_hosts(it)?;
                 if !awaited.is_empty() {
+                    let until = term.end();
+                    if self.logs_held_coordinations() && held.is_none_or(|it| it.at < until) {
+                        let notice = Notice::CoordinationHeld { key: it.key.clone(), until };
+                        let send = self.note_to_self(notice, &("held", &it.key, until), until)?;
+                        return progress(TradeState::Pending, Some(send), false)
+                            .map(|progress| Progress { awaits_twin: true, ..progress });
+                    }
                     let lost =
                         may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
                     let recall = (!lost.is_empty())
@@ -330,6 +351,11 @@ impl LedgerSnapshot<'_> {
         let named = trade_command.named().into_iter().filter(|it| **it != party).cloned().collect();
         let notice = Notice::Refusal { party, key, role, is_overloaded, named };
         Ok(Submission { once, ..self.note_to_self(notice, &(), Offset::MAX)? })
+    }
+
+    fn logs_held_coordinations(&self) -> bool {
+        self.context.replica_count() > 1
+            && self.context.protocol().allows(Feature::HeldCoordinations)
     }
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {

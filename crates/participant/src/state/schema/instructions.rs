@@ -25,6 +25,7 @@ pub enum Timer {
     AllegementFrom(Party),
     /// Here the case's party is the side, which may be on any node.
     Contribution,
+    HeldCoordination,
 }
 
 impl Key for Timer {
@@ -33,6 +34,7 @@ impl Key for Timer {
             Self::InstructionRecord => 0u8.write(bytes),
             Self::AllegementFrom(party) => (1u8, party.clone()).write(bytes),
             Self::Contribution => 2u8.write(bytes),
+            Self::HeldCoordination => 3u8.write(bytes),
         }
     }
 
@@ -41,6 +43,7 @@ impl Key for Timer {
             0 => Some(Self::InstructionRecord),
             1 => Party::read(bytes).map(Self::AllegementFrom),
             2 => Some(Self::Contribution),
+            3 => Some(Self::HeldCoordination),
             _ => None,
         }
     }

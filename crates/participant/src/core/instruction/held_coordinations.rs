@@ -1,0 +1,41 @@
+//! How long a replica may hold a coordination that has no settle-by time, for its twin to see.
+//!
+//! Such a coordination waits for its sides in one replica's memory. A twin that took a repeat with an earlier
+//! expiry would refuse it at that time, although the first call could still commit. So a member that has
+//! twins logs the expiry of each call that has to wait. The latest stands, and no vote depends on it.
+
+use base::version::Feature;
+use ledger::{Deadline, Offset, TradeKey};
+use store::StoreError;
+
+use crate::core::{Step, Topic};
+use crate::state::schema::{HELD_COORDINATIONS, InstructionKey, Timer};
+
+impl Step<'_> {
+    pub(crate) fn on_coordination_held(
+        &mut self,
+        key: &TradeKey,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let standing = HELD_COORDINATIONS.get(&self.db, key)?;
+        if !self.context.protocol().allows(Feature::HeldCoordinations)
+            || until <= standing.map_or(now, |it| it.at)
+        {
+            return Ok(());
+        }
+        let case = (key.submitter.clone(), key.clone());
+        if let Some(earlier) = standing {
+            self.forget_held_coordination(&case, earlier.at);
+        }
+        HELD_COORDINATIONS.put(&mut self.db, key, &Deadline { at: until, given_at: now });
+        self.set_expiry((until, case, Timer::HeldCoordination));
+        self.effects.touched.push(Topic::Trade(key.clone()));
+        Ok(())
+    }
+
+    pub(crate) fn forget_held_coordination(&mut self, case: &InstructionKey, until: Offset) {
+        HELD_COORDINATIONS.delete(&mut self.db, &case.1);
+        self.clear_expiry(&(until, case.clone(), Timer::HeldCoordination));
+    }
+}
