@@ -51,11 +51,11 @@ pub use abandoned::AbandonedHistories;
 pub use backup_store::{BackupStore, Damage, record_of_last_backup, voucher_for_last_backup};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use parts::Inline;
-pub use periods::Periods;
-pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
+pub use progress::{last_change, reach, record};
 pub use restore::{Restored, restore, restore_earliest};
 pub use retention_pin::{Holder, Need, RENEW_EVERY};
 pub use retractions::RetractionCopies;
+pub use store::progress::{OWN_ROWS, Periods};
 pub use writer::{Advanced, Limits, Writer};
 
 /// Nothing is lost, and the same call can be made again.

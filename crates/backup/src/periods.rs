@@ -6,57 +6,40 @@
 //! learns here in its own store, and with that in its backups.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use object_store::path::Path;
-use serde::{Deserialize, Serialize};
+use store::progress::Periods;
 
 use crate::{BackupError, BackupStore};
 
 const PERIODS: &str = "periods";
 
-/// The period of each of a member's replicas, in seconds, as it was last seen.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Periods(BTreeMap<u8, u32>);
-
-impl Periods {
-    pub fn longest(&self) -> Duration {
-        Duration::from_secs(self.0.values().copied().max().unwrap_or_default().into())
-    }
-
-    /// These, and those of `earlier` for the replicas of which these say nothing.
-    pub fn or(&self, mut earlier: Self) -> Self {
-        earlier.0.extend(&self.0);
-        earlier
-    }
-
+impl BackupStore {
     /// Publishes the replica's own period, and learns its twins'. A twin's still counts once its
     /// object has gone, since the store may have been replaced while that twin was down.
-    pub async fn exchange(
-        &mut self,
-        backup_store: &BackupStore,
+    pub async fn exchange_periods(
+        &self,
+        periods: &mut Periods,
         own: u32,
     ) -> Result<(), BackupError> {
-        backup_store.check().await?;
-        let paths = backup_store.paths_in(PERIODS).await?;
-        backup_store.check_label().await?;
-        let path_of = |seconds| {
-            backup_store.folder(PERIODS).join(format!("{}-{seconds}", backup_store.replica))
-        };
+        self.check().await?;
+        let paths = self.paths_in(PERIODS).await?;
+        self.check_label().await?;
+        let path_of = |seconds| self.folder(PERIODS).join(format!("{}-{seconds}", self.replica));
         if !paths.contains(&path_of(own)) {
-            backup_store.check_version().await?;
-            backup_store.touch(&path_of(own)).await?;
+            self.check_version().await?;
+            self.touch(&path_of(own)).await?;
         }
-        let mut listed = BTreeMap::from([(backup_store.replica, own)]);
+        let mut listed = BTreeMap::from([(self.replica, own)]);
         for (replica, seconds) in paths.iter().filter_map(parse) {
-            if replica != backup_store.replica {
+            if replica != self.replica {
                 let longest = listed.entry(replica).or_default();
                 *longest = seconds.max(*longest);
             } else if seconds != own {
-                backup_store.remove(&path_of(seconds)).await?;
+                self.remove(&path_of(seconds)).await?;
             }
         }
-        self.0.extend(listed);
+        periods.0.extend(listed);
         Ok(())
     }
 }

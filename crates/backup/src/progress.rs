@@ -1,16 +1,12 @@
 //! What backups keep in the store itself: how far its writes reach, and the name of its last backup.
 
 use base::version::Version;
-use store::{Changes, LsmStore, Read, StoreError};
+use store::{Changes, LsmStore, Read, StoreError, progress};
 use stream::Timestamp;
 
 use crate::legacy::v4;
 use crate::names::Name;
 
-/// Keys that begin with this byte are this crate's. They differ between replicas.
-pub const OWN_ROWS: u8 = u8::MAX;
-const REACH: [u8; 2] = [OWN_ROWS, b'r'];
-const LAST_CHANGE: [u8; 2] = [OWN_ROWS, b'c'];
 /// Takes the place of the last backup in a label that still names earlier ones.
 const NO_TIP: Name = Name {
     replica: 0,
@@ -22,28 +18,17 @@ const NO_TIP: Name = Name {
 
 /// Adds to a write that it takes the store to `offset`, which must be greater each time.
 pub fn record(changes: &mut Changes, offset: Timestamp) {
-    record_idle(changes, offset);
-    changes.insert(LAST_CHANGE.into(), Some(offset.0.to_be_bytes().into()));
-}
-
-/// The same for a write that is not worth a backup, as one that only notes how much time has passed.
-pub fn record_idle(changes: &mut Changes, offset: Timestamp) {
-    changes.insert(REACH.into(), Some(offset.0.to_be_bytes().into()));
+    progress::record(changes, offset.0);
 }
 
 /// The offset of the last write.
 pub fn reach(db: &dyn Read) -> Result<Timestamp, StoreError> {
-    read_offset(db, &REACH)
+    progress::reach(db).map(Timestamp)
 }
 
 /// The offset of the last write that is worth a backup.
 pub fn last_change(db: &dyn Read) -> Result<Timestamp, StoreError> {
-    read_offset(db, &LAST_CHANGE)
-}
-
-fn read_offset(db: &dyn Read, key: &[u8]) -> Result<Timestamp, StoreError> {
-    let Some(value) = db.get(key)? else { return Ok(Timestamp::ZERO) };
-    Ok(Timestamp(u64::from_be_bytes(value[..].try_into().map_err(|_| damaged())?)))
+    progress::last_change(db).map(Timestamp)
 }
 
 /// A store's label names the backup that it last made, or that it was restored from.

@@ -75,7 +75,9 @@ fn the_protocols_crates_link_no_runtime_socket_or_object_store() {
     let io = ["mio", "object_store", "rustls", "socket2", "tokio"];
     let in_shell = packages_in("harbourline-shell");
     assert!(io.iter().all(|it| in_shell.contains(*it)), "{in_shell:?}");
-    for name in ["base", "commit", "envelope", "ledger", "seal", "signing", "stream", "tree"] {
+    for name in
+        ["base", "commit", "envelope", "ledger", "participant", "seal", "signing", "stream", "tree"]
+    {
         let linked = packages_in(&format!("harbourline-{name}"));
         assert!(io.iter().all(|it| !linked.contains(*it)), "{name} links {linked:?}");
     }
@@ -86,4 +88,51 @@ fn the_binary_of_the_image_has_neither_the_simulator_nor_the_driver() {
     let linked = packages_in("harbourline");
     assert!(linked.contains("harbourline-sequencer"));
     assert!(!linked.contains("harbourline-simulator") && !linked.contains("harbourline-workload"));
+}
+
+/// The code of a module and of those below it, without comments.
+fn code_of(module: &Path) -> String {
+    let own = std::fs::read_to_string(module.with_extension("rs")).expect("a module");
+    let lines = own.lines().map(|line| line.split("//").next().unwrap_or_default().to_owned());
+    lines.chain(modules_in(module).iter().map(|it| code_of(&module.join(it)))).collect()
+}
+
+fn modules_in(folder: &Path) -> BTreeSet<String> {
+    let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    files.filter_map(|it| Some(it.file_name().to_str()?.strip_suffix(".rs")?.to_owned())).collect()
+}
+
+fn words(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| !it.is_empty())
+}
+
+/// The participant's other top modules that this one names, itself or through what the crate exports.
+fn used_by(module: &str) -> BTreeSet<String> {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../participant/src");
+    let (root, code) = (code_of(&source.join("lib")), code_of(&source.join(module)));
+    let named = BTreeSet::from_iter(code.split("crate::").skip(1).flat_map(|path| {
+        let count = if path.starts_with('{') { usize::MAX } else { 1 };
+        words(path.split(';').next().unwrap_or_default()).take(count)
+    }));
+    let is_used = |other: &String| {
+        let exports = root.split(';').filter_map(|it| it.strip_prefix("pub use "));
+        let mut exports = exports.filter_map(|it| {
+            it.trim_start_matches("crate::").strip_prefix(other.as_str())?.strip_prefix("::")
+        });
+        named.contains(other.as_str()) || exports.any(|it| words(it).any(|it| named.contains(it)))
+    };
+    modules_in(&source).into_iter().filter(|it| it != module).filter(is_used).collect()
+}
+
+#[test]
+fn the_participants_core_queries_and_state_depend_one_way() {
+    assert_eq!(used_by("state"), BTreeSet::new());
+    let (mut reached, mut to_visit) = (BTreeSet::new(), vec!["snapshot".to_owned()]);
+    while let Some(module) = to_visit.pop() {
+        to_visit.extend(used_by(&module).into_iter().filter(|it| reached.insert(it.clone())));
+    }
+    assert!(reached.contains("state") && used_by("core").contains("snapshot"));
+    assert!(!reached.contains("snapshot"), "the queries are in a circle with some of {reached:?}");
+    // The core names the sweep only by `Pruning`, which the crate exports.
+    assert!(used_by("core").contains("sweep"));
 }

@@ -41,7 +41,10 @@ pub async fn keep_comparing_periods(config: &Config, shared: &Shared) -> Infalli
         let mut pause = COMPARE_AGAIN_AFTER;
         // The restore and the backups report an object store that is away.
         if let Some(backup_store) = &backup_store
-            && periods.exchange(backup_store, config.history_seconds.get()).await.is_ok()
+            && backup_store
+                .exchange_periods(&mut periods, config.history_seconds.get())
+                .await
+                .is_ok()
         {
             shared.periods.send_if_modified(|told| told.replace(periods.clone()) != *told);
             pause = COMPARE_EVERY.min(config.history() / 4);

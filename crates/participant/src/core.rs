@@ -33,7 +33,7 @@ use std::time::Duration;
 use base::version::Mismatch;
 use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
-use ledger::{Offset, Outcome, Party, TradeKey};
+use ledger::{Offset, Outcome};
 use rand::CryptoRng;
 use seal::Excerpt;
 use store::{Store, StoreError, Transaction};
@@ -45,8 +45,6 @@ use stream::{
 use self::instruction::expiries::Expiries;
 use self::instruction::reminders::Reminders;
 use self::recovery::key_claims::FateSearch;
-pub(crate) use self::recovery::key_claims::KeyFate;
-pub(crate) use self::recovery::lost_history::Accounts;
 pub use self::recovery::lost_history::TWINS_PATIENCE;
 use self::recovery::missing_legs::LegRecovery;
 pub use self::recovery::retractions::Retraction;
@@ -57,14 +55,14 @@ use self::recovery::waivers::GivenUp;
 use self::step::Step;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
-pub(crate) use self::trade::needs::Resource;
 use self::trade::pending_requests::PendingRequests;
-pub use self::trade::pending_requests::{LocalTrade, PendingRequest};
 use self::trade::queues::Queues;
 use crate::scheduler::Scheduler;
-pub(crate) use crate::state::cache::Cache;
-use crate::state::schema::{DIRECTORY, LAST_THEFT, Names, PENDING_REQUESTS, POSITION, read_roster};
-use crate::{CommitOffsets, Context, Pruning, State, Statement};
+use crate::state::cache::Cache;
+use crate::state::schema::{
+    DIRECTORY, KeyFate, LAST_THEFT, Names, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
+};
+use crate::{CommitOffsets, Context, Pruning, State, Statement, Topic};
 
 /// Longer than between the empty batches that a quiet member gets.
 const SOON: Duration = Duration::from_millis(250);
@@ -90,21 +88,6 @@ pub enum Fault {
     /// The store is as good as abandoned, and so are its backups of these offsets.
     #[error("the resumed log has decided otherwise whether this member's keys from after {} count", .0.after)]
     ReadByAbandonedFate(Abandoned),
-}
-
-/// Something that a client may be waiting to hear about.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Topic {
-    Trade(TradeKey),
-    Updates(Party),
-    /// The changes of this party's instructions.
-    Instructions(Party),
-    /// Of this grantor.
-    Mandates(Party),
-    /// A read barrier that is about no trade.
-    Barrier,
-    /// It is time for every stream to say how far the node has read. The shell raises it.
-    Heartbeat,
 }
 
 /// What a batch leaves for the shell to do.

@@ -24,6 +24,7 @@ mod scheduler;
 pub mod snapshot;
 pub mod state;
 mod sweep;
+mod topic;
 pub mod warm_up;
 
 pub use commands::{
@@ -43,8 +44,9 @@ pub use snapshot::{
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
+pub use topic::Topic;
 
 pub use crate::core::{
-    Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, TWINS_PATIENCE, Theft, Topic,
+    Effects, Fault, LookAhead, OwnVotes, Participant, Retraction, TWINS_PATIENCE, Theft,
     VotesUnread,
 };

@@ -15,10 +15,10 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 use crate::Context;
-use crate::core::{Cache, Resource};
+use crate::state::cache::Cache;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Shortfall,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Resource, Shortfall,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and

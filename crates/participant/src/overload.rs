@@ -22,7 +22,7 @@ use store::{Read, StoreError, Transaction};
 use stream::{Congestion, LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark};
 
 use crate::Context;
-use crate::state::schema::{InstructionRecord, OVERLOADS, PAST_OVERLOADS};
+use crate::state::schema::{Bottleneck, Episode, InstructionRecord, OVERLOADS, PAST_OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
@@ -41,21 +41,6 @@ const REMEMBERED: usize = 64;
 /// News of a further bottleneck waits this long after the last report, so that many share one.
 const REPORTS_APART: Duration = Duration::from_millis(100);
 
-/// Where trades may be held up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Bottleneck {
-    /// This member is overloaded. The sequencer stands for the ledger as a whole.
-    Member(MemberId),
-    /// The node's pace for some reader has stopped work, or kept it back.
-    Admission,
-    /// The node's funded instructions are queueing for their turns.
-    Turns,
-    /// While they were, this member was silent. Those that need it would not have settled in any case.
-    Silent(MemberId),
-    /// As [`Self::Member`], for an overload that may yet prove to be a hiccup. It has no aftermath.
-    Onset(MemberId),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
     /// The node meets an overload that counts from this time, which may still be to come.
@@ -65,18 +50,6 @@ pub enum Report {
 }
 
 pub type Reports = Vec<(Bottleneck, Report)>;
-
-/// A time in which one bottleneck counts.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Episode {
-    /// What its first report gave.
-    from: Offset,
-    /// No earlier than a reader could have stopped before that report.
-    counts_from: Offset,
-    until: Offset,
-    /// It is known to be no hiccup, so that nobody can withdraw it.
-    has_lasted: bool,
-}
 
 /// What to report, and when. It goes by the log's time and not by the node's offset, which hardly moves
 /// while an overloaded node falls behind.

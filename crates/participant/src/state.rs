@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use ledger::Offset;
 use parking_lot::RwLock;
-use store::{Overlay, Read, StagedStore, Store, StoreError};
+use store::{Overlay, Read, StagedStore, Store, StoreError, progress};
 
 use crate::Context;
 use crate::state::schema::{
@@ -120,8 +120,8 @@ impl State {
             let through = POSITION.among(changes, &()).expect("every batch stages it").1.offset;
             match changes.len() {
                 // The mere passing of time is not worth a backup.
-                1 => backup::record_idle(added, through),
-                _ => backup::record(added, through),
+                1 => progress::record_idle(added, through.0),
+                _ => progress::record(added, through.0),
             }
         })
     }

@@ -18,8 +18,8 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use backup::Periods;
 use ledger::{InstructionChange, InstructionState, Offset, Party};
+use store::progress::Periods;
 use store::{Read, StoreError, Transaction};
 
 use crate::state::pool;

@@ -8,6 +8,7 @@ mod disk;
 pub mod lsm;
 mod memory;
 mod overlay;
+pub mod progress;
 mod staged;
 mod transaction;
 

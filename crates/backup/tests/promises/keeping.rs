@@ -471,8 +471,9 @@ fn a_replica_learns_of_a_twins_new_period_however_many_backups_it_has_taken_sinc
         (replica.node.backup_store.clone().guarded("ours"), Periods::default());
     for seconds in [40, 50, 60] {
         (0..6).for_each(|_| _ = replica.work(3).unwrap());
-        block_on(Periods::default().exchange(&twin.node.backup_store, seconds)).unwrap();
-        block_on(periods.exchange(&backup_store, 12)).unwrap();
+        block_on(twin.node.backup_store.exchange_periods(&mut Periods::default(), seconds))
+            .unwrap();
+        block_on(backup_store.exchange_periods(&mut periods, 12)).unwrap();
         assert_eq!(periods.longest(), Duration::from_secs(seconds.into()));
     }
 }

@@ -23,17 +23,15 @@ use stream::{Batch, Delivery, MemberId, OverloadMark};
 use super::{Effects, Fault, OwnVotes};
 use crate::core::instruction::expiries::Expiries;
 use crate::core::instruction::reminders::Reminders;
-use crate::core::recovery::key_claims::KeyFate;
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::retransmit::Question;
 use crate::core::recovery::waivers::GivenUp;
 use crate::core::trade::look_ahead::{Opened, Results};
-use crate::core::trade::needs::Resource;
-use crate::core::trade::pending_requests::{LocalVerdict, PendingRequests};
+use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
-use crate::state::schema::{LAST_DELIVERY, POSITION};
+use crate::state::schema::{KeyFate, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
 use crate::{Context, overload};
 
 pub struct Step<'a> {

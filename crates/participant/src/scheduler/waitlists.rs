@@ -13,9 +13,9 @@ use std::time::Duration;
 use ledger::{Leg, Offset, TradeKey};
 use store::{Read, StoreError};
 
-use crate::core::{Cache, Resource};
+use crate::state::cache::Cache;
 use crate::state::head::Head;
-use crate::state::schema::{Account, InstructionKey, Shortfall, WAITLISTS};
+use crate::state::schema::{Account, InstructionKey, Resource, Shortfall, WAITLISTS};
 
 /// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
 /// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.

@@ -8,15 +8,13 @@ use std::hash::Hash;
 
 use hashbrown::HashMap;
 use ledger::{MandateTerms, Party};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
 use crate::state::contract_prefetch::ContractPrefetch;
 use crate::state::schema::{
     Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
 };
-use crate::state::table::{Key, Table};
+use crate::state::table::{Key, Row, Table};
 
 /// A table remembers at least this many of the rows in recent use, and at most twice as many.
 const REMEMBERED: usize = 14_000;
@@ -50,7 +48,7 @@ pub struct Cached<K, V> {
     older: HashMap<K, Option<V>>,
 }
 
-impl<K: Key + Clone + Eq + Hash, V: Copy + Serialize + DeserializeOwned> Cached<K, V> {
+impl<K: Key + Clone + Eq + Hash, V: Copy + Row> Cached<K, V> {
     fn new(table: Table<K, V>, generation_size: usize) -> Self {
         Self { table, generation_size, recent: HashMap::new(), older: HashMap::new() }
     }

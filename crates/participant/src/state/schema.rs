@@ -1,16 +1,22 @@
 //! Everything that a participant stores. All of it changes in one write, together with [`POSITION`].
+//!
+//! Each constant is the typed accessor of one [table](Table), and no other code knows how its rows are kept.
+//! A new table takes a constant with a free tag here, and the type of its rows goes in a module below.
 
 mod accounts;
 mod instructions;
 mod mandates;
 mod names;
+mod overloads;
+mod recovery;
+mod requests;
+mod resources;
 mod roster;
 mod trades;
 mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backup::Periods;
 use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
@@ -19,6 +25,7 @@ use ledger::{
     Party, Term, TradeKey,
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
+use store::progress::{OWN_ROWS, Periods};
 use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
@@ -28,11 +35,13 @@ pub use self::instructions::{
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
+pub use self::overloads::{Bottleneck, Episode};
+pub use self::recovery::{Accounts, KeyFate};
+pub use self::requests::{Draw, LocalTrade, LocalVerdict, PendingRequest};
+pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
-use crate::core::{Accounts, KeyFate, PendingRequest, Resource};
-use crate::overload::{Bottleneck, Episode};
 use crate::state::table::Table;
 
 /// The mark of the store's format version. Neither its key nor its form ever changes.
@@ -43,7 +52,7 @@ const PROTOCOL: Table<(), Protocol> = Table::new(b'^');
 pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'@');
 /// The epochs of the history that [`POSITION`] is in. A store from an earlier release has none.
 /// Twins are told of an epoch at different positions, so this is among the rows that are a replica's own.
-const EPOCHS: Table<u8, EpochHistory> = Table::new(backup::OWN_ROWS);
+const EPOCHS: Table<u8, EpochHistory> = Table::new(OWN_ROWS);
 const EPOCHS_KEY: u8 = b'e';
 /// Even an envelope that changed nothing else stays in the log until a backup has passed it.
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');

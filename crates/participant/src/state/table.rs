@@ -10,15 +10,19 @@ use serde::de::DeserializeOwned;
 use store::{Change, Read, StoreError, Transaction};
 use stream::{DedupKey, MemberId};
 
-use crate::core::Resource;
-use crate::overload::Bottleneck;
+use crate::state::schema::{Bottleneck, Resource};
+
+/// What a table can hold. Decoding must give back exactly what was encoded.
+pub trait Row: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Row for T {}
 
 pub struct Table<K, V> {
     tag: u8,
     rows: PhantomData<fn() -> (K, V)>,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+impl<K: Key, V: Row> Table<K, V> {
     pub const fn new(tag: u8) -> Self {
         Self { tag, rows: PhantomData }
     }

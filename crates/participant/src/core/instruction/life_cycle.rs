@@ -22,14 +22,13 @@ use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
-use crate::core::trade::pending_requests::LocalTrade;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::notice::{CoordinatorSignal, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
     CHANGES, DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
-    REFUSALS, Role, Side, TRADES, Timer, WAITLISTS,
+    LocalTrade, REFUSALS, Role, Side, TRADES, Timer, WAITLISTS,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);

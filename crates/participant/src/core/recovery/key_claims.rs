@@ -15,34 +15,16 @@ use commit::codec::{decode, encode};
 use commit::{Keyring, Lost, Message, Roster};
 use envelope::{PublicKeys, Purpose, Signature};
 use ledger::Offset;
-use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 use stream::{Abandoned, Batch, Class, Delivery, MemberId, Submission};
 
 use crate::Context;
 use crate::core::{Fault, Step};
-use crate::state::schema::{KEY_FATES, POSITION};
+use crate::state::schema::{KEY_FATES, KeyFate, POSITION};
 
 const PURPOSE: Purpose = "harbourline claim of keys";
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const CLAIM_LIFETIME: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyFate {
-    pub keys: PublicKeys,
-    /// The keys of the rotation that gave them up, if they are void. Otherwise they have been claimed.
-    pub heir: Option<PublicKeys>,
-    pub announced_at: Offset,
-    pub decided_at: Offset,
-}
-
-impl KeyFate {
-    /// An offset in doubt counts too, until the node has `read` that far on the branch that is kept.
-    pub fn abandoned_with(&self, ranges: &[Abandoned], read: Offset) -> Option<Abandoned> {
-        let at = self.decided_at;
-        ranges.iter().find(|range| range.contains(at) || (range.doubts(at) && read < at)).copied()
-    }
-}
 
 pub fn filed_fates(db: &dyn Read) -> Result<Vec<KeyFate>, StoreError> {
     Ok(KEY_FATES.get(db, &())?.unwrap_or_default())

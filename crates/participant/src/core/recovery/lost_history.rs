@@ -8,11 +8,9 @@
 //! **Invariant:** no replica votes until the history is *closed*, which is once the log has the accounts of all
 //! the replicas, or word that everything has been withdrawn. If anything has been, none approves an earlier request.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::Offset;
-use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 use stream::{Abandoned, Submission};
 
@@ -24,15 +22,6 @@ use crate::{CallError, Context, LedgerSnapshot};
 pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const MAX_HISTORIES_AT_ONCE: usize = 64;
-
-/// What the log has about one abandoned history.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Accounts {
-    replicas: BTreeSet<u8>,
-    is_closed: bool,
-    /// Requests up to here may have been judged by consent that has been taken back.
-    fence: Offset,
-}
 
 impl Step<'_> {
     /// Without a `replica`, everything has been withdrawn.

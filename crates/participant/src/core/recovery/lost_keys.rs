@@ -13,10 +13,11 @@ use envelope::PublicKeys;
 use ledger::Offset;
 use stream::{Delivery, MemberId};
 
-use crate::core::recovery::key_claims::{KeyFate, filed_fates};
+use crate::core::recovery::key_claims::filed_fates;
 use crate::core::trade::confirm::OpenedRequest;
 use crate::core::{Fault, Step};
 use crate::notice::Notice;
+use crate::state::schema::KeyFate;
 
 impl Step<'_> {
     pub(crate) fn check_needs_no_lost_keys(&mut self, delivery: &Delivery) -> Result<(), Fault> {

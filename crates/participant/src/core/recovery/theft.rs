@@ -27,9 +27,10 @@ use stream::{Delivery, MemberId};
 use crate::CommitOffsets;
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::trade::apply::Cover;
-use crate::core::trade::pending_requests::{LocalTrade, PendingRequest};
 use crate::core::{Fault, Step, Topic};
-use crate::state::schema::{ERAS, LAST_THEFT, PENDING_REQUESTS, TRADES, TradeRecord};
+use crate::state::schema::{
+    ERAS, LAST_THEFT, LocalTrade, PENDING_REQUESTS, PendingRequest, TRADES, TradeRecord,
+};
 
 /// Gives what the log has from this member to the mediator, later than the first offset and not than
 /// the second. It is asked only about a commit that the node did not approve, and may block.

@@ -11,13 +11,13 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::core::trade::invariants::{NetChange, assert_sound};
-use crate::core::trade::needs::{Movement, Resource, labels, movements};
-use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict, PendingRequest};
+use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LOT_LABELS, LOTS, Lot, Move, Number,
-    PENDING_REQUESTS, Proof, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LOT_LABELS, LOTS, LocalTrade, LocalVerdict,
+    Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource, StoredUpdate, TRADES,
+    TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.

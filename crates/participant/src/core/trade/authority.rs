@@ -15,9 +15,7 @@ use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::trade::confirm::CheckError;
-use crate::core::trade::mandates::Draw;
-use crate::core::trade::pending_requests::LocalTrade;
-use crate::state::schema::{INSTRUCTIONS, WITHDRAWALS};
+use crate::state::schema::{Draw, INSTRUCTIONS, LocalTrade, WITHDRAWALS};
 
 impl Step<'_> {
     /// Returns what the trade must draw on mandates, if it is approved.

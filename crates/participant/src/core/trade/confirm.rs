@@ -12,12 +12,13 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::Context;
+use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::trade::look_ahead::Opened;
-use crate::core::trade::needs::{Needs, needs};
-use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict};
-use crate::core::{PendingRequest, Step};
-use crate::state::schema::{PENDING_REQUESTS, TRADES, TradeRecord};
+use crate::core::trade::needs::needs;
+use crate::state::schema::{
+    LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, TRADES, TradeRecord,
+};
 
 /// Why a check did not pass.
 pub enum CheckError {

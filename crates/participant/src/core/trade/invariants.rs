@@ -6,8 +6,7 @@
 use ledger::{Instrument, LegKind};
 
 use crate::Context;
-use crate::core::trade::pending_requests::LocalTrade;
-use crate::state::schema::Holding;
+use crate::state::schema::{Holding, LocalTrade};
 use crate::state::small_map::SmallMap;
 
 /// By how much one commit has changed all that this node stores of each instrument.

@@ -16,29 +16,19 @@
 
 use commit::Reason;
 use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
-use serde::{Deserialize, Serialize};
 use store::StoreError;
 use stream::{DedupKey, Delivery, MemberId};
 
 use crate::core::notices::MAX_NOTICES;
 use crate::core::trade::confirm::CheckError;
-use crate::core::trade::pending_requests::LocalTrade;
-use crate::core::{PendingRequest, Step, Topic};
+use crate::core::{Step, Topic};
 use crate::notice::tag_of_share;
 use crate::state::schema::{
-    BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey,
-    UNTOLD_REVOCATIONS,
+    BUDGETS, Budget, Direction, Draw, LAST_MANDATE_CHANGE, LocalTrade, MANDATE_CHANGES, MandateKey,
+    PendingRequest, UNTOLD_REVOCATIONS,
 };
 use crate::state::small_map::SmallMap;
 use crate::{Context, Notice};
-
-/// A trade's share of a total limit.
-#[derive(Serialize, Deserialize)]
-pub struct Draw {
-    key: MandateKey,
-    /// By [`Direction`].
-    amounts: [u64; 2],
-}
 
 impl Step<'_> {
     pub(crate) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {

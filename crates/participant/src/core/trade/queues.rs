@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::EntryRef;
 use ledger::Offset;
 
-use crate::core::trade::needs::Resource;
+use crate::state::schema::Resource;
 
 /// Never iterated.
 #[derive(Default)]

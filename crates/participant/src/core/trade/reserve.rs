@@ -16,13 +16,13 @@ use store::{Read, StoreError};
 
 use crate::core::Step;
 use crate::core::trade::confirm::CheckError;
-use crate::core::trade::needs::{Needs, Resource, movements};
-use crate::core::trade::pending_requests::{
-    LocalTrade, LocalVerdict, PendingRequest, PendingRequests,
-};
+use crate::core::trade::needs::movements;
+use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::state::cache::Cache;
-use crate::state::schema::{Account, PENDING_REQUESTS};
+use crate::state::schema::{
+    Account, LocalTrade, LocalVerdict, Needs, PENDING_REQUESTS, PendingRequest, Resource,
+};
 
 /// The queues are a function of the pending requests and of committed state.
 pub fn queue_up(

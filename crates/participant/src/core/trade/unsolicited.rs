@@ -12,8 +12,7 @@ use ledger::Offset;
 use store::StoreError;
 
 use crate::core::Step;
-use crate::core::trade::pending_requests::{LocalTrade, LocalVerdict};
-use crate::state::schema::UNSOLICITED;
+use crate::state::schema::{LocalTrade, LocalVerdict, UNSOLICITED};
 
 const DAILY_BYTES: u64 = 1 << 20;
 /// What a leg counts for, its memo aside.

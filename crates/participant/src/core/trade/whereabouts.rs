@@ -11,11 +11,8 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 use crate::Context;
-use crate::core::PendingRequest;
-use crate::core::trade::needs::Resource;
-use crate::core::trade::pending_requests::LocalVerdict;
 use crate::state::cache::Cache;
-use crate::state::schema::PENDING_REQUESTS;
+use crate::state::schema::{LocalVerdict, PENDING_REQUESTS, PendingRequest, Resource};
 
 impl PendingRequest {
     /// Its trade and the party's legs of it, if the party may know of it.

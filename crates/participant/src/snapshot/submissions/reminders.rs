@@ -4,14 +4,12 @@
 use std::collections::BTreeMap;
 
 use ledger::{Instrument, Offset, Party, Revocation};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use stream::{MemberId, Submission};
 
 use crate::Notice;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS};
-use crate::state::table::{Key, Table};
+use crate::state::table::{Key, Row, Table};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: usize = 16;
@@ -66,7 +64,7 @@ impl LedgerSnapshot<'_> {
         Ok(reminders)
     }
 
-    fn first_rows<K: Key, V: Serialize + DeserializeOwned>(
+    fn first_rows<K: Key, V: Row>(
         &self,
         table: &Table<(MemberId, K), V>,
         count: usize,

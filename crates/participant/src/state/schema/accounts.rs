@@ -73,7 +73,7 @@ impl Span {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Lot {
     pub id: ContractId,
     pub amount: Amount,
@@ -86,7 +86,7 @@ impl Lot {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Undo {
     pub front: u64,
     pub lots: Total,

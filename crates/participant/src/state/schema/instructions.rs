@@ -8,7 +8,7 @@ use seal::SidesDigest;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::core::Resource;
+use crate::state::schema::Resource;
 use crate::state::table::Key;
 
 /// A party on this node, and the id of a trade.
@@ -73,7 +73,7 @@ impl Key for Role {
 }
 
 /// One party's part in one instructed trade: as a side, as the coordinator, or both.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct InstructionRecord {
     /// The earlier, if the party is both.
     pub term: Term,
@@ -156,7 +156,7 @@ pub struct Kept {
     pub charge: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Alleged {
     /// When it arrived, or was withdrawn.
     pub at: Offset,
@@ -175,7 +175,7 @@ pub struct Alleged {
 
 /// A hash of a party's legs, in whatever order, and one of the sides that it named. The node's vote rests on them.
 /// A counterparty can choose the memos of both the agreed legs and its own, so they must resist collisions.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Side {
     pub legs: [u8; 32],
     sides: Option<SidesDigest>,

@@ -17,7 +17,7 @@ pub enum Direction {
     Received,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Budget {
     /// The offset of the grant from which it counts.
     pub since: Offset,

@@ -9,7 +9,7 @@ use tree::{Blinding, Hash, Salt};
 
 use crate::state::schema::{Names, Number};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct TradeRecord {
     pub requested_at: Offset,
     /// The outcome, and how many microseconds after the request it took effect.
@@ -44,7 +44,7 @@ impl TradeRecord {
 }
 
 /// What a receipt needs beside the updates of a commit.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
     pub authority: Authority,
     /// From the request to the header's expiry. It wraps, since stolen keys can approve a late request.

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use crate::Context;
-use crate::core::LocalTrade;
 use crate::state::pool::Taken;
-use crate::state::schema::{Lot, Names, Number, Proof};
+use crate::state::schema::{LocalTrade, Lot, Names, Number, Proof};
 use crate::state::table::Key;
 
 /// Whose entry it is, and which.
@@ -46,7 +45,7 @@ impl Key for UpdatePlace {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct StoredUpdate {
     /// The party's entry that was made just before: how much earlier, and its wait.
     previous_us: Option<(u64, u64)>,
@@ -58,7 +57,7 @@ pub struct StoredUpdate {
     pub proof: Option<Proof>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Line {
     /// The leg's place in its trade.
     place: u8,

@@ -1,0 +1,142 @@
+//! A request that is in flight, and where this node stands on it.
+
+use std::collections::BTreeSet;
+
+use commit::{Ballot, LeafSet, Reason, Root, TradeSecret};
+use ledger::{Leg, Offset, Party, TradeKey};
+use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
+use serde::{Deserialize, Serialize};
+
+use crate::Context;
+use crate::state::schema::{MandateKey, Needs};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingRequest {
+    pub(crate) requested_at: Offset,
+    pub(crate) deadline: Offset,
+    /// What it takes to read the verdict. `None` if the view could not be opened.
+    pub(crate) tree: Option<(Root, TradeSecret)>,
+    /// `None` if the request is no trade at all: forged, late, or for an id that is taken.
+    pub(crate) trade: Option<LocalTrade>,
+    /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
+    pub(crate) stray: Option<LocalTrade>,
+    pub(crate) local_verdict: LocalVerdict,
+    /// The queues that it stands in. A pending request that has been rejected, or has waited in vain, stands in none.
+    pub(crate) needs: Needs,
+    /// What it has taken of mandates' total limits.
+    pub(crate) draws: Vec<Draw>,
+}
+
+/// Only `Waiting` ever changes its vote.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LocalVerdict {
+    /// All is in order, but earlier pending requests have reserved what this one needs, and may yet abort.
+    Waiting,
+    Approved,
+    Rejected(Reason),
+    /// It was approved, and then a commit took what it needs, without having reserved that.
+    Overtaken,
+    /// It lacks something [confidential](super::Resource::is_confidential), so the node gives no vote.
+    /// The issuer's node rejects it, or else it times out.
+    Abstained,
+}
+
+impl LocalVerdict {
+    pub fn has_approved(self) -> bool {
+        matches!(self, Self::Approved | Self::Overtaken)
+    }
+}
+
+/// This node's part of a trade.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LocalTrade {
+    pub key: TradeKey,
+    pub authority: Authority,
+    pub terms: Option<CommandHash>,
+    /// Each with its place in the trade.
+    pub legs: Vec<(u8, Leg)>,
+    /// If this node hosts a side, and the instructions name the sides.
+    pub sides: Option<SidesDigest>,
+    pub tree_proof: TreeProof,
+    /// Which attempt it is, if the instructions wait, and otherwise 0.
+    pub attempt: u8,
+    /// An instruction here was open under its id, and must be told the outcome.
+    pub meets_instruction: bool,
+}
+
+impl LocalTrade {
+    /// A trade's parties are its legs' stakeholders and its submitter.
+    pub fn hosted_parties(&self, context: &Context) -> BTreeSet<Party> {
+        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
+        let parties = stakeholders.chain([&self.key.submitter]);
+        parties.filter(|party| context.hosts(party)).cloned().collect()
+    }
+
+    pub fn waits(&self) -> bool {
+        self.attempt > 0
+    }
+
+    pub fn legs(&self) -> impl Iterator<Item = &Leg> {
+        self.legs.iter().map(|(_, leg)| leg)
+    }
+}
+
+impl PendingRequest {
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        match self.local_verdict {
+            LocalVerdict::Waiting | LocalVerdict::Abstained => None,
+            // The verdict goes to every node of the trade, and must not tell them that a party is short.
+            LocalVerdict::Rejected(
+                Reason::InsufficientFunds
+                | Reason::UnknownLot
+                | Reason::BalanceOverflow
+                | Reason::Contended,
+            ) if self.trade.as_ref().is_some_and(LocalTrade::waits) => {
+                Some(Ballot::Reject(Reason::Postponed))
+            }
+            LocalVerdict::Rejected(reason) => Some(Ballot::Reject(reason)),
+            LocalVerdict::Approved | LocalVerdict::Overtaken => {
+                Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })
+            }
+        }
+    }
+
+    /// Whether this node's view was of that tree.
+    pub(crate) fn is_of(&self, root: Root) -> bool {
+        self.tree.is_some_and(|(own, _)| own == root)
+    }
+
+    /// Those that this node was shown.
+    pub(crate) fn leaves(&self) -> LeafSet {
+        let Some(trade) = self.trade.as_ref().or(self.stray.as_ref()) else {
+            return LeafSet::default();
+        };
+        let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
+        LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some())
+    }
+
+    /// What this node was shown, with the proof that ties it to its root.
+    pub(crate) fn excerpt(&self) -> Option<Excerpt> {
+        let trade = self.trade.as_ref().or(self.stray.as_ref())?;
+        let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
+        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof))
+    }
+
+    /// A pending request waits for half of its time at most. Or one that is stuck behind a paused node would
+    /// pass the wait on to others, and they to others still.
+    pub(crate) fn alarm(&self) -> (Offset, Offset) {
+        let halfway = Offset(self.requested_at.0.midpoint(self.deadline.0));
+        (
+            if self.local_verdict == LocalVerdict::Waiting { halfway } else { self.deadline },
+            self.requested_at,
+        )
+    }
+}
+
+/// A trade's share of a total limit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Draw {
+    pub key: MandateKey,
+    /// By [`Direction`](super::Direction).
+    pub amounts: [u64; 2],
+}

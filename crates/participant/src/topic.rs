@@ -1,0 +1,18 @@
+//! What the core tells the calls and streams that wait for it.
+
+use ledger::{Party, TradeKey};
+
+/// Something that a client may be waiting to hear about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    Trade(TradeKey),
+    Updates(Party),
+    /// The changes of this party's instructions.
+    Instructions(Party),
+    /// Of this grantor.
+    Mandates(Party),
+    /// A read barrier that is about no trade.
+    Barrier,
+    /// It is time for every stream to say how far the node has read. The shell raises it.
+    Heartbeat,
+}
