@@ -234,7 +234,8 @@ pub mod page_tokens {
                 it.contracts(&holdings, cursor.offset, Some(&cursor), 2)
             });
             for contract in page.into_iter().flat_map(|page| page.contracts) {
-                let issuer = stage.registry.directory.issuer(&contract.instrument).expect("listed");
+                let issuer =
+                    &stage.registry.directory.issuer(&contract.instrument).expect("listed");
                 assert_eq!(holdings.party, *if as_issuer { issuer } else { &contract.owner });
             }
         }

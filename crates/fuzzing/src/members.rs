@@ -257,10 +257,10 @@ pub mod notices {
             stage.send(mallory.me(), change.with_copies_for(mallory.me()));
         }
         if let Some(Notice::Statement(statement)) = notices.into_iter().next() {
-            let (disk, keyring) = (stage.disk("a"), stage.keyring(member("a")));
+            let (disk, context) = (stage.disk("a"), stage.context("a"));
             let mut reconciler = Reconciler::new(0);
             reconciler.on_statement(member("mint"), statement);
-            while reconciler.step(&*disk.snapshot(), &keyring, 1).expect("it is sound").is_some() {}
+            while reconciler.step(&*disk.snapshot(), &context, 1).expect("it is sound").is_some() {}
         }
         stage.instruct("a", trade("c/t1", LEGS)).expect("it is taken");
         stage.coordinate("c/t1", &["a", "mallory"]).expect("it is taken");

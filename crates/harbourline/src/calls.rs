@@ -120,7 +120,7 @@ impl Selection {
         let party = connection.party()?;
         if self.as_issuer && self.instrument.is_none() {
             let registry = connection.client.registry().await?;
-            if !registry.directory.instruments.values().any(|it| it.issuer == *party) {
+            if !registry.directory.instruments.iter().any(|(_, it)| it.issuer == *party) {
                 return Err(Problem::new(Code::NotIssuer, format!("{party} issues nothing")));
             }
         }

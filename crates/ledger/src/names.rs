@@ -104,6 +104,12 @@ macro_rules! name {
             }
         }
 
+        impl AsRef<str> for $type {
+            fn as_ref(&self) -> &str {
+                &self.0
+            }
+        }
+
         impl From<$type> for String {
             fn from(name: $type) -> Self {
                 name.as_str().into()

@@ -96,13 +96,13 @@ impl Reconciliation {
         serving: &Serving,
         shared: &Shared,
     ) -> Result<Duration, StoreError> {
-        let (db, keyring) = (disk.uncached_snapshot(), serving.state.context().keyring);
+        let (db, context) = (disk.uncached_snapshot(), serving.state.context());
         if begins_round {
-            reconciler.begin_round(&*db)?;
+            reconciler.begin_round(&*db, &context)?;
         }
         let mail = std::mem::take(&mut *self.inbox.lock());
         mail.into_iter().for_each(|(sender, it)| reconciler.on_statement(sender, it));
-        let Some(done) = reconciler.step(&*db, &keyring, ROWS_PER_STEP)? else {
+        let Some(done) = reconciler.step(&*db, &context, ROWS_PER_STEP)? else {
             return Ok(LOOK_AGAIN);
         };
         // An envelope for a node that is down would keep the log from being pruned. And one that

@@ -199,9 +199,9 @@ impl Shared {
         let serving = self.serving()?;
         let (snapshot, context) = serving.state.view();
         let snapshot = LedgerSnapshot::new(&*snapshot, &context);
-        match snapshot
-            .and_then(|snapshot| question(&snapshot.with_horizon(serving.sweeper.own_horizon())))
-        {
+        let answer = snapshot
+            .and_then(|snapshot| question(&snapshot.with_horizon(serving.sweeper.own_horizon())));
+        match context.check_directory().map_err(CallError::from).and(answer) {
             Ok(answer) => Ok(answer),
             Err(CallError::Problem(problem)) => Err(problem),
             Err(CallError::Store(StoreError::NotRestored(why))) => {

@@ -59,8 +59,9 @@ use self::trade::pending_requests::PendingRequests;
 use self::trade::queues::Queues;
 use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
+use crate::state::directory::StoredDirectory;
 use crate::state::schema::{
-    DIRECTORY, KeyFate, LAST_THEFT, Names, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
+    KeyFate, LAST_THEFT, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
 };
 use crate::{CommitOffsets, Context, Pruning, State, Statement, Topic};
 
@@ -177,8 +178,8 @@ impl Participant {
         if let Some(roster) = read_roster(&*db)?.filter(|it| it.members.contains_key(&me)) {
             keyring = keyring.with_roster(roster)?;
         }
-        let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
-        let names = Names::read(&*db)?;
+        let backing = state.backing();
+        let StoredDirectory { directory, names } = StoredDirectory::open(&*db, &backing)?;
         let (mut pending_requests, mut cache) = (PendingRequests::default(), Cache::default());
         let oldest = trade::pending_requests::oldest_possible(&*db, position.offset)?;
         for row in PENDING_REQUESTS.resume(&*db, &(), Some(&oldest)) {
@@ -198,6 +199,7 @@ impl Participant {
                 keyring: keyring.into(),
                 directory: directory.into(),
                 names: names.into(),
+                backing: backing.into(),
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
             },
@@ -391,9 +393,10 @@ impl Participant {
         for question in questions {
             effects.notices.extend(self.answer(question, batch.through.offset)?);
         }
+        self.hold.as_ref().map_or(&self.context, |hold| &hold.context).check_directory()?;
         if let Some(LegRecovery { gap, survey, context, .. }) = self.hold.take_if(|it| it.is_over())
         {
-            self.given_up.extend(survey.into_given_up(context.directory));
+            self.given_up.extend(survey.into_given_up(context.directory.size()));
             self.recovered.insert(gap.committed_at, gap.found);
             (self.head, effects.rewinds) = (None, true);
         }
@@ -463,7 +466,9 @@ impl Participant {
             changed: BTreeSet::new(),
             effects: Effects::default(),
         };
-        step.read_batch(batch, &self.governance)?;
+        let read = step.read_batch(batch, &self.governance);
+        step.context.check_directory()?;
+        read?;
         if let Some(gap) = step.gap {
             let hold = LegRecovery::new(gap, step.db, self.context.clone());
             return self.begin(hold).map(|()| Effects::default());
@@ -485,6 +490,11 @@ impl Participant {
             batch.through.offset,
             undecided.unwrap_or(batch.through.offset),
         );
+        if StoredDirectory::can_release(&self.context.directory) {
+            let mut stored = self.context.stored_directory();
+            stored.release();
+            self.context.set_directory(stored);
+        }
         self.position = batch.through;
         self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
         self.given_up.retain(|it| it.through > batch.through.offset);
@@ -540,7 +550,9 @@ impl Participant {
         rng: &mut R,
         mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<(), Fault> {
-        let now = self.position.offset;
+        let (now, context) = (self.position.offset, &self.context);
+        // What rests on a failed look-up is dropped, and this call then fails.
+        let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
         // An overloaded node may be seconds behind the head, and its report cannot wait for that.
         if self.has_caught_up && self.scheduler.reporter.is_due() {
             self.scheduler.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
@@ -553,6 +565,7 @@ impl Participant {
         if is_current && self.scheduler.is_due(now) {
             self.scheduler.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
+        self.context.check_directory()?;
         let backlog = self.scheduler.backlog(now);
         if std::mem::replace(&mut self.context.backlog, backlog) != backlog {
             self.state.set_context(&self.context);

@@ -7,8 +7,9 @@ use ledger::{Contract, Leg, Offset, Party, Update};
 use store::lsm::View;
 use store::{Read, Row, StoreError};
 
+use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::pool;
-use crate::state::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
+use crate::state::schema::{HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
 
 /// The store as of its last sync before it was opened. Its node may be running.
 pub struct Inspection(View);
@@ -26,7 +27,9 @@ impl Inspection {
 
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
-        let names = Names::read(&self.0)?;
+        let store = self.0.clone();
+        let backing = Backing::new(move || Ok(Box::new(store.clone())));
+        let names = StoredDirectory::open(&self.0, &backing)?.names;
         let mut updates = Vec::new();
         for row in UPDATES.with_prefix(&self.0, &()) {
             let ((party, place), entry) = row?;

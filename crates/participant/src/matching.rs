@@ -245,8 +245,8 @@ impl MatchState {
             return Vec::new();
         }
         let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
-        let parties = self.named().into_iter().chain(stakeholders);
-        let hosts = parties.filter_map(|party| context.directory.host(party).ok());
+        let parties = self.named().into_iter().cloned().chain(stakeholders);
+        let hosts = parties.filter_map(|party| context.directory.host(&party).ok());
         hosts.chain(released.iter().flat_map(|it| it.parcels.keys().copied())).collect()
     }
 

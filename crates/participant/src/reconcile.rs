@@ -32,8 +32,8 @@ use stream::{DedupKey, MemberId, ONCE_WINDOW, Submission};
 
 pub use self::digest::{Digest, ROUNDS_PER_SCRUB};
 use self::digest::{Digests, Reading};
-use crate::Notice;
-use crate::state::schema::{Account, DIRECTORY, HOLDINGS, HORIZON, POSITION};
+use crate::state::schema::{Account, HOLDINGS, HORIZON, POSITION};
+use crate::{Context, Notice};
 
 /// A participant has one or two. Each has a disk of its own, and so speaks for itself.
 const REPLICAS: u8 = 2;
@@ -57,11 +57,6 @@ impl StatementPage {
         let account = (owner, instrument);
         self.after.as_ref().is_none_or(|it| (&it.0, &it.1) < account)
             && self.through.as_ref().is_none_or(|it| account <= (&it.0, &it.1))
-    }
-
-    fn may_cover(&self, owner: &Party) -> bool {
-        self.after.as_ref().is_none_or(|it| it.0 <= *owner)
-            && self.through.as_ref().is_none_or(|it| *owner <= it.0)
     }
 
     /// Of all the accounts that are left, if there are any.
@@ -166,15 +161,13 @@ impl Reconciler {
     }
 
     /// Does nothing while the last round still has statements to begin.
-    pub fn begin_round(&mut self, db: &dyn Read) -> Result<(), StoreError> {
-        let Some((me, _)) = POSITION.get(db, &())? else { return Ok(()) };
+    pub fn begin_round(&mut self, db: &dyn Read, context: &Context) -> Result<(), StoreError> {
         if self.queue.iter().any(|(_, task)| matches!(task, Task::State(_))) {
             return Ok(());
         }
-        let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
         let before = std::mem::take(&mut self.peers);
         for row in HOLDINGS.with_prefix(db, &()) {
-            let Some(member) = peer_of(&row?.0, me, &directory) else { continue };
+            let Some(member) = peer_of(&row?.0, context.me(), &context.directory) else { continue };
             let peer = self.peers.entry(member).or_insert_with(|| Peer {
                 accounts: 0,
                 rounds_uncompared: before
@@ -185,7 +178,7 @@ impl Reconciler {
         }
         self.queue.extend(self.peers.keys().map(|&it| (it, Task::State(StatementPage::default()))));
         self.digests.forget_some();
-        Ok(())
+        context.check_directory()
     }
 
     /// The peers of which neither replica has had all its pages compared in so many of this node's rounds.
@@ -215,7 +208,7 @@ impl Reconciler {
     pub fn step(
         &mut self,
         db: &dyn Read,
-        keyring: &Keyring,
+        context: &Context,
         rows: usize,
     ) -> Result<Option<Reconciled>, StoreError> {
         let now = POSITION.get(db, &())?.map_or(Offset::ZERO, |(_, position)| position.offset);
@@ -225,7 +218,7 @@ impl Reconciler {
             (None, Some((_, Task::Compare(theirs)))) if theirs.at > now => return Ok(None),
             (None, _) => {
                 let Some((peer, task)) = self.queue.pop_front() else { return Ok(None) };
-                let job = Job::begin(db, keyring.me(), peer, task, now, &mut done)?;
+                let job = Job::begin(db, context, peer, task, now, &mut done)?;
                 let rest = job.page.next().filter(|_| job.theirs.is_none());
                 self.queue.extend(rest.map(|page| (peer, Task::State(page))));
                 job
@@ -243,7 +236,7 @@ impl Reconciler {
         let Some((peer_replica, theirs)) = theirs else {
             let statement =
                 Statement { page: page.into(), ..Statement::new(self.replica, at, &ours, widths) };
-            let submission = statement.submission(peer, now, keyring, widths);
+            let submission = statement.submission(peer, now, &context.keyring, widths);
             return Ok(Some(Reconciled { send: submission.map(|it| (peer, it)), ..done }));
         };
         let compare = |account: &Account| {
@@ -273,7 +266,7 @@ impl Reconciler {
 impl Job {
     fn begin(
         db: &dyn Read,
-        me: MemberId,
+        context: &Context,
         peer: MemberId,
         task: Task,
         now: Offset,
@@ -283,21 +276,19 @@ impl Job {
             Task::State(page) => (page, now, None),
             Task::Compare(statement) => ((*statement.page).clone(), statement.at, Some(statement)),
         };
-        let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
+        let (me, directory) = (context.me(), &context.directory);
         let is_shared = |account: &Account| {
-            page.covers(&account.0, &account.1) && peer_of(account, me, &directory) == Some(peer)
+            page.covers(&account.0, &account.1) && peer_of(account, me, directory) == Some(peer)
         };
-        done.rows += directory.parties.len() + directory.instruments.len();
         let most = if statement.is_some() { usize::MAX } else { PAGE_ACCOUNTS };
         let mut unread = Vec::new();
-        // The owners come in order, so the page's accounts are among the first that are found.
-        for (owner, host) in directory.parties.iter().filter(|(owner, _)| page.may_cover(owner)) {
-            if [me, peer].contains(host) && unread.len() <= most {
-                for row in HOLDINGS.with_prefix(db, owner) {
-                    unread.extend(Some(row?.0).filter(is_shared));
-                    done.rows += 1;
-                }
+        for row in HOLDINGS.resume(db, &(), page.after.as_ref()) {
+            let account = row?.0;
+            if unread.len() > most || page.through.as_ref().is_some_and(|last| *last < account) {
+                break;
             }
+            unread.extend(Some(account).filter(is_shared));
+            done.rows += 1;
         }
         let theirs = statement.map(|statement| {
             let mut digests: BTreeMap<_, _> = decode(&statement.digests).unwrap_or_default();
@@ -306,10 +297,10 @@ impl Job {
             (statement.author(peer).1, digests)
         });
         if unread.len() > most {
-            unread.sort();
             unread.truncate(most);
             page.through = unread.last().cloned();
         }
+        context.check_directory()?;
         let widths = directory.name_widths();
         Ok(Self { peer, page, at, theirs, ours: BTreeMap::new(), unread, reading: None, widths })
     }
@@ -347,7 +338,7 @@ pub(crate) fn peer_of(
     directory: &Directory,
 ) -> Option<MemberId> {
     let issuer = directory.issuer(instrument).ok()?;
-    let hosts = (directory.host(owner).ok()?, directory.host(issuer).ok()?);
+    let hosts = (directory.host(owner).ok()?, directory.host(&issuer).ok()?);
     match hosts {
         (host, peer) | (peer, host) if host == me && peer != me => Some(peer),
         _ => None,

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use commit::codec::encode;
 use ledger::{Code, Offset, Party, Problem};
-use seal::Registry;
 use serde::Serialize;
 use store::{Read, StoreError};
 use stream::{DedupKey, MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
@@ -24,7 +23,7 @@ pub use self::submissions::mandates::MandateChange;
 pub(crate) use self::submissions::notices::Withdrawal;
 pub use self::submissions::trade_command::{Progress, TradeCommand};
 use crate::Context;
-use crate::state::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, read_roster};
+use crate::state::schema::{HORIZON, POSITION, PRUNED_THROUGH, hosted_parties};
 
 pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
 
@@ -78,10 +77,9 @@ impl<'a> LedgerSnapshot<'a> {
         self.context
     }
 
-    /// As of [`Self::offset`].
-    pub fn registry(&self) -> Answer<Registry> {
-        let roster = read_roster(self.db)?.ok_or(Problem::from(Code::NotReady))?;
-        Ok(Registry { roster, directory: DIRECTORY.get(self.db, &())?.unwrap_or_default() })
+    /// The parties that this node hosts, in alphabetical order.
+    pub fn hosted_parties(&self) -> Answer<Vec<Party>> {
+        Ok(hosted_parties(self.db, self.context.me())?)
     }
 
     /// For a client that names no expiry.

@@ -9,7 +9,9 @@
 pub(crate) mod cache;
 pub(crate) mod context;
 pub(crate) mod contract_prefetch;
+pub(crate) mod directory;
 pub(crate) mod head;
+pub(crate) mod legacy;
 pub(crate) mod pool;
 pub mod schema;
 pub(crate) mod small_map;
@@ -23,6 +25,7 @@ use parking_lot::RwLock;
 use store::{Overlay, Read, StagedStore, Store, StoreError, progress};
 
 use crate::Context;
+use crate::state::directory::Backing;
 use crate::state::schema::{
     CHANGES, CONTRACTS, INSTRUCTION_RECORDS, POSITION, TRADES, UNDO, UPDATES,
 };
@@ -39,7 +42,7 @@ pub const GROWING_TABLES: &[u8] = &[
 ];
 
 pub struct State {
-    store: StagedStore,
+    store: Arc<StagedStore>,
     /// It is there from when the core has opened the store.
     context: RwLock<Option<Context>>,
     decided_through: AtomicU64,
@@ -49,7 +52,7 @@ pub struct State {
 impl State {
     pub(crate) fn new(disk: Arc<dyn Store>) -> Self {
         Self {
-            store: StagedStore::new(disk),
+            store: StagedStore::new(disk).into(),
             context: RwLock::default(),
             decided_through: 0.into(),
             changed_at: 0.into(),
@@ -87,6 +90,15 @@ impl State {
     /// As of the last whole batch.
     pub fn snapshot(&self) -> Box<dyn Read + Send> {
         self.store.snapshot()
+    }
+
+    /// It does not keep the store open, since a context may outlive its node's reading of the log.
+    pub(crate) fn backing(&self) -> Backing {
+        let store = Arc::downgrade(&self.store);
+        Backing::new(move || match store.upgrade() {
+            Some(store) => Ok(store.snapshot()),
+            None => Err(StoreError::Unavailable("it has been closed".into())),
+        })
     }
 
     /// For a change to the context that leaves the registry as the last batch made it.

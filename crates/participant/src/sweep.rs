@@ -24,8 +24,8 @@ use store::{Read, StoreError, Transaction};
 
 use crate::state::pool;
 use crate::state::schema::{
-    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, Holding,
-    INSTRUCTIONS, LATEST_UPDATES, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
+    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS,
+    LATEST_UPDATES, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
 };
 
 /// One pass over a store.
@@ -63,9 +63,7 @@ impl Sweep {
         let history_us = u64::try_from(history.as_micros()).unwrap_or(u64::MAX);
         let horizon = Offset(position.offset.min(now).0.saturating_sub(history_us));
         sweep.horizon = horizon.max(HORIZON.get(db, &())?.unwrap_or_default());
-        let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
-        let hosted = directory.parties.iter().filter(|(_, host)| **host == me);
-        sweep.parties.extend(hosted.map(|(party, _)| party.clone()));
+        sweep.parties = hosted_parties(db, me)?;
         sweep.stage = Stage::Updates { party: 0 };
         Ok(sweep)
     }
@@ -255,8 +253,7 @@ mod tests {
                 InstructionChange { offset: Offset(at), key, state, waiting_for: Vec::new() };
             CHANGES.put(&mut db, &(party.clone(), number), &change);
         }
-        let parties = [(party.clone(), MemberId::FIRST_PARTICIPANT)].into_iter().collect();
-        DIRECTORY.put(&mut db, &(), &seal::Directory { parties, ..Default::default() });
+        crate::state::schema::HOSTED.put(&mut db, &party, &());
         find(&mut db, Offset(100), 1).into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
         let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.1.id.to_string());
         assert_eq!(Vec::from_iter(left), ["open", "recent"]);

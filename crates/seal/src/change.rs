@@ -124,14 +124,14 @@ impl Change {
             Self::AddInstrument { instrument, listing } => {
                 directory.host(&listing.issuer)?;
                 let is_alike =
-                    |it: &&Instrument| it.as_str().eq_ignore_ascii_case(instrument.as_str());
-                if !directory.instruments.contains_key(instrument)
-                    && let Some(alike) = directory.instruments.keys().find(is_alike)
+                    |it: &Instrument| it.as_str().eq_ignore_ascii_case(instrument.as_str());
+                if !directory.instruments.contains(instrument)
+                    && let Some(alike) = directory.instruments.names().find(is_alike)
                 {
                     return Err(refused(format!("{instrument} differs from {alike} only in case")));
                 }
-                let listed = directory.instruments.entry(instrument.clone());
-                if listed.or_insert_with(|| listing.clone()) != listing {
+                directory.instruments.insert(instrument.clone(), listing.clone());
+                if directory.instruments.get(instrument).as_ref() != Some(listing) {
                     return Err(refused(format!("{instrument} has another kind or issuer")));
                 }
             }
@@ -255,7 +255,8 @@ fn add_party(directory: &mut Directory, party: &Party, host: MemberId) -> Result
     if host < MemberId::FIRST_PARTICIPANT {
         return Err(refused("Only a participant hosts parties"));
     }
-    if *directory.parties.entry(party.clone()).or_insert(host) != host {
+    directory.parties.insert(party.clone(), host);
+    if !directory.is_hosted_by(party, host) {
         return Err(refused(format!("{party} has another host, which stores its contracts")));
     }
     Ok(())

@@ -10,6 +10,7 @@
 //! after a removal has a new secret, which its drafter makes, and offers to the others who must sign.
 
 use base::Fingerprint;
+use base::version::{Feature, Frozen, Protocol, Version};
 use bytes::Bytes;
 use commit::Keyring;
 use commit::codec::{Malformed, decode, encode};
@@ -19,7 +20,8 @@ use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 use stream::Charter;
 
-use crate::{Directory, Nominee};
+use crate::legacy::v4;
+use crate::{Delta, Nominee};
 
 const KEY: Purpose = "harbourline directory key";
 const SECRET: Purpose = "harbourline directory secret";
@@ -50,7 +52,7 @@ struct SealedChange {
 pub(crate) struct OpenChange {
     /// In the first change under a key.
     pub(crate) key_before: Option<DirectoryKey>,
-    pub(crate) delta: Directory,
+    pub(crate) delta: Delta,
     /// All who have been given the secret, if that has changed.
     pub(crate) holders: Option<Vec<Nominee>>,
 }
@@ -133,17 +135,24 @@ impl DirectoryKey {
         seal(reader, KEY, &encode(self), &self.bytes)
     }
 
-    pub(crate) fn encrypt(&self, change: &OpenChange) -> Bytes {
-        let ciphertext = self.cipher().encrypt(&[], &encode(change)).into();
+    /// From format 5 on the plaintext has a mark of its own, since a reader may set it aside until after an upgrade.
+    pub(crate) fn encrypt(&self, change: &OpenChange, protocol: Protocol) -> Bytes {
+        let mut plaintext = v4::OpenChange::encode(protocol.version(), change);
+        if protocol.allows(Feature::DirectoryRows) {
+            plaintext = protocol.version().marked(&plaintext);
+        }
+        let ciphertext = self.cipher().encrypt(&[], &plaintext).into();
         encode(&SealedChange { key: self.name, ciphertext }).into()
     }
 
     pub(crate) fn decrypt(&self, change: &[u8]) -> Result<OpenChange, Malformed> {
-        decode(&self.cipher().decrypt(&[], &decode::<SealedChange>(change)?.ciphertext)?)
+        let plaintext = self.cipher().decrypt(&[], &decode::<SealedChange>(change)?.ciphertext)?;
+        let (version, bytes) = Version::split(&plaintext);
+        v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)
     }
 
     /// Opens the changes that are under this key or an earlier one. Both lists have the oldest first.
-    pub fn open_changes(&self, changes: &[Bytes]) -> Vec<Directory> {
+    pub fn open_changes(&self, changes: &[Bytes]) -> Vec<Delta> {
         self.open_whole(changes).into_iter().map(|it| it.delta).collect()
     }
 

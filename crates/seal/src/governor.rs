@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::version::Mismatch;
+use base::version::{Feature, Mismatch};
 use bytes::Bytes;
 use commit::Amended;
 use commit::codec::{decode, encode};
@@ -110,6 +110,9 @@ impl Governor {
                 self.read_directory(sealed, &delivery.part);
             }
             self.key_in_use.is_spent |= has_retired;
+            if roster.protocol().allows(Feature::DirectoryRows) {
+                self.registry.directory.share_numbers();
+            }
             self.registry.roster = roster;
             (self.changed_at, self.sent_until, self.offered) = (at, Timestamp::ZERO, None);
         }

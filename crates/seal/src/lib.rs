@@ -13,12 +13,13 @@ mod change;
 mod directory_key;
 mod eras;
 mod governor;
-mod indexed;
 mod instructed;
+pub mod legacy;
 mod publication;
 mod receipt;
 mod registry;
 mod sealed;
+mod section;
 mod sides;
 mod view;
 
@@ -27,14 +28,14 @@ pub use directory_key::DirectoryKey;
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
 pub use governor::{Governor, Standing, Unreadable};
-pub use indexed::Indexed;
 pub use instructed::{
     Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
-pub use registry::{Directory, Listing, Registry};
+pub use registry::{Delta, Directory, Listing, Registry, Summary};
 pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal, sealing_key_of};
+pub use section::{Extent, Number, Section, Source};
 pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{
     Authority, CommandHash, Contents, Header, Opened, PlacedParcel, Salted, TreeProof, View, open,

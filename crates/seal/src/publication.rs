@@ -15,7 +15,7 @@ use stream::{Amendment, Approval, Charter, Council, MemberId, Submission, Timest
 
 use crate::change::{refused, seat};
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
-use crate::{Directory, Nominee, Registry};
+use crate::{Delta, Nominee, Registry};
 
 const SALT: Purpose = "harbourline founding salt";
 
@@ -43,7 +43,7 @@ impl Publication {
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
         let delta = Some(later.directory.changes_since(&earlier.directory));
-        let delta = delta.filter(|it| *it != Directory::default() || !nominees.is_empty());
+        let delta = delta.filter(|it| *it != Delta::default() || !nominees.is_empty());
         let (mut key, mut key_before) = (secret.key(in_use.name), None);
         let is_renewed = delta.is_some() && in_use.needs_new_secret(&before.charter);
         let (secret, mut holders) = match (is_renewed, next) {
@@ -73,7 +73,8 @@ impl Publication {
         let (roster, policy) =
             (after != before).then(|| after.changes_since(before, overlap)).unzip();
         parts.extend(policy.map(|policy| (MemberId::SEQUENCER, encode(&policy).into())));
-        let directory = delta.map(|delta| key.encrypt(&OpenChange { key_before, delta, holders }));
+        let directory = delta
+            .map(|delta| key.encrypt(&OpenChange { key_before, delta, holders }, after.protocol()));
         let council =
             after.charter.council.clone().filter(|it| Some(it) != before.charter.council.as_ref());
         let amendment = Amendment {

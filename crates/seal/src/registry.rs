@@ -4,7 +4,9 @@
 //! reader receives all of them, from the first. Those of the directory are under a
 //! [`DirectoryKey`](crate::DirectoryKey), which only participants and governors have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
+use std::sync::Arc;
 
 use commit::codec::{Malformed, require};
 use commit::{Confirmers, Roster, changed};
@@ -12,7 +14,7 @@ use ledger::{Code, Instrument, InstrumentKind, Leg, NameWidths, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::Indexed;
+use crate::{Extent, Number, Section, Source};
 
 /// Keeps one of a founding's entries far below the size of the largest submission.
 const ENTRIES_PER_CHANGE: usize = 10_000;
@@ -23,15 +25,43 @@ pub struct Registry {
     pub directory: Directory,
 }
 
-/// The half of the registry that only participants see.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The half of the registry that only participants see. A node looks its names up in its store, and a
+/// client holds only those that it uses.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Directory {
     /// Each party's host.
-    pub parties: Indexed<Party, MemberId>,
-    pub instruments: Indexed<Instrument, Listing>,
+    pub parties: Section<Party, MemberId>,
+    pub instruments: Section<Instrument, Listing>,
     /// Whether each is suspended now. Those that never were are not listed.
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
+}
+
+/// All of a [`Directory`] but its names. It is small, and a node stores it as one row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub parties: Extent,
+    pub instruments: Extent,
+    pub suspended_parties: BTreeMap<Party, bool>,
+    pub suspended_instruments: BTreeMap<Instrument, bool>,
+}
+
+/// What one entry of the log changes in the directory. New names are numbered in the order given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub parties: Vec<(Party, MemberId)>,
+    pub instruments: Vec<(Instrument, Listing)>,
+    pub suspended_parties: BTreeMap<Party, bool>,
+    pub suspended_instruments: BTreeMap<Instrument, bool>,
+    /// Whether it is from before format 5. Its names then get their shared numbers at the upgrade.
+    #[serde(skip)]
+    pub is_unnumbered: bool,
+}
+
+impl Delta {
+    pub(crate) fn unnumbered() -> Self {
+        Self { is_unnumbered: true, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,39 +71,103 @@ pub struct Listing {
 }
 
 impl Directory {
-    /// What takes a reader from `earlier` to this.
-    pub(crate) fn changes_since(&self, earlier: &Self) -> Self {
+    /// A directory whose names are in these sources.
+    pub fn over(
+        summary: Summary,
+        parties: Option<Arc<dyn Source<Party, MemberId>>>,
+        instruments: Option<Arc<dyn Source<Instrument, Listing>>>,
+    ) -> Self {
         Self {
-            parties: changed(&self.parties, &earlier.parties),
-            instruments: changed(&self.instruments, &earlier.instruments),
+            parties: Section::new(summary.parties, parties),
+            instruments: Section::new(summary.instruments, instruments),
+            suspended_parties: summary.suspended_parties,
+            suspended_instruments: summary.suspended_instruments,
+        }
+    }
+
+    /// The same directory, as one has it who has looked nothing up yet.
+    pub fn without_names(&self) -> Self {
+        let mut bare = Self::over(self.summary(), None, None);
+        if !self.parties.has_shared_numbers() {
+            bare.unshare_numbers();
+        }
+        bare
+    }
+
+    /// Keeps in memory those of these names that `other` has, and the instruments' issuers.
+    pub fn hold_from(&mut self, other: &Self, parties: &[Party], instruments: &[Instrument]) {
+        let mut parties = parties.to_vec();
+        for name in instruments {
+            if let Some((number, listing)) = other.instruments.entry(name) {
+                parties.push(listing.issuer.clone());
+                self.instruments.hold(number, name.clone(), listing);
+            }
+        }
+        for name in parties {
+            if let Some((number, host)) = other.parties.entry(&name) {
+                self.parties.hold(number, name, host);
+            }
+        }
+    }
+
+    pub fn summary(&self) -> Summary {
+        Summary {
+            parties: self.parties.extent(),
+            instruments: self.instruments.extent(),
+            suspended_parties: self.suspended_parties.clone(),
+            suspended_instruments: self.suspended_instruments.clone(),
+        }
+    }
+
+    /// What takes a reader from `earlier` to this, which must hold its later names in memory.
+    pub fn changes_since(&self, earlier: &Self) -> Delta {
+        Delta {
+            parties: added(&self.parties, &earlier.parties),
+            instruments: added(&self.instruments, &earlier.instruments),
             suspended_parties: changed(&self.suspended_parties, &earlier.suspended_parties),
             suspended_instruments: changed(
                 &self.suspended_instruments,
                 &earlier.suspended_instruments,
             ),
+            is_unnumbered: false,
         }
     }
 
     /// Its names, in pieces that each fit a submission. Parties go before instruments, so that nobody
     /// meets an instrument without its issuer.
-    pub(crate) fn pieces(&self) -> impl Iterator<Item = Self> + use<> {
-        let mut parties = (*self.parties).clone().into_iter();
-        let mut instruments = (*self.instruments).clone().into_iter();
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = Self> {
+        let (mut parties, mut instruments) = (self.parties.iter(), self.instruments.iter());
         std::iter::from_fn(move || {
-            let parties = Indexed::from_iter(parties.by_ref().take(ENTRIES_PER_CHANGE));
+            let parties = Section::from_iter(parties.by_ref().take(ENTRIES_PER_CHANGE));
             let instruments =
                 instruments.by_ref().take(ENTRIES_PER_CHANGE - parties.len()).collect();
             Some(Self { parties, instruments, ..Self::default() }).filter(|it| it.size() > 0)
         })
     }
 
+    /// Gives the names from before format 5 the numbers that all readers share. It must hold them all.
+    pub fn share_numbers(&mut self) {
+        self.parties.share_numbers();
+        self.instruments.share_numbers();
+    }
+
+    /// Notes that its numbers are from before format 5.
+    pub fn unshare_numbers(&mut self) {
+        self.parties.unshare_numbers();
+        self.instruments.unshare_numbers();
+    }
+
     /// Makes an authentic change, but only if it gives no party another host, and no instrument another
     /// issuer. So a trade's stakeholders and their hosts are the same at its commit as at its request.
-    pub fn amend(&mut self, mut delta: Self) -> Result<(), Malformed> {
-        require(agree(&self.parties, &delta.parties))?;
-        require(agree(&self.instruments, &delta.instruments))?;
-        self.parties.extend(std::mem::take(&mut *delta.parties));
-        self.instruments.extend(std::mem::take(&mut *delta.instruments));
+    pub fn amend(&mut self, delta: Delta) -> Result<(), Malformed> {
+        let parties = new_among(delta.parties, &self.parties)?;
+        let instruments = new_among(delta.instruments, &self.instruments)?;
+        match delta.is_unnumbered {
+            true => self.unshare_numbers(),
+            false => self.share_numbers(),
+        }
+        parties.into_iter().for_each(|(name, host)| self.parties.push(name, host));
+        instruments.into_iter().for_each(|(name, listing)| self.instruments.push(name, listing));
         self.suspended_parties.extend(delta.suspended_parties);
         self.suspended_instruments.extend(delta.suspended_instruments);
         Ok(())
@@ -107,44 +201,69 @@ impl Directory {
     }
 
     pub fn name_widths(&self) -> NameWidths {
-        let party = self.parties.longest(|it| it.as_str().len());
-        NameWidths::new(party, self.instruments.longest(|it| it.as_str().len()))
+        let [party, instrument] = [self.parties.extent(), self.instruments.extent()];
+        NameWidths::new(party.longest as usize, instrument.longest as usize)
     }
 
     pub fn host(&self, party: &Party) -> Result<MemberId, Problem> {
         let unknown = || Problem::new(Code::UnknownParty, format!("There is no party {party}"));
-        self.parties.get(party).copied().ok_or_else(unknown)
+        self.parties.get(party).ok_or_else(unknown)
     }
 
     pub fn is_hosted_by(&self, party: &Party, member: MemberId) -> bool {
-        self.parties.get(party) == Some(&member)
+        self.parties.get(party) == Some(member)
     }
 
-    pub fn issuer(&self, instrument: &Instrument) -> Result<&Party, Problem> {
+    pub fn issuer(&self, instrument: &Instrument) -> Result<Party, Problem> {
         let unknown = || {
             Problem::new(Code::UnknownInstrument, format!("There is no instrument {instrument}"))
         };
-        self.instruments.get(instrument).map(|listing| &listing.issuer).ok_or_else(unknown)
+        self.instruments.get(instrument).map(|listing| listing.issuer).ok_or_else(unknown)
     }
 
     /// Its sender, its receiver, and its instrument's issuer.
-    pub fn stakeholders<'a>(&'a self, leg: &'a Leg) -> impl Iterator<Item = &'a Party> {
-        [&leg.sender, &leg.receiver].into_iter().chain(self.issuer(&leg.instrument).ok())
+    pub fn stakeholders(&self, leg: &Leg) -> impl Iterator<Item = Party> + use<> {
+        let sides = [leg.sender.clone(), leg.receiver.clone()];
+        sides.into_iter().chain(self.instruments.get(&leg.instrument).map(|it| it.issuer))
     }
 
     pub fn is_stakeholder(&self, party: &Party, leg: &Leg) -> bool {
-        self.stakeholders(leg).any(|it| it == party)
+        leg.has_side(party) || self.is_issuer(party, &leg.instrument)
+    }
+
+    pub fn is_issuer(&self, party: &Party, instrument: &Instrument) -> bool {
+        self.instruments.get(instrument).is_some_and(|it| it.issuer == *party)
     }
 
     /// The hosts of a leg's stakeholders. Only a valid leg has any.
     pub fn confirmers(&self, leg: &Leg) -> Result<Confirmers, Problem> {
-        let issuer = self.issuer(&leg.instrument)?;
+        let issuer = &self.issuer(&leg.instrument)?;
         let hosts = [self.host(&leg.sender)?, self.host(&leg.receiver)?, self.host(issuer)?];
         leg.check(issuer)?;
         Ok(hosts.into())
     }
 }
 
-fn agree<K: Ord, V: PartialEq>(known: &BTreeMap<K, V>, new: &BTreeMap<K, V>) -> bool {
-    new.iter().all(|(key, value)| known.get(key).is_none_or(|known| known == value))
+fn added<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq>(
+    now: &Section<K, V>,
+    earlier: &Section<K, V>,
+) -> Vec<(K, V)> {
+    let added = now.held_from(Number(earlier.extent().count));
+    added.map(|(_, name, value)| (name.clone(), value.clone())).collect()
+}
+
+/// The first of each name that is not `known`. It fails if one that is known has another value.
+fn new_among<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq>(
+    entries: Vec<(K, V)>,
+    known: &Section<K, V>,
+) -> Result<Vec<(K, V)>, Malformed> {
+    let (mut new, mut seen) = (Vec::new(), BTreeSet::new());
+    for (name, value) in entries {
+        match known.get(&name) {
+            Some(known) => require(known == value)?,
+            None if seen.insert(name.clone()) => new.push((name, value)),
+            None => {}
+        }
+    }
+    Ok(new)
 }

@@ -29,7 +29,7 @@ pub struct Consortium {
     pub signers: Vec<SecretKeys>,
     pub founding: Vec<Submission>,
     pub additions: Vec<Change>,
-    founders: Registry,
+    pub founders: Registry,
     keys: BTreeMap<MemberId, SecretKeys>,
 }
 
@@ -71,7 +71,7 @@ impl Consortium {
             members: members.collect(),
             ..Roster::default()
         };
-        let registry = Registry { roster, directory };
+        let mut registry = Registry { roster, directory };
         let governance = draw_keys();
         let mut founders = registry.clone();
         let mut additions =
@@ -79,6 +79,7 @@ impl Consortium {
         if scenario.has_thieves {
             ThiefNode::list_in(&mut founders.directory);
         }
+        registry.directory = as_numbered(&registry.directory, &founders, &additions);
         let (mut signers, mut governors) =
             (vec![governance.clone()], vec![nominee(0, &governance)]);
         if scenario.has_a_council {
@@ -130,13 +131,25 @@ fn nominee(number: usize, keys: &SecretKeys) -> Nominee {
     }
 }
 
+/// The names of `directory`, with the numbers that they have once the `additions` are made.
+fn as_numbered(directory: &Directory, founders: &Registry, additions: &[Change]) -> Directory {
+    let whole = additions.iter().try_fold(founders.clone(), |so_far, it| it.applied_to(&so_far));
+    let whole = whole.expect("the additions are in order").directory;
+    let (parties, instruments) = (directory.parties.names(), directory.instruments.names());
+    let mut numbered = whole.without_names();
+    numbered.hold_from(&whole, &Vec::from_iter(parties), &Vec::from_iter(instruments));
+    numbered
+}
+
 /// Takes some of a registry away, and returns the changes that put it back, in order.
 fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> Vec<Change> {
     let mut changes = Vec::new();
+    let mut parties = BTreeMap::from_iter(directory.parties.iter());
+    let mut instruments = BTreeMap::from_iter(directory.instruments.iter());
     // The next id must be the one that it has, so not if the hostile member's comes after it.
     if let Some(last) = roster.members.last_entry().filter(|it| *it.key() != HostileNode::MEMBER) {
         let (id, Member { name, keys }) = last.remove_entry();
-        let parties = directory.parties.extract_if(.., |_, host| *host == id);
+        let parties = parties.extract_if(.., |_, host| *host == id);
         let parties = parties.map(|it| it.0).collect();
         changes.push(Change::Admit {
             name,
@@ -146,12 +159,13 @@ fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> 
             quota: roster.terms_of(id).quota,
         });
     }
-    let late = directory.parties.extract_if(.., |_, _| dice.chance(20));
+    let late = parties.extract_if(.., |_, _| dice.chance(20));
     changes.extend(late.map(|(party, host)| Change::AddParty { party, host: host.to_string() }));
-    let Directory { parties, instruments, .. } = directory;
     let late =
         instruments.extract_if(.., |_, it| !parties.contains_key(&it.issuer) || dice.chance(20));
     changes.extend(late.map(|(instrument, listing)| Change::AddInstrument { instrument, listing }));
+    directory.parties = parties.into_iter().collect();
+    directory.instruments = instruments.into_iter().collect();
     changes
 }
 

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::version::Protocol;
 use commit::codec::decode;
 use commit::{Announcement, Ballot, Keyring, Member, Message, Roster, Vote};
 use envelope::{Keychain, PublicKeys, SecretKeys, Seed};
@@ -129,6 +130,12 @@ pub struct Stage {
 
 impl Default for Stage {
     fn default() -> Self {
+        Self::founded_under(Protocol::default())
+    }
+}
+
+impl Stage {
+    pub fn founded_under(protocol: Protocol) -> Self {
         let members = NODES.into_iter().chain(["mediator"]).map(|name| {
             (member(name), Member { name: name.into(), keys: keys(member(name)).public() })
         });
@@ -145,14 +152,13 @@ impl Default for Stage {
                 ..Directory::default()
             },
         });
+        stage.registry.roster.charter.protocol = protocol;
         NODES.into_iter().for_each(|name| stage.start(member(name), MemoryStore::default()));
         stage.restart_mediator();
         stage.publish_registry();
         stage
     }
-}
 
-impl Stage {
     fn empty(registry: Registry) -> Self {
         Self {
             registry,
@@ -184,6 +190,11 @@ impl Stage {
         fork.restart_mediator();
         fork.run();
         fork
+    }
+
+    /// The registry as that node has read it.
+    pub fn context(&self, node: &str) -> participant::Context {
+        self.ask(&party(node), |snapshot| Ok(snapshot.context().clone())).expect("the node answers")
     }
 
     pub fn publish_registry(&mut self) {

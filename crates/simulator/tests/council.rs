@@ -46,8 +46,7 @@ fn send(stage: &mut Stage, submission: Submission) -> u64 {
     stage
         .send(MemberId::GOVERNANCE, Submission { expires_at: ledger::Offset::MAX, ..submission })
         .unwrap();
-    let read = stage
-        .ask(&party("a"), |snapshot| Ok(snapshot.context().registry().roster.decision_timeout));
+    let read = stage.ask(&party("a"), |snapshot| Ok(snapshot.registry()?.roster.decision_timeout));
     read.unwrap().as_secs()
 }
 

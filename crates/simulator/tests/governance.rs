@@ -16,8 +16,12 @@ fn add_party(name: &str, host: &str) -> Change {
     Change::AddParty { party: party(name), host: host.into() }
 }
 
+fn registry_of(context: &participant::Context) -> Registry {
+    Registry { roster: context.keyring.roster().clone(), directory: (*context.directory).clone() }
+}
+
 fn registry_at(stage: &Stage, node: &str) -> Registry {
-    stage.ask(&party(node), |snapshot| Ok(snapshot.context().registry())).expect("the node answers")
+    stage.ask(&party(node), |snapshot| snapshot.registry()).expect("the node answers")
 }
 
 fn first_step(stage: &mut Stage, change: &Change) -> Submission {
@@ -77,7 +81,8 @@ fn nothing_that_a_trade_in_flight_relied_on_can_be_changed() {
         assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
     }
     // Nor do the nodes take it from a governance that signs it by other means.
-    stage.registry.directory.parties.insert(party("b"), member("c"));
+    let parties = &mut stage.registry.directory.parties;
+    parties.hold(parties.number(&party("b")).unwrap(), party("b"), member("c"));
     stage.publish_registry();
 
     stage.wake("mediator");
@@ -180,7 +185,7 @@ fn a_call_that_sees_the_first_commit_in_an_instrument_sees_the_instrument() {
         "{receipt:?}"
     );
     let snapshot = LedgerSnapshot::new(&*before.0, &before.1).unwrap();
-    assert_eq!(snapshot.registry().unwrap(), before.1.registry());
+    assert_eq!(snapshot.registry().unwrap(), registry_of(&before.1));
     assert_eq!(snapshot.balances(&issued, snapshot.offset()).unwrap(), []);
 }
 
@@ -232,7 +237,8 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
     let listing = Listing { kind: InstrumentKind::Cash, issuer: party("registrar") };
     let instruments = (0..110_000).map(|n| (format!("X{n:030}").parse().unwrap(), listing.clone()));
     stage.registry.directory.instruments.extend(instruments);
-    assert!(encode(&stage.registry.directory).len() > stream::MAX_SUBMISSION_BYTES);
+    let whole = stage.registry.directory.changes_since(&Default::default());
+    assert!(encode(&whole).len() > stream::MAX_SUBMISSION_BYTES);
     stage.publish_registry();
     stage.rotate_keys("a");
 
@@ -260,7 +266,7 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
         core.on_batch(&Batch { deliveries, through }, &|_, _| Ok(Vec::new())).unwrap();
         core.state().flush().unwrap();
     }
-    assert!(open().unwrap().context().registry() == stage.registry);
+    assert!(registry_of(open().unwrap().context()) == stage.registry);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, member, party, trade};
+use harbourline_simulator::stage::{Stage, party, trade};
 use ledger::{Amount, InstrumentKind, Outcome};
 use participant::Reconciler;
 use seal::{Change, Listing};
@@ -41,10 +41,10 @@ fn lengths(owner: &str, what: &str, id: &str) -> Vec<Vec<(MemberId, usize)>> {
     stage.cancel(owner, "c/cancelled").unwrap();
 
     let disk = stage.disk("a");
-    let (db, keyring) = (disk.snapshot(), stage.keyring(member("a")));
+    let (db, context) = (disk.snapshot(), stage.context("a"));
     let mut reconciler = Reconciler::new(0);
-    reconciler.begin_round(&*db).unwrap();
-    let steps = std::iter::from_fn(|| reconciler.step(&*db, &keyring, 100).unwrap());
+    reconciler.begin_round(&*db, &context).unwrap();
+    let steps = std::iter::from_fn(|| reconciler.step(&*db, &context, 100).unwrap());
     let statements = Vec::from_iter(steps.filter_map(|step| Some(step.send?.1)));
     assert!(!statements.is_empty());
 

@@ -199,7 +199,7 @@ fn a_change_that_a_replica_would_refuse_as_lapsed_cannot_still_be_sequenced() {
 #[test]
 fn all_mandates_can_be_revoked_however_many_there_are() {
     let mut stage = with_a_total();
-    let listing = stage.registry.directory.instruments[&"EUR".parse().unwrap()].clone();
+    let listing = stage.registry.directory.instruments.get(&"EUR".parse().unwrap()).unwrap();
     let names = Vec::from_iter((0..25_000).map(|n| format!("A{n:05}").parse().unwrap()));
     stage
         .registry

@@ -31,10 +31,10 @@ fn round(
     reconciler: &mut Reconciler,
     disk: &MemoryStore,
 ) -> (Vec<Submission>, usize) {
-    let (db, keyring) = (disk.snapshot(), stage.keyring(member(name)));
-    reconciler.begin_round(&*db).unwrap();
+    let (db, context) = (disk.snapshot(), stage.context(name));
+    reconciler.begin_round(&*db, &context).unwrap();
     let steps =
-        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &keyring, 100).unwrap()));
+        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &context, 100).unwrap()));
     assert!(steps.iter().all(|step| step.rows < 1_300), "a step is not bounded");
     let rows = steps.iter().map(|step| step.rows).sum();
     (steps.into_iter().filter_map(|step| Some(step.send?.1)).collect(), rows)
@@ -57,7 +57,7 @@ fn alarms(stage: &Stage, sender: &str, submissions: Vec<Submission>) -> Vec<Stri
         let mut reconciler = Reconciler::new(0);
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
         let db = core.state().snapshot();
-        while let Some(step) = reconciler.step(&*db, &core.context().keyring, 100).unwrap() {
+        while let Some(step) = reconciler.step(&*db, core.context(), 100).unwrap() {
             let differing =
                 step.found.into_iter().flat_map(|(_, found)| found).filter(|it| !it.agrees);
             alarms.extend(differing.map(|it| format!("{name}: {} {}", it.owner, it.instrument)));
@@ -191,18 +191,17 @@ fn a_hostile_member_raises_an_alarm_only_about_what_it_could_share() {
 fn with_many_accounts() -> (Stage, [MemoryStore; 2], Vec<String>) {
     let mut stage = Stage::default();
     stage.fund("a", "5 EUR as L1");
-    let listing = stage.registry.directory.instruments[&"EUR".parse().unwrap()].clone();
+    let listing = stage.registry.directory.instruments.get(&"EUR".parse().unwrap()).unwrap();
     let names = Vec::from_iter((0..60_000).map(|number| format!("X{number:063}")));
     let instruments = names.iter().map(|it| (it.parse().unwrap(), listing.clone()));
     stage.registry.directory.instruments.extend(instruments);
-    let directory = commit::codec::encode(&stage.registry.directory);
+    stage.publish_registry();
     let disks = ["a", "mint"].map(|node| {
         let disk = stage.disk(node);
         let (key, holding) = row(&disk, "ha\0EUR");
         let key = String::from_utf8(key).unwrap();
         let copies = names.iter().map(|it| (key.replace("EUR", it).into(), Some(holding.clone())));
-        let directory = (row(&disk, "D").0, Some(directory.clone()));
-        disk.write(&copies.chain([directory]).collect()).unwrap();
+        disk.write(&copies.collect()).unwrap();
         disk
     });
     (stage, disks, names)
@@ -213,11 +212,11 @@ fn accounts_that_fill_several_statements_are_all_compared_and_a_missing_page_is_
     let (stage, [owners, issuers], names) = with_many_accounts();
     alter(&owners, &format!("ha\0{}", names[50_000]));
     let run = |name, reconciler: &mut Reconciler, disk: &MemoryStore| {
-        let (db, keyring) = (disk.snapshot(), stage.keyring(member(name)));
-        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &keyring, 10_000).unwrap()))
+        let (db, context) = (disk.snapshot(), stage.context(name));
+        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &context, 10_000).unwrap()))
     };
     let (mut owner, mut issuer) = (Reconciler::new(0), Reconciler::new(0));
-    owner.begin_round(&*owners.snapshot()).unwrap();
+    owner.begin_round(&*owners.snapshot(), &stage.context("a")).unwrap();
     let sent = run("a", &mut owner, &owners).into_iter().filter_map(|it| it.send);
     let statements = Vec::from_iter(sent.map(|(to, submission)| {
         assert_eq!(submission.check(member("a")), Ok(()));
@@ -229,7 +228,7 @@ fn accounts_that_fill_several_statements_are_all_compared_and_a_missing_page_is_
     }));
 
     let mut compare = |statements: &[Statement]| {
-        issuer.begin_round(&*issuers.snapshot()).unwrap();
+        issuer.begin_round(&*issuers.snapshot(), &stage.context("mint")).unwrap();
         statements.iter().for_each(|it| issuer.on_statement(member("a"), it.clone()));
         let found = run("mint", &mut issuer, &issuers).into_iter().filter_map(|it| it.found);
         (Vec::from_iter(found.flat_map(|(_, found)| found)), Vec::from_iter(issuer.uncompared(1)))

@@ -138,7 +138,7 @@ impl TryFrom<v1::PublicKeys> for ConsortiumKeys {
             let decision_timeout = Duration::from_millis(era.decision_timeout_ms.into());
             Ok((Offset(era.begins_at), Era { decision_timeout, signing_keys }))
         });
-        let directory = read_directory(message.parties, message.instruments)?;
+        let directory = read_directory(message.parties, message.instruments, None)?;
         let abandoned = message.abandoned.iter().map(|it| stream::Abandoned {
             doubted_through: Offset(it.doubted_through),
             ..stream::Abandoned::between(Offset(it.after), Offset(it.before))

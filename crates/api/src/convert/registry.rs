@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base::version::{Feature, Protocol, Version};
 use commit::{Member, Retired, Roster};
 use envelope::PublicKeys;
 use ledger::{InstrumentKind, Offset, Problem};
-use seal::{Directory, Listing, Registry};
+use seal::{Directory, Extent, Listing, Number, Registry, Summary};
 use stream::{Council, GovernorKeys, MemberId};
 
 use super::garbled;
@@ -49,6 +50,13 @@ impl v1::GetRegistryResponse {
             suspended_members: suspended.map(|id| id.0.into()).collect(),
             suspended_parties: names_of(&directory.suspended_parties),
             suspended_instruments: names_of(&directory.suspended_instruments),
+            directory_size: Some(v1::DirectorySize {
+                parties: directory.parties.extent().count,
+                instruments: directory.instruments.extent().count,
+                longest_party: directory.parties.extent().longest,
+                longest_instrument: directory.instruments.extent().longest,
+            }),
+            format_version: roster.protocol().version().0,
         }
     }
 }
@@ -81,7 +89,13 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
         for id in answer.suspended_members {
             roster.terms.entry(member_id(id)?).or_default().is_suspended = true;
         }
-        let mut directory = read_directory(answer.parties, answer.instruments)?;
+        roster.charter.protocol =
+            Protocol::of(Version(answer.format_version)).max(Protocol::OLDEST);
+        let mut directory =
+            read_directory(answer.parties, answer.instruments, answer.directory_size)?;
+        if !roster.protocol().allows(Feature::DirectoryRows) {
+            directory.unshare_numbers();
+        }
         for party in answer.suspended_parties {
             directory.suspended_parties.insert(party.parse()?, true);
         }
@@ -96,37 +110,57 @@ fn names_of(suspended: &BTreeMap<impl ToString, bool>) -> Vec<String> {
     suspended.iter().filter(|(_, is_so)| **is_so).map(|(name, _)| name.to_string()).collect()
 }
 
+/// The names that it holds in memory, in alphabetical order.
 pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1::Instrument>) {
-    let parties = (directory.parties.iter())
-        .map(|(name, host)| v1::Party { name: name.to_string(), host: host.0.into() });
-    let instruments = directory.instruments.iter().map(|(name, listing)| {
+    let parties = directory.parties.held_from(Number(0)).map(|(Number(number), name, host)| {
+        v1::Party { name: name.to_string(), host: host.0.into(), number }
+    });
+    let instruments = directory.instruments.held_from(Number(0));
+    let instruments = instruments.map(|(Number(number), name, listing)| {
         let kind = match listing.kind {
             InstrumentKind::Cash => Kind::Cash,
             InstrumentKind::Bond => Kind::Bond,
             InstrumentKind::Fund => Kind::Fund,
         };
         let (name, issuer) = (name.to_string(), listing.issuer.to_string());
-        v1::Instrument { name, kind: kind.into(), issuer }
+        v1::Instrument { name, kind: kind.into(), issuer, number }
     });
-    (parties.collect(), instruments.collect())
+    let (mut parties, mut instruments) = (Vec::from_iter(parties), Vec::from_iter(instruments));
+    parties.sort_by(|a, b| a.name.cmp(&b.name));
+    instruments.sort_by(|a, b| a.name.cmp(&b.name));
+    (parties, instruments)
 }
 
+/// Without a `size`, the names are all that there are, and their numbers do not matter.
 pub(super) fn read_directory(
     parties: Vec<v1::Party>,
     instruments: Vec<v1::Instrument>,
+    size: Option<v1::DirectorySize>,
 ) -> Result<Directory, Problem> {
-    let mut directory = Directory::default();
-    for party in parties {
-        directory.parties.insert(party.name.parse()?, member_id(party.host)?);
+    let whole = size.unwrap_or_default();
+    let summary = Summary {
+        parties: Extent { count: whole.parties, longest: whole.longest_party },
+        instruments: Extent { count: whole.instruments, longest: whole.longest_instrument },
+        ..Summary::default()
+    };
+    let mut directory = Directory::over(summary, None, None);
+    let number = |given, place| Number(size.map_or(place, |_| given));
+    for (place, party) in (0..).zip(parties) {
+        let (name, host) = (party.name.parse()?, member_id(party.host)?);
+        directory.parties.hold(number(party.number, place), name, host);
     }
-    for instrument in instruments {
+    for (place, instrument) in (0..).zip(instruments) {
         let kind = match Kind::try_from(instrument.kind).map_err(|_| garbled("kind"))? {
             Kind::Cash => InstrumentKind::Cash,
             Kind::Bond => InstrumentKind::Bond,
             Kind::Fund => InstrumentKind::Fund,
         };
         let listing = Listing { kind, issuer: instrument.issuer.parse()? };
-        directory.instruments.insert(instrument.name.parse()?, listing);
+        directory.instruments.hold(
+            number(instrument.number, place),
+            instrument.name.parse()?,
+            listing,
+        );
     }
     Ok(directory)
 }

@@ -17,6 +17,8 @@ pub enum Feature {
     Controls,
     /// The stored changes of an instruction name the suspensions that hold it up.
     SuspensionObstacles,
+    /// A participant stores the directory by the row, and its names have the same numbers at every node.
+    DirectoryRows,
     /// An instruction expires as soon as that of a party which it needs has.
     SharedExpiry,
     /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
@@ -37,6 +39,7 @@ impl Feature {
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::HeldCoordinations => Version(5),
+            Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
         }

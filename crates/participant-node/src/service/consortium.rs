@@ -41,10 +41,9 @@ pub async fn get_access(
     _: v1::GetAccessRequest,
 ) -> Result<v1::GetAccessResponse, Problem> {
     shared.ask(|snapshot| {
-        let context = snapshot.context();
+        let hosted = snapshot.hosted_parties()?;
         let among = |allowed: &Parties| {
-            let parties = context.directory.parties.keys();
-            let parties = parties.filter(|it| context.hosts(it) && allowed.contains(it));
+            let parties = hosted.iter().filter(|it| allowed.contains(it));
             parties.map(Party::to_string).collect()
         };
         Ok(v1::GetAccessResponse {

@@ -4,16 +4,18 @@
 //! member in its own eyes, and sets the directory's changes aside, since it cannot yet read them.
 //! It does the same with those whose key went to keys that it lacks, until those are given up.
 
-use std::sync::Arc;
-
+use base::version::{Feature, Protocol};
 use commit::Amended;
 use envelope::PublicKeys;
-use seal::{Directory, DirectoryKey, Era};
+use seal::{Delta, DirectoryKey, Era};
+use store::StoreError;
 use stream::Delivery;
 
 use super::{Fault, Step};
+use crate::state::directory::StoredDirectory;
+use crate::state::legacy::v4;
 use crate::state::schema::{
-    DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, SEALED_DIRECTORY, read_roster, write_roster,
+    DIRECTORY_KEY, ERAS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
 };
 
 impl Step<'_> {
@@ -30,6 +32,7 @@ impl Step<'_> {
             ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
         }
         write_roster(&mut self.db, &roster);
+        let (protocol, mut deltas) = (roster.protocol(), Vec::new());
         if roster.members.contains_key(&self.context.me()) {
             self.file_key_fate(&earlier, &roster)?;
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
@@ -41,7 +44,7 @@ impl Step<'_> {
         if let Some(change) = directory {
             let key = if given.is_none() { DIRECTORY_KEY.get(&self.db, &())? } else { None };
             match key.map(|key| key.open_changes(std::slice::from_ref(&change))) {
-                Some(deltas) if !deltas.is_empty() => self.amend_directory(deltas),
+                Some(opened) if !opened.is_empty() => deltas = opened,
                 _ => SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &change),
             }
         }
@@ -50,20 +53,34 @@ impl Step<'_> {
             let sealed = SEALED_DIRECTORY.with_prefix(&self.db, &());
             let (offsets, changes): (Vec<_>, Vec<_>) = sealed.collect::<Result<_, _>>()?;
             offsets.iter().for_each(|offset| SEALED_DIRECTORY.delete(&mut self.db, offset));
-            self.amend_directory(key.open_changes(&changes));
+            deltas = key.open_changes(&changes);
         }
-        Ok(())
+        Ok(self.amend_directory(deltas, protocol)?)
     }
 
-    fn amend_directory(&mut self, deltas: Vec<Directory>) {
-        let directory = Arc::make_mut(&mut self.context.directory);
-        for delta in deltas {
-            // One that would alter an answer is passed over, by every node alike.
-            let _ = directory.amend(delta);
+    fn amend_directory(
+        &mut self,
+        mut deltas: Vec<Delta>,
+        protocol: Protocol,
+    ) -> Result<(), StoreError> {
+        let (me, backing) = (self.context.me(), &self.context.backing);
+        let mut stored = self.context.stored_directory();
+        if SUMMARY.get(&self.db, &())?.is_none() {
+            let earlier = deltas.iter().take_while(|it| it.is_unnumbered).count();
+            if earlier > 0 {
+                let whole = v4::amend_directory(&mut self.db, deltas.drain(..earlier).collect())?;
+                stored = StoredDirectory::in_memory(whole, backing);
+            }
+            // The shared numbers depend on all the names from before the upgrade, so none may still be sealed.
+            let has_all = !deltas.is_empty()
+                || SEALED_DIRECTORY.with_prefix(&self.db, &()).next().transpose()?.is_none();
+            match has_all && protocol.allows(Feature::DirectoryRows) {
+                true => stored = stored.split_into_rows(&mut self.db, me, backing)?,
+                false => deltas.clear(),
+            }
         }
-        DIRECTORY.put(&mut self.db, &(), directory);
-        let names = Arc::make_mut(&mut self.context.names);
-        names.learn(directory);
-        NAMES.put(&mut self.db, &(), names);
+        deltas.into_iter().for_each(|delta| stored.amend(delta, &mut self.db, me));
+        self.context.set_directory(stored);
+        Ok(())
     }
 }

@@ -5,4 +5,5 @@ pub(crate) mod holdings;
 pub(crate) mod instructions;
 pub(crate) mod lookup;
 pub(crate) mod receipts;
+pub(crate) mod registry;
 pub(crate) mod update_page;

@@ -7,9 +7,11 @@ use std::time::Duration;
 use base::version::Protocol;
 use commit::Keyring;
 use ledger::{Instrument, Leg, Obstacle, Offset, Party, Problem};
-use seal::{Directory, Registry};
+use seal::Directory;
+use store::StoreError;
 use stream::{Abandoned, MemberId};
 
+use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::schema::Names;
 
 #[derive(Clone)]
@@ -18,6 +20,8 @@ pub struct Context {
     pub directory: Arc<Directory>,
     /// Has every name of the directory.
     pub(crate) names: Arc<Names>,
+    /// The store in which both look names up.
+    pub(crate) backing: Arc<Backing>,
     /// As the sequencer last listed them. No vote depends on it.
     pub abandoned: Arc<[Abandoned]>,
     /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
@@ -37,8 +41,18 @@ impl Context {
         self.keyring.roster().certificates.get(&self.me()).map_or(1, Vec::len)
     }
 
-    pub fn registry(&self) -> Registry {
-        Registry { roster: self.keyring.roster().clone(), directory: (*self.directory).clone() }
+    /// Fails if any look-up in the directory has failed, which then said that there is no such name.
+    /// Ask it before anything that rests on a look-up is stored, sent or answered.
+    pub fn check_directory(&self) -> Result<(), StoreError> {
+        self.backing.failure.check()
+    }
+
+    pub(crate) fn stored_directory(&self) -> StoredDirectory {
+        StoredDirectory { directory: (*self.directory).clone(), names: (*self.names).clone() }
+    }
+
+    pub(crate) fn set_directory(&mut self, stored: StoredDirectory) {
+        (self.directory, self.names) = (stored.directory.into(), stored.names.into());
     }
 
     /// A client that names an abandoned offset may believe in commits that the ledger no longer has.
@@ -86,17 +100,17 @@ impl Context {
         legs: impl Iterator<Item = &'a Leg>,
     ) -> Vec<Obstacle> {
         let (roster, directory) = (self.keyring.roster(), &self.directory);
-        let mut parties = BTreeSet::from_iter(parties);
+        let mut parties = BTreeSet::from_iter(parties.cloned());
         let instruments = BTreeSet::from_iter(legs.map(|leg| &leg.instrument));
         let suspended =
             instruments.iter().copied().filter(|it| directory.is_instrument_suspended(it));
         let mut found = Vec::from_iter(suspended.cloned().map(Obstacle::InstrumentSuspended));
-        let suspended = parties.iter().copied().filter(|it| directory.is_party_suspended(it));
+        let suspended = parties.iter().filter(|it| directory.is_party_suspended(it));
         found.extend(suspended.cloned().map(Obstacle::PartySuspended));
         if !roster.terms.is_empty() {
             parties.extend(instruments.iter().filter_map(|it| directory.issuer(it).ok()));
             parties.retain(|it| directory.host(it).is_ok_and(|host| roster.is_suspended(host)));
-            found.extend(parties.into_iter().cloned().map(Obstacle::NodeSuspended));
+            found.extend(parties.into_iter().map(Obstacle::NodeSuspended));
         }
         found
     }
@@ -106,11 +120,11 @@ impl Context {
     }
 
     pub fn is_issuer(&self, party: &Party, instrument: &Instrument) -> bool {
-        self.directory.issuer(instrument).is_ok_and(|issuer| issuer == party)
+        self.directory.is_issuer(party, instrument)
     }
 
     /// Contracts are stored by their owner's node and their issuer's node, and nowhere else.
     pub fn stores(&self, owner: &Party, instrument: &Instrument) -> bool {
-        self.hosts(owner) || self.directory.issuer(instrument).is_ok_and(|it| self.hosts(it))
+        self.hosts(owner) || self.directory.issuer(instrument).is_ok_and(|it| self.hosts(&it))
     }
 }

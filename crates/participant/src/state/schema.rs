@@ -4,6 +4,7 @@
 //! A new table takes a constant with a free tag here, and the type of its rows goes in a module below.
 
 mod accounts;
+mod directory;
 mod instructions;
 mod mandates;
 mod names;
@@ -24,17 +25,21 @@ use ledger::{
     Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset,
     Party, Term, TradeKey,
 };
-use seal::{Contribution, Directory, DirectoryKey, Era};
+use seal::legacy::v4::Directory;
+use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
 use store::progress::{OWN_ROWS, Periods};
 use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
+pub use self::directory::{
+    INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties,
+};
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, Timer,
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
-pub use self::names::{Names, Number};
+pub use self::names::{Dictionary, Names, Number};
 pub use self::overloads::{Bottleneck, Episode};
 pub use self::recovery::{Accounts, KeyFate};
 pub use self::requests::{Draw, LocalTrade, LocalVerdict, PendingRequest};
@@ -42,6 +47,7 @@ pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
+use crate::state::directory::Renumbering;
 use crate::state::table::Table;
 
 /// The mark of the store's format version. Neither its key nor its form ever changes.
@@ -62,9 +68,23 @@ const ROSTER: Table<(), Roster> = Table::new(b'R');
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 /// Whether the keys of each of this member's rotations were claimed, or are void.
 pub const KEY_FATES: Table<(), Vec<KeyFate>> = Table::new(b'F');
+/// The whole directory, until format 5.
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
-/// The numbers of the directory's names.
-pub const NAMES: Table<(), Names> = Table::new(b'#');
+/// Its names in the order of this node's numbers for them, until format 5.
+pub const NAMES: Table<(), (Vec<Party>, Vec<Instrument>)> = Table::new(b'#');
+/// All of the directory but its names, from format 5 on.
+pub const SUMMARY: Table<(), Summary> = Table::new(b'*');
+/// Each party's number and host. No row of this or the next six tables ever changes.
+pub const PARTIES: Table<Party, (Number, MemberId)> = Table::new(b'(');
+pub const PARTY_NAMES: Table<u32, Party> = Table::new(b')');
+pub const INSTRUMENTS: Table<Instrument, (Number, Listing)> = Table::new(b'[');
+pub const INSTRUMENT_NAMES: Table<u32, Instrument> = Table::new(b']');
+/// The parties that this node hosts.
+pub const HOSTED: Table<Party, ()> = Table::new(b'<');
+/// How the shared numbers differ from those that this node gave before format 5, by the tag of the names' table.
+pub const RENUMBERED: Table<(u8, u32), Renumbering> = Table::new(b'+');
+/// How many of those rows there are under each tag.
+pub const RENUMBERED_COUNTS: Table<u8, u32> = Table::new(b'|');
 /// The latest that this node has been given.
 pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
 /// The changes to the directory that it cannot open, by their offset, until it is given a key.

@@ -96,9 +96,14 @@ impl<K: Key, V: Row> Table<K, V> {
         prefix: &P,
         first: Option<&K>,
     ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, P> {
+        self.scan(db, self.keys_from(prefix, first))
+    }
+
+    /// The keys of the rows of [`Self::resume`].
+    pub fn keys_from(&self, prefix: &impl Key, first: Option<&K>) -> Range<Vec<u8>> {
         let prefix = self.encode(prefix);
         let start = first.map(|first| self.encode(first)).unwrap_or_default().max(prefix.clone());
-        self.scan(db, start..just_after(prefix))
+        start..just_after(prefix)
     }
 
     pub fn scan<'a>(

@@ -340,7 +340,7 @@ impl Clients {
                     Task::Instruct(side, term) => snapshot.instruct(side.clone(), *term)?,
                     Task::Coordinate(sides, term) => snapshot.coordinate(sides.clone(), *term)?,
                     Task::Submit(trade, expires_at) => {
-                        let (registry, key) = (snapshot.context().registry(), &self.sealing_key);
+                        let (registry, key) = (snapshot.registry()?, &self.sealing_key);
                         let rng = &mut env.dice.0;
                         let sealed =
                             seal::seal(trade, *expires_at, &registry, key, &self.channels, rng)?;

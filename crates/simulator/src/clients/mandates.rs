@@ -135,9 +135,8 @@ impl Mandates {
         }
         let process = pick_node(env, nodes, request.change.grantor);
         let node = nodes.participant(process).filter(|_| is_running(env, process));
-        let asked = node
-            .map(|it| it.ask(|snapshot| Ok(snapshot.context().directory.clone())))
-            .transpose()?;
+        let asked =
+            node.map(|it| it.ask(|snapshot| Ok(snapshot.registry()?.directory))).transpose()?;
         let Some(Ok(directory)) = asked else {
             Event::AttemptMandate(index).after(env, millis(40));
             return Ok(());

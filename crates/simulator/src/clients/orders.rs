@@ -204,8 +204,10 @@ impl Clients {
                     ("plain submissions", snapshot.submit(trade, expires_at, &mut env.dice.0))
                 }
                 Kind::Whole(trade) => {
-                    let registry =
-                        self.registry.get_or_insert_with(|| snapshot.context().registry());
+                    let registry = match &self.registry {
+                        Some(registry) => registry,
+                        None => self.registry.insert(snapshot.registry()?),
+                    };
                     let key = &self.sealing_key;
                     let sealed = seal::seal(
                         trade,
@@ -391,5 +393,5 @@ fn is_all_for(snapshot: &LedgerSnapshot, trade: &ledger::Trade) -> bool {
     trade
         .legs
         .iter()
-        .all(|leg| context.directory.stakeholders(leg).any(|party| context.hosts(party)))
+        .all(|leg| context.directory.stakeholders(leg).any(|party| context.hosts(&party)))
 }

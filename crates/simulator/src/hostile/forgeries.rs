@@ -56,8 +56,8 @@ impl Hostile {
     /// Every side of the aim trusts the attacker without limit, and nobody else any longer.
     pub(super) fn forged_mandates(&mut self, aim: &Aim) -> Vec<Submission> {
         let directory = &self.registry.directory;
-        let everybody = directory.parties.keys().cloned();
-        let instruments = Vec::from_iter(directory.instruments.keys().cloned());
+        let everybody = directory.parties.names();
+        let instruments = Vec::from_iter(directory.instruments.names());
         let revoke =
             everybody.map(|grantee| Revocation { grantee, instruments: instruments.clone() });
         let revoke: Vec<_> = revoke.collect();
@@ -102,7 +102,8 @@ impl Hostile {
     /// The sequencer takes no change to the registry from a member, so it calls this something else.
     pub(super) fn forged_registry(&mut self) -> Vec<Submission> {
         let (mut registry, keys) = (self.registry.clone(), self.keyring.secret());
-        registry.directory.parties.values_mut().for_each(|host| *host = self.keyring.me());
+        let parties = self.registry.directory.parties.names();
+        registry.directory.parties = parties.map(|party| (party, self.keyring.me())).collect();
         let mut forged = registry.publish(keys).expect("the members' keys are sound");
         registry.roster.members.values_mut().for_each(|member| member.keys = keys.public());
         forged.push(registry.publish(keys).expect("its own keys are sound").remove(0));

@@ -130,7 +130,7 @@ impl Hostile {
     pub(super) fn in_victims_name(&mut self, aim: &Aim) -> Submission {
         let mut trade = aim.trade.clone();
         let directory = &self.registry.directory;
-        let mut parties = sides(aim).into_iter().chain(directory.parties.keys().cloned());
+        let mut parties = sides(aim).into_iter().chain(Vec::from_iter(directory.parties.names()));
         let party = parties.find(|party| directory.is_hosted_by(party, aim.victim));
         trade.key.submitter = party.expect("the victim hosts a party");
         let mut draft = self.draft(&trade, aim.expires_at);

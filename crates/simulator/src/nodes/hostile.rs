@@ -139,7 +139,7 @@ fn tamper(
         env.tally.count(Group::Attacks, "a side added that nobody named");
         let (me, instruments) =
             (HostileNode::party(), &env.consortium.registry.directory.instruments);
-        let instrument = env.dice.pick(&Vec::from_iter(instruments.keys().cloned()));
+        let instrument = env.dice.pick(&Vec::from_iter(instruments.names()));
         let leg = Leg::transfer(me.clone(), me, instrument, Amount::MAX);
         return hostile.coordinate_with_a_stranger(&sides, Leg { lot: "none".parse().ok(), ..leg });
     }

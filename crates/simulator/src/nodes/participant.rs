@@ -67,13 +67,13 @@ impl Reading {
     fn reconcile(&mut self, env: &mut Environment) -> Checked {
         let Some(interval) = env.scenario.reconcile_interval else { return Ok(()) };
         let failed = |error| Breach(format!("a reconciliation failed: {error}"));
-        let (disk, keyring) = (self.store.snapshot(), &self.core.context().keyring);
+        let (disk, context) = (self.store.snapshot(), self.core.context());
         if env.schedule.now >= self.reconcile_at {
             self.reconcile_at = env.schedule.now + interval;
-            self.reconciler.begin_round(&*disk).map_err(failed)?;
+            self.reconciler.begin_round(&*disk, context).map_err(failed)?;
         }
         let rows = env.dice.pick(&[1, 50, 1_000]);
-        let done = self.reconciler.step(&*disk, keyring, rows).map_err(failed)?.unwrap_or_default();
+        let done = self.reconciler.step(&*disk, context, rows).map_err(failed)?.unwrap_or_default();
         if let Some((_, statement)) = done.send {
             let _ = self.link.send(env, statement);
         }
@@ -81,7 +81,7 @@ impl Reading {
             require!(
                 comparison.agrees || env.witness.log.has_a_waiver(),
                 "{} raises a false alarm: {comparison:?}",
-                keyring.me()
+                context.me()
             );
             env.tally.count(Group::Checked, "accounts reconciled");
         }
@@ -212,7 +212,8 @@ impl ParticipantNode {
             _ => return Ok(Err(Code::NotReady.into())),
         };
         let (snapshot, context) = reading.core.state().view();
-        match LedgerSnapshot::new(&*snapshot, &context).and_then(|snapshot| question(&snapshot)) {
+        let answer = LedgerSnapshot::new(&*snapshot, &context).and_then(|it| question(&it));
+        match context.check_directory().map_err(CallError::from).and(answer) {
             Ok(answer) => Ok(Ok(answer)),
             Err(CallError::Problem(problem)) => Ok(Err(problem)),
             Err(CallError::Store(_)) if !reading.store.is_whole() => Ok(Err(Code::NotReady.into())),

@@ -54,8 +54,9 @@ impl ThiefNode {
     pub fn new(env: &mut Environment, process: ProcessId, victim: MemberId) -> Self {
         let (keys, mut registry) = (env.consortium.keys(victim), env.consortium.registry.clone());
         // So it opens no view of the clients' trades, whose outcomes the checker must be able to judge.
-        registry.directory = Directory::default();
-        Self::list_in(&mut registry.directory);
+        let (whole, parties) = (&env.consortium.founders.directory, Self::VICTIMS.map(party));
+        registry.directory = whole.without_names();
+        registry.directory.hold_from(whole, &parties, &[instrument()]);
         let hostile = Hostile::new(victim, keys.clone(), registry, env.dice.0.random());
         Self { process, victim, hostile, link: None, seen: 0 }
     }

@@ -180,7 +180,7 @@ impl Stage {
 
     /// For every instrument.
     pub fn grant(&mut self, grantor: &str, grantee: &str, terms: MandateTerms) {
-        let instruments = self.registry.directory.instruments.keys().cloned().collect();
+        let instruments = self.registry.directory.instruments.names().collect();
         let mandate = Mandate { grantee: party(grantee), instruments, terms };
         self.change_mandates(grantor, Vec::new(), vec![mandate]);
     }

@@ -35,8 +35,8 @@ impl Suspensions {
                 Subject::Member(name) => {
                     let parties = update.legs.iter().flat_map(|leg| directory.stakeholders(leg));
                     parties
-                        .chain([&update.submitter])
-                        .any(|it| directory.host(it).is_ok_and(|it| it.to_string() == *name))
+                        .chain([update.submitter.clone()])
+                        .any(|it| directory.host(&it).is_ok_and(|it| it.to_string() == *name))
                 }
             }
         };

@@ -148,7 +148,7 @@ fn a_member_cannot_bring_back_a_registry_that_governance_once_signed() {
     let mut scene = Scene::new();
     let mut old = scene.stage.registry.clone();
     old.roster.members.get_mut(&member("a")).unwrap().keys = keys(member("c")).public();
-    old.directory.parties.clear();
+    old.directory.parties = Default::default();
     for copy in old.publish(&keys(MemberId::GOVERNANCE)).unwrap() {
         let parts = scene.stage.registry.roster.members.keys().map(|it| (*it, Default::default()));
         scene.send(Submission { class: Class::NewWork, parts: parts.collect(), ..copy });
@@ -162,7 +162,7 @@ fn a_registry_from_governances_connection_still_needs_its_signature() {
     let mut forged = scene.stage.registry.clone();
     forged.roster.members.remove(&member("b"));
     forged.roster.members.get_mut(&member("a")).unwrap().keys = keys(member("mallory")).public();
-    forged.directory.parties.clear();
+    forged.directory.parties = Default::default();
     for forgery in forged.publish(&keys(member("mallory"))).unwrap() {
         scene.stage.send(MemberId::GOVERNANCE, forgery).unwrap();
     }

@@ -25,13 +25,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     arguments.caller.call(async |connection| {
         let Registry { roster, directory } = &*connection.client.registry().await?;
         let (mut party_rows, mut parties) = (table(["party", "hosted by"]), Vec::new());
-        for (party, host) in &directory.parties {
+        for (party, host) in std::collections::BTreeMap::from_iter(directory.parties.iter()).iter() {
             let host = roster.members.get(host).map_or(host.to_string(), |host| host.name.clone());
             party_rows.add_row([party.as_str(), &host]);
             parties.push(json!({ "name": party, "host": host }));
         }
         let (mut rows, mut instruments) = (table(["instrument", "kind", "issuer"]), Vec::new());
-        for (instrument, listing) in &directory.instruments {
+        for (instrument, listing) in std::collections::BTreeMap::from_iter(directory.instruments.iter()).iter() {
             let kind = match listing.kind {
                 InstrumentKind::Cash => "cash",
                 InstrumentKind::Bond => "bond",

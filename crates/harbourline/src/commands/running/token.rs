@@ -120,7 +120,7 @@ async fn hosted_as_registered(
     };
     let client = Client::connect(&profile).await.ok()?.with_timeout(NODE_PATIENCE);
     let registry = client.registry().await.ok()?;
-    let hosted = registry.directory.parties.iter().filter(|(_, host)| **host == config.member);
+    let hosted = registry.directory.parties.iter().filter(|(_, host)| *host == config.member);
     Some(hosted.map(|(party, _)| party.to_string()).collect())
 }
 

@@ -84,7 +84,7 @@ impl Step<'_> {
     /// The row goes with the next change to that mandate which reaches the issuer's node.
     pub(crate) fn owe_revocation(&mut self, key: MandateKey) {
         let directory = &self.context.directory;
-        let host = directory.issuer(&key.2).and_then(|issuer| directory.host(issuer));
+        let host = directory.issuer(&key.2).and_then(|issuer| directory.host(&issuer));
         if let Some(host) = host.ok().filter(|host| *host != self.context.me()) {
             UNTOLD_REVOCATIONS.put(&mut self.db, &(host, key), &());
             self.reminders.wake();

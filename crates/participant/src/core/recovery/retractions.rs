@@ -17,7 +17,7 @@ use stream::{Abandoned, Submission};
 use crate::core::Effects;
 use crate::core::recovery::lost_history::Accounting;
 use crate::snapshot::{Cancelling, Withdrawal};
-use crate::state::schema::{EXPIRIES, MANDATES, MandateKey, Timer};
+use crate::state::schema::{EXPIRIES, MANDATES, MandateKey, Timer, hosted_parties};
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -194,7 +194,7 @@ fn all_consent(
     now: Offset,
 ) -> Result<BTreeSet<Retraction>, StoreError> {
     let mut all = Effects::default();
-    for party in context.directory.parties.keys().filter(|it| context.hosts(it)) {
+    for party in &hosted_parties(db, context.me())? {
         for row in MANDATES.with_prefix(db, party) {
             let (key, terms) = row?;
             all.note_mandate(&key, (Some(terms), None), now);

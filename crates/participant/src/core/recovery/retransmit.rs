@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use commit::Keyring;
 use commit::codec::encode;
-use ledger::Offset;
+use ledger::{Offset, Party};
 use seal::Excerpt;
 use serde::Serialize;
 use store::{Read, StoreError};
@@ -19,6 +19,7 @@ use stream::{DedupKey, Delivery, MemberId, Submission};
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::waivers::MAX_SURVEYED;
 use crate::snapshot::stored_commit;
+use crate::state::schema::hosted_parties;
 use crate::{CommitOffsets, Context, Notice, SurveyId};
 
 /// An older question is not answered. It is longer than the longest pause between two of them.
@@ -81,13 +82,10 @@ impl Retransmitter {
         if expires_at < now || asker == context.me() {
             return Ok(None);
         }
-        let hosted = directory.parties.iter().filter(|(_, host)| **host == context.me());
-        let hosted = Vec::from_iter(hosted.map(|(party, _)| party));
-        let legs_of = |commit| {
+        let legs_of = |commit, hosted: &[Party]| {
             let known: Option<Excerpt> = match gap.filter(|it| it.offsets() == commit) {
                 Some(gap) => gap.found.clone(),
-                None => stored_commit(db, &context.names, commit, hosted.iter().copied())?
-                    .map(|(it, _)| it),
+                None => stored_commit(db, &context.names, commit, hosted)?.map(|(it, _)| it),
             };
             Ok::<_, StoreError>(known.and_then(|it| it.narrow_to_member(asker, directory)))
         };
@@ -107,7 +105,9 @@ impl Retransmitter {
                 if is_early(&commit) || asked_at < *ignored_until {
                     return Ok(None);
                 }
-                let answer = legs_of(commit)?.and_then(|legs| send(Notice::Legs(legs.into())));
+                let hosted = hosted_parties(db, context.me())?;
+                let answer =
+                    legs_of(commit, &hosted)?.and_then(|legs| send(Notice::Legs(legs.into())));
                 // The cost does not depend on whether this node took part, which the asker must not learn.
                 let bytes = answer.as_ref().map_or(0, Submission::payload_bytes) as u32;
                 let search = COST_PER_PARTY * directory.parties.len() as u32;
@@ -120,9 +120,10 @@ impl Retransmitter {
                     return Ok(None);
                 }
                 *paid_at = asked_at.max(*paid_at).plus(COST_OF_SURVEY);
+                let hosted = hosted_parties(db, context.me())?;
                 let mut bits = vec![0; list.len().div_ceil(8)];
                 for (index, commit) in list.iter().enumerate() {
-                    if is_early(commit) || legs_of(*commit)?.is_some() {
+                    if is_early(commit) || legs_of(*commit, &hosted)?.is_some() {
                         bits[index / 8] |= 1 << (index % 8);
                     }
                 }

@@ -13,12 +13,10 @@
 //! waiver then in force covers it too. The surveys decide only when that notice is sent.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use commit::{Root, Roster};
 use ledger::Offset;
-use seal::Directory;
 use stream::{Delivery, MemberId};
 
 use crate::core::recovery::missing_legs::Gap;
@@ -85,7 +83,7 @@ pub struct GivenUp {
     pub through: Offset,
     offered: BTreeSet<[u8; 32]>,
     /// Under another directory, an offer could be of another tree.
-    directory: Arc<Directory>,
+    directory_size: usize,
 }
 
 impl GivenUp {
@@ -94,7 +92,7 @@ impl GivenUp {
         self.waiver.covers(gap.offsets())
             && (self.from..=self.through).contains(&gap.committed_at)
             && !gap.roots.iter().any(|root| self.offered.contains(&root.0.0))
-            && self.directory == context.directory
+            && self.directory_size == context.directory.size()
     }
 }
 
@@ -119,9 +117,9 @@ impl Survey {
         self.given_up_through.is_some()
     }
 
-    pub fn into_given_up(self, directory: Arc<Directory>) -> Option<GivenUp> {
+    pub fn into_given_up(self, directory_size: usize) -> Option<GivenUp> {
         let (waiver, through, offered) = (self.waiver?, self.given_up_through?, self.offered?);
-        Some(GivenUp { waiver, from: self.held.committed_at, through, offered, directory })
+        Some(GivenUp { waiver, from: self.held.committed_at, through, offered, directory_size })
     }
 
     pub fn on_verdict(&mut self, commit: CommitOffsets) {

@@ -100,7 +100,7 @@ impl Step<'_> {
         let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
         let directory = &self.context.directory;
         let is_recipients = |instrument: &&Instrument| {
-            directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(it, recipient))
+            directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(&it, recipient))
         };
         // Each change touches only keys that the directory vouches for. Nothing here scans, or a
         // stranger could leave tombstones and then have us walk over them again and again.

@@ -33,8 +33,8 @@ impl PendingRequest {
         let mut members = BTreeSet::from([MemberId::MEDIATOR, context.me()]);
         if let Some((key, legs)) = self.part_of(party, context) {
             let parties = legs.iter().flat_map(|leg| context.directory.stakeholders(leg));
-            let parties = parties.chain([&key.submitter]);
-            members.extend(parties.filter_map(|it| context.directory.host(it).ok()));
+            let parties = parties.chain([key.submitter.clone()]);
+            members.extend(parties.filter_map(|it| context.directory.host(&it).ok()));
         }
         let roster = &context.keyring.roster().members;
         let confirmers = members.into_iter().filter_map(|member| {

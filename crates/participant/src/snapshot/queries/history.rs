@@ -9,8 +9,8 @@ use store::StoreError;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
-    INSTRUCTION_RECORDS, LATEST_UPDATES, Names, PENDING_REQUESTS, PRUNED_THROUGH, StoredUpdate,
-    TRADES, TradeRecord, UPDATES, UpdatePlace,
+    INSTRUCTION_RECORDS, LATEST_UPDATES, PENDING_REQUESTS, PRUNED_THROUGH, StoredUpdate, TRADES,
+    TradeRecord, UPDATES, UpdatePlace,
 };
 
 /// A batch of updates ends once it has about this many bytes.
@@ -231,15 +231,7 @@ impl LedgerSnapshot<'_> {
     }
 
     fn to_update(&self, entry: &StoredUpdate, place: UpdatePlace) -> Result<Update, StoreError> {
-        self.with_names(|names| entry.to_update(place, names))
-    }
-
-    /// A ledger snapshot that was given an older context than its snapshot's may lack a name that is new.
-    pub(crate) fn with_names<T>(
-        &self,
-        read: impl Fn(&Names) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
-        read(&self.context.names).or_else(|_| read(&Names::read(self.db)?))
+        entry.to_update(place, &self.context.names)
     }
 }
 

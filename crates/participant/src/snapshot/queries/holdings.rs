@@ -141,7 +141,7 @@ impl LedgerSnapshot<'_> {
         }
         if let Some(instrument) = instrument {
             let issuer = self.context.directory.issuer(instrument)?;
-            if *as_issuer && issuer != party {
+            if *as_issuer && issuer != *party {
                 let what = format!("{instrument} is issued by {issuer}, and not by {party}");
                 return Err(Problem::new(Code::NotIssuer, what).into());
             }
@@ -164,18 +164,25 @@ impl LedgerSnapshot<'_> {
                 }
             });
         }
-        let issued = self.context.directory.instruments.iter().filter(move |(name, listing)| {
-            listing.issuer == *party
-                && instrument.as_ref().is_none_or(|only| only == *name)
-                && first.is_none_or(|(_, first)| *name >= first)
-        });
-        let holders = issued.flat_map(move |(name, _)| {
-            let first = first.filter(|(_, first)| first == name);
-            HOLDERS.resume(
-                self.db,
-                name,
-                first.map(|(owner, _)| (name.clone(), owner.clone())).as_ref(),
-            )
+        let first = first.map(|(owner, name)| (name.clone(), owner.clone()));
+        let mut rows = HOLDERS.scan(
+            self.db,
+            match instrument {
+                Some(only) => HOLDERS.keys_from(only, first.as_ref()),
+                None => HOLDERS.keys_from(&(), first.as_ref()),
+            },
+        );
+        // This skip scan costs one seek for each instrument that is held here and has another issuer.
+        let holders = std::iter::from_fn(move || {
+            loop {
+                match rows.next()? {
+                    Ok(((other, _), ())) if !self.context.is_issuer(party, &other) => {
+                        let next = HOLDERS.keys(&other, &other).end;
+                        rows = HOLDERS.scan(self.db, next..HOLDERS.keys(&(), &()).end);
+                    }
+                    row => return Some(row),
+                }
+            }
         });
         Ok(Box::new(holders.map(|row| {
             let ((instrument, owner), ()) = row?;

@@ -154,10 +154,10 @@ impl LedgerSnapshot<'_> {
         let directory = &self.context.directory;
         let mut found = match_state.assess(self.db, self.context, false, self.offset)?;
         found.name_suspensions();
-        let mut needed = match_state.named();
+        let mut needed: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
         needed.extend(match_state.legs().flat_map(|leg| directory.stakeholders(leg)));
         let silent = needed.into_iter().filter(|party| directory.host(party).is_ok_and(is_silent));
-        let mut silent = Vec::from_iter(silent.map(|party| Obstacle::Node(Some(party.clone()))));
+        let mut silent = Vec::from_iter(silent.map(|party| Obstacle::Node(Some(party))));
         silent.extend(is_silent(MemberId::MEDIATOR).then_some(Obstacle::Node(None)));
         if !silent.is_empty() {
             found.waiting_for.retain(|it| !matches!(it, Obstacle::Others | Obstacle::NextAttempt));

@@ -3,6 +3,7 @@
 use ledger::{Code, InstructionStatus, Party, TradeId, TradeKey, TradeState, TradeStatus};
 
 use crate::snapshot::{Answer, CallError, LedgerSnapshot};
+use crate::state::schema::all_parties;
 
 impl LedgerSnapshot<'_> {
     /// Each submitter under which the party has a trade or an instruction with this id.
@@ -15,8 +16,8 @@ impl LedgerSnapshot<'_> {
         id: &TradeId,
     ) -> Answer<Vec<(Party, TradeStatus, Option<InstructionStatus>)>> {
         let mut found = Vec::new();
-        for submitter in self.context.directory.parties.keys() {
-            let key = TradeKey { submitter: submitter.clone(), id: id.clone() };
+        for submitter in all_parties(self.db)? {
+            let key = TradeKey { submitter, id: id.clone() };
             let trade = self.status(party, &key, None)?;
             let instruction = match self.instruction(party, &key, &|_| false) {
                 Err(CallError::Problem(it)) if it.code == Code::UnknownInstruction => None,

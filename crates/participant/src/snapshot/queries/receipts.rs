@@ -58,12 +58,10 @@ impl LedgerSnapshot<'_> {
         let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());
         let offsets = CommitOffsets { requested_at, committed_at };
         // The neighbours' legs too, since their hashes are not stored.
-        let (whole, signature) = self
-            .with_names(|names| {
-                let parties = parties.iter().map(|number| names.parties.name(*number));
-                stored_commit(self.db, names, offsets, parties.collect::<Result<Vec<_>, _>>()?)
-            })?
-            .ok_or_else(lost)?;
+        let parties = parties.iter().map(|number| names.parties.name(*number));
+        let parties = parties.collect::<Result<Vec<_>, _>>()?;
+        let (whole, signature) =
+            stored_commit(self.db, names, offsets, &parties)?.ok_or_else(lost)?;
 
         let directory = &self.context.directory;
         let trade = whole.narrow_to(party, directory).ok_or_else(lost)?;
@@ -82,7 +80,7 @@ impl LedgerSnapshot<'_> {
         let eras = ERAS.with_prefix(self.db, &()).collect::<Result<_, _>>()?;
         Ok(ConsortiumKeys {
             eras,
-            directory: (*self.context.directory).clone(),
+            directory: self.registry()?.directory,
             abandoned: self.context.abandoned.to_vec(),
         })
     }

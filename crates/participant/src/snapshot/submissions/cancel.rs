@@ -1,5 +1,7 @@
 //! Cancelling an instruction. The log's order decides between a cancellation and a request.
 
+use std::collections::BTreeSet;
+
 use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, TradeKey};
 use stream::Submission;
 
@@ -69,13 +71,13 @@ impl LedgerSnapshot<'_> {
 
     fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
         let ((party, key), term) = (&match_state.case, match_state.life.term);
-        let (mut told, directory) = (match_state.named(), &self.context.directory);
+        let mut told: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
         for leg in match_state.legs().filter(|leg| leg.sender == *party) {
-            told.insert(directory.issuer(&leg.instrument)?);
+            told.insert(self.context.directory.issuer(&leg.instrument)?);
         }
-        let to = told.iter().copied().cloned().collect();
+        let to = told.clone();
         let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };
-        let notices = self.to_hosts(told, |to| Notice::Cancellation {
+        let notices = self.to_hosts(&told, |to| Notice::Cancellation {
             from: party.clone(),
             key: key.clone(),
             term,

@@ -138,7 +138,7 @@ impl LedgerSnapshot<'_> {
         let (directory, mut untold) = (&self.context.directory, Vec::new());
         for Mandate { grantee, instruments, .. } in grant {
             for instrument in instruments {
-                let host = directory.host(directory.issuer(instrument)?)?;
+                let host = directory.host(&directory.issuer(instrument)?)?;
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
                 if UNTOLD_REVOCATIONS.get(self.db, &(host, key))?.is_some() {
                     let (grantee, instruments) = (grantee.clone(), vec![instrument.clone()]);
@@ -238,6 +238,6 @@ impl LedgerSnapshot<'_> {
 
     fn issuers_host(&self, instrument: &Instrument) -> Result<MemberId, Problem> {
         let directory = &self.context.directory;
-        directory.host(directory.issuer(instrument)?)
+        directory.host(&directory.issuer(instrument)?)
     }
 }

@@ -68,8 +68,8 @@ impl LocalTrade {
     /// A trade's parties are its legs' stakeholders and its submitter.
     pub fn hosted_parties(&self, context: &Context) -> BTreeSet<Party> {
         let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
-        let parties = stakeholders.chain([&self.key.submitter]);
-        parties.filter(|party| context.hosts(party)).cloned().collect()
+        let parties = stakeholders.chain([self.key.submitter.clone()]);
+        parties.filter(|party| context.hosts(party)).collect()
     }
 
     pub fn waits(&self) -> bool {

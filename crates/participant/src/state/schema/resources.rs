@@ -76,7 +76,7 @@ impl Resource {
         let (submitter, issuer) = (&trade.key.submitter, context.directory.issuer(instrument));
         trade.authority == Authority::Mandates
             && submitter != owner
-            && !issuer.is_ok_and(|issuer| issuer == submitter || context.hosts(issuer))
+            && !issuer.is_ok_and(|issuer| issuer == *submitter || context.hosts(&issuer))
     }
 
     /// Why a trade is rejected that needs more than there is.

@@ -176,7 +176,7 @@ impl StoredUpdate {
     }
 
     pub fn to_update(&self, place: UpdatePlace, names: &Names) -> Result<Update, StoreError> {
-        let party = |number| names.parties.name(number).cloned();
+        let party = |number| names.parties.name(number);
         let mut update = Update {
             offset: place.offset,
             requested_at: place.requested_at,
@@ -191,7 +191,7 @@ impl StoredUpdate {
         for line in &self.legs {
             let (kind, lot) = line.kind.clone().unwrap_or((LegKind::Transfer, None));
             let (sender, receiver) = (party(line.sender)?, party(line.receiver)?);
-            let instrument = names.instruments.name(line.instrument)?.clone();
+            let instrument = names.instruments.name(line.instrument)?;
             let (amount, memo) = (line.amount, line.memo.clone());
             let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
             line.moves.iter().for_each(|it| spell_out(*it, line.place, &leg, &mut update));

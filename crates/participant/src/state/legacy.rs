@@ -1,0 +1,3 @@
+//! Types as earlier formats encoded them.
+
+pub mod v4;

@@ -1,0 +1,36 @@
+//! The directory's rows, and the scans of them. Look-ups of one name go through [`crate::state::directory`].
+//!
+//! Format 4 kept the whole directory in one row. A store has either that row or these, never both.
+
+use ledger::{Instrument, Party};
+use seal::{Listing, Number};
+use store::{Read, StoreError};
+use stream::MemberId;
+
+use crate::state::legacy::v4;
+use crate::state::schema::{HOSTED, INSTRUMENT_NAMES, INSTRUMENTS, PARTIES, PARTY_NAMES};
+use crate::state::table::Table;
+
+/// The two tables of one [`seal::Section`].
+pub struct SectionTables<K, V> {
+    pub by_name: Table<K, (Number, V)>,
+    pub by_number: Table<u32, K>,
+}
+
+pub const PARTY_TABLES: SectionTables<Party, MemberId> =
+    SectionTables { by_name: PARTIES, by_number: PARTY_NAMES };
+pub const INSTRUMENT_TABLES: SectionTables<Instrument, Listing> =
+    SectionTables { by_name: INSTRUMENTS, by_number: INSTRUMENT_NAMES };
+
+/// The parties of `me`, whose store this is, in alphabetical order.
+pub fn hosted_parties(db: &dyn Read, me: MemberId) -> Result<Vec<Party>, StoreError> {
+    let before_format_5 = v4::read_entries(db)?.parties.into_iter().filter(|(_, host)| *host == me);
+    let rows = HOSTED.with_prefix(db, &()).map(|row| Ok(row?.0));
+    before_format_5.map(|(party, _)| Ok(party)).chain(rows).collect()
+}
+
+/// Every party of the directory, in alphabetical order.
+pub fn all_parties(db: &dyn Read) -> Result<Vec<Party>, StoreError> {
+    let before_format_5 = v4::read_entries(db)?.parties.into_iter().map(|(party, _)| Ok(party));
+    before_format_5.chain(PARTIES.with_prefix(db, &()).map(|row| Ok(row?.0))).collect()
+}
