@@ -171,7 +171,11 @@ impl Simulation<'_> {
         let held =
             |it: &Self| Vec::from_iter(it.nodes.participants.iter().map(|node| node.held_at()));
         let (deadline, mut waived) = (self.calm_at + TIME_TO_END, Vec::new());
-        while self.env.now() < deadline && self.node_behind(Timestamp::ZERO).is_some() {
+        // A request that is still undecided when the faults end may yet hold a node.
+        let decided_by = self.calm_at + self.env.scenario.decision_timeout;
+        while self.env.now() < deadline
+            && (self.env.now() < decided_by || self.node_behind(Timestamp::ZERO).is_some())
+        {
             let before = held(self);
             self.run_until(self.env.now() + TIME_TO_GET_LEGS)?;
             for (index, after) in held(self).into_iter().enumerate() {
