@@ -1,4 +1,4 @@
-//! A party's updates, as one stream across broken connections and frozen nodes.
+//! The updates of one party or of many, as one stream across broken connections and frozen nodes.
 //!
 //! No update is lost or repeated: a batch says that everything up to its offset has been sent, an
 //! offset means the same on every replica, and we resume only from a batch that we have handed on.
@@ -33,6 +33,23 @@ pub struct UpdateBatch {
     pub instructions: Vec<InstructionChange>,
     /// Every update up to and including here has now been delivered. Resume from this.
     pub offset: Offset,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AllUpdatesBatch {
+    /// The parties that have news, by name, each with what its own stream would show.
+    pub parties: Vec<(Party, UpdateBatch)>,
+    /// Everything up to and including here has now been delivered, for every party. Resume from this.
+    pub offset: Offset,
+}
+
+/// What [`Client::follow_all`] shows beside the outcomes of trades.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Subscription {
+    /// Other parties' instructions that await one of these.
+    pub allegements: bool,
+    /// Every change of these parties' own instructions and coordinations.
+    pub instructions: bool,
 }
 
 impl Client {
@@ -83,12 +100,31 @@ impl Client {
         after: Offset,
         wanted: v1::FollowUpdatesRequest,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
-        let (silence, stalled_for) = (self.allowed_silence(), Duration::ZERO);
-        let (client, request) =
-            (self.clone(), v1::FollowUpdatesRequest { party: party.to_string(), ..wanted });
+        let request = v1::FollowUpdatesRequest { party: party.to_string(), ..wanted };
+        self.keep_following(request, after)
+    }
+
+    /// [`follow`](Self::follow) for all of the node's parties that the token may read, on one stream.
+    /// Parties that are added later are included, and an idle one costs nothing.
+    pub fn follow_all(
+        &self,
+        after: Offset,
+        wanted: Subscription,
+    ) -> BoxStream<'static, Result<AllUpdatesBatch, Problem>> {
+        let Subscription { allegements, instructions } = wanted;
+        let request = v1::FollowAllUpdatesRequest { after: after.0, allegements, instructions };
+        self.keep_following(request, after)
+    }
+
+    fn keep_following<R: Follow>(
+        &self,
+        request: R,
+        after: Offset,
+    ) -> BoxStream<'static, Result<R::Batch, Problem>> {
+        let (client, silence, stalled_for) = (self.clone(), self.allowed_silence(), Duration::ZERO);
         let follower =
             Follower { client, request, after, open: None, silence, stalled_for, has_moved: false };
-        let batches = stream::try_unfold(follower, |mut follower| async move {
+        let batches = stream::try_unfold(Box::new(follower), |mut follower| async move {
             Ok(Some((follower.next().await?, follower)))
         });
         batches.boxed()
@@ -99,12 +135,70 @@ impl Client {
     }
 }
 
-struct Follower {
+/// The request for one kind of stream.
+trait Follow: Send + Sync + 'static {
+    type Message: Send;
+    type Batch: Send;
+
+    fn open(
+        &self,
+        client: &Client,
+        after: Offset,
+    ) -> impl Future<Output = Result<Streaming<Self::Message>, Problem>> + Send;
+
+    fn parse(message: Self::Message) -> Result<(Offset, Self::Batch), Problem>;
+}
+
+impl Follow for v1::FollowUpdatesRequest {
+    type Message = v1::UpdateBatch;
+    type Batch = UpdateBatch;
+
+    async fn open(
+        &self,
+        client: &Client,
+        after: Offset,
+    ) -> Result<Streaming<Self::Message>, Problem> {
+        client.call(Self { after: after.0, ..self.clone() }, rpc!(follow_updates)).await
+    }
+
+    fn parse(batch: v1::UpdateBatch) -> Result<(Offset, UpdateBatch), Problem> {
+        let batch = UpdateBatch {
+            updates: try_convert_all(batch.updates)?,
+            allegements: try_convert_all(batch.allegements)?,
+            instructions: try_convert_all(batch.instructions)?,
+            offset: Offset(batch.offset),
+        };
+        Ok((batch.offset, batch))
+    }
+}
+
+impl Follow for v1::FollowAllUpdatesRequest {
+    type Message = v1::AllUpdatesBatch;
+    type Batch = AllUpdatesBatch;
+
+    async fn open(
+        &self,
+        client: &Client,
+        after: Offset,
+    ) -> Result<Streaming<Self::Message>, Problem> {
+        client.call(Self { after: after.0, ..*self }, rpc!(follow_all_updates)).await
+    }
+
+    fn parse(all: v1::AllUpdatesBatch) -> Result<(Offset, AllUpdatesBatch), Problem> {
+        let parties = all.parties.into_iter().map(|v1::PartyBatch { party, batch }| {
+            Ok((party.parse()?, v1::FollowUpdatesRequest::parse(batch.unwrap_or_default())?.1))
+        });
+        let (parties, offset) = (parties.collect::<Result<_, Problem>>()?, Offset(all.offset));
+        Ok((offset, AllUpdatesBatch { parties, offset }))
+    }
+}
+
+struct Follower<R: Follow> {
     client: Client,
-    request: v1::FollowUpdatesRequest,
+    request: R,
     after: Offset,
     /// The current stream, and the client's turn in which it was opened.
-    open: Option<(Streaming<v1::UpdateBatch>, usize)>,
+    open: Option<(Streaming<R::Message>, usize)>,
     silence: Duration,
     /// How long we have waited on this stream since its offset last moved. A replica that is cut
     /// off from the log is as good as frozen, though its heartbeats still come.
@@ -113,8 +207,8 @@ struct Follower {
     has_moved: bool,
 }
 
-impl Follower {
-    async fn next(&mut self) -> Result<UpdateBatch, Problem> {
+impl<R: Follow> Follower<R> {
+    async fn next(&mut self) -> Result<R::Batch, Problem> {
         let (mut backoff, mut pruned_at) = (Backoff::default(), None);
         let may_be_kept = self.has_moved && self.client.has_twins();
         let mut is_worth_a_try = |problem: &Problem| {
@@ -139,14 +233,12 @@ impl Follower {
         }
     }
 
-    async fn receive(&mut self) -> Result<v1::UpdateBatch, Problem> {
+    async fn receive(&mut self) -> Result<R::Message, Problem> {
         self.open.take_if(|(_, turn)| self.client.has_found_quicker(*turn));
         let (stream, _) = match &mut self.open {
             Some(open) => open,
             closed => {
-                let request =
-                    v1::FollowUpdatesRequest { after: self.after.0, ..self.request.clone() };
-                let stream = self.client.call(request, rpc!(follow_updates)).await?;
+                let stream = Box::pin(self.request.open(&self.client, self.after)).await?;
                 closed.insert((stream, self.client.turn()))
             }
         };
@@ -167,18 +259,12 @@ impl Follower {
         }
     }
 
-    fn accept(&mut self, batch: v1::UpdateBatch) -> Result<UpdateBatch, Problem> {
-        let offset = Offset(batch.offset);
+    fn accept(&mut self, batch: R::Message) -> Result<R::Batch, Problem> {
+        let (offset, batch) = R::parse(batch)?;
         if offset > self.after {
-            (self.after, self.has_moved) = (self.client.observe(batch.offset), true);
+            (self.after, self.has_moved) = (self.client.observe(offset.0), true);
             (self.silence, self.stalled_for) = (self.client.allowed_silence(), Duration::ZERO);
         }
-        let allegements = try_convert_all(batch.allegements)?;
-        Ok(UpdateBatch {
-            updates: try_convert_all(batch.updates)?,
-            allegements,
-            instructions: try_convert_all(batch.instructions)?,
-            offset,
-        })
+        Ok(batch)
     }
 }

@@ -52,7 +52,7 @@ mod trades;
 pub use api::ReadAt;
 pub use client::Client;
 pub use clock::DEFAULT_LIFETIME;
-pub use follow::UpdateBatch;
+pub use follow::{AllUpdatesBatch, Subscription, UpdateBatch};
 pub use instructions::Show;
 pub use ledger;
 pub use profile::Profile;

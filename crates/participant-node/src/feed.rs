@@ -309,7 +309,7 @@ fn apply(
         shared.set_serving(Some(serving.clone()));
         shared.set_alarm(Alarm::ArchiveGap, None);
     }
-    shared.signals.raise(&effects.touched);
+    shared.signals.raise(&effects.touched, core.position().offset);
     // What it reads again after a start has been counted before.
     if had_caught_up {
         METRICS.count_outcomes(&effects.outcomes);

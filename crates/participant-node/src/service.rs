@@ -275,13 +275,22 @@ impl Ledger for Service {
         self.answer(request, history::list_updates).await
     }
 
-    type FollowUpdatesStream = updates::UpdateStream;
+    type FollowUpdatesStream = updates::UpdateStream<v1::UpdateBatch>;
 
     async fn follow_updates(
         &self,
         request: Request<v1::FollowUpdatesRequest>,
     ) -> Reply<Self::FollowUpdatesStream> {
         self.serve(request, updates::follow_updates, |_, _| Ok(())).await
+    }
+
+    type FollowAllUpdatesStream = updates::UpdateStream<v1::AllUpdatesBatch>;
+
+    async fn follow_all_updates(
+        &self,
+        request: Request<v1::FollowAllUpdatesRequest>,
+    ) -> Reply<Self::FollowAllUpdatesStream> {
+        self.serve(request, updates::follow_all_updates, |_, _| Ok(())).await
     }
 
     async fn list_instructions(

@@ -1,5 +1,6 @@
 //! Where the reader's thread and the API's tasks meet.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,7 @@ const NOT_READY_DELAY: Duration = Duration::from_millis(200);
 pub struct Shared {
     /// `None` unless the node has caught up and its store is sound.
     serving: RwLock<Option<Arc<Serving>>>,
+    opening: AtomicU64,
     health: watch::Sender<Health>,
     offset: watch::Sender<Offset>,
     /// What the replica's twins must leave in place for it.
@@ -98,6 +100,7 @@ impl Shared {
         let (offset, signals) = (watch::Sender::default(), Arc::default());
         Self {
             serving: RwLock::default(),
+            opening: 0.into(),
             health,
             offset,
             signals,
@@ -180,7 +183,13 @@ impl Shared {
         }
     }
 
+    /// This number changes whenever the node begins or ceases to serve.
+    pub fn opening(&self) -> u64 {
+        self.opening.load(Ordering::Acquire)
+    }
+
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
+        self.opening.fetch_add(1, Ordering::Release);
         if std::mem::replace(&mut *self.serving.write(), serving).is_some() {
             // So that the streams end at once.
             self.signals.beat();

@@ -38,8 +38,8 @@ pub use reconcile::{
 };
 pub use snapshot::submissions::admission;
 pub use snapshot::{
-    CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, Page, Progress,
-    Subscription, TradeCommand, UpdatePage,
+    CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream,
+    Page, Progress, Subscription, TradeCommand, UpdatePage,
 };
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};

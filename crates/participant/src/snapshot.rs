@@ -16,6 +16,7 @@ use stream::{DedupKey, MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
 
 pub use self::queries::holdings::{Cursor, Holdings, Page};
 pub use self::queries::instructions::InstructionQuery;
+pub use self::queries::merged_stream::MergedStream;
 pub(crate) use self::queries::receipts::stored_commit;
 pub use self::queries::update_page::{Subscription, UpdatePage};
 pub(crate) use self::submissions::cancel::Cancelling;
@@ -85,6 +86,11 @@ impl<'a> LedgerSnapshot<'a> {
     /// For a client that names no expiry.
     pub fn default_expiry(&self) -> Offset {
         self.offset.plus(DEFAULT_EXPIRY)
+    }
+
+    pub fn hosted_parties(&self) -> Answer<Vec<Party>> {
+        let all = self.context.directory.parties.keys();
+        Ok(all.filter(|it| self.context.hosts(it)).cloned().collect())
     }
 
     pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {

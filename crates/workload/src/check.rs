@@ -42,7 +42,7 @@ pub use record::{
     Answer, Balance, Batch, Call, Contract, ContractId, Fingerprint, Found, Node, Outcome, Read,
     Record, Request, Run, Said, Stream, Update,
 };
-pub(crate) use recorder::{LentRecord, PackedBatch, Recorder, StreamId, StreamRecorder};
+pub(crate) use recorder::{LentRecord, MergedRecorder, PackedBatch, Recorder, StreamRecorder};
 pub use runs::Runs;
 
 use crate::spill::Scratch;

@@ -1,6 +1,8 @@
 //! A party's updates come in order, each once, from wherever the reader left off.
 
-use client::UpdateBatch;
+use std::collections::BTreeMap;
+
+use client::{AllUpdatesBatch, Client, UpdateBatch};
 use futures::future::join_all;
 use futures::stream::{BoxStream, TryStreamExt};
 use ledger::Problem;
@@ -93,4 +95,66 @@ async fn thousands_of_calls_at_once_on_one_client_each_get_their_own_outcome() {
     let moved: u64 = moved.map(|update| update.legs[0].amount.get()).sum();
     assert!(moved > 0);
     assert_eq!(balance(test.cluster(), "registrar", "LU0001", end).await, moved);
+}
+
+/// Each party's updates in the next batches, up to one that reaches `end`, and the offsets of those that had any.
+async fn read_all_to(
+    batches: &mut BoxStream<'static, Result<AllUpdatesBatch, Problem>>,
+    mut after: Offset,
+    end: Offset,
+) -> (BTreeMap<String, Vec<Update>>, Vec<Offset>) {
+    let (mut updates, mut offsets) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    while after < end {
+        let batch = in_time(batches.try_next()).await.unwrap().unwrap();
+        offsets.extend(batch.parties.first().map(|_| batch.offset));
+        for (party, own) in batch.parties {
+            assert!(own.offset == batch.offset && !own.updates.is_empty());
+            assert!(own.updates.iter().all(|it| after < it.offset && it.offset <= batch.offset));
+            updates.entry(party.to_string()).or_default().extend(own.updates);
+        }
+        after = batch.offset;
+    }
+    (updates, offsets)
+}
+
+#[tokio::test]
+async fn one_stream_shows_what_the_stream_of_each_party_that_the_token_reads_would() {
+    let test = TestCluster::start().await;
+    let profile = client::Profile::load(test.cluster().participant_profile("custodian")).unwrap();
+    let (custodian, bank) =
+        (Client::connect(&profile).await.unwrap(), test.client("central-bank").await);
+    let mut live = custodian.follow_all(Offset::ZERO, Default::default());
+    let start = in_time(live.try_next()).await.unwrap().unwrap().offset;
+    for owner in ["bank-b", "pension-fund"] {
+        trust(test.cluster(), owner, "central-bank", &["EUR"]).await;
+    }
+    // The history fills many batches, and one party has most of it.
+    let (memo, mut end) = ("m".repeat(4_000), start);
+    for number in 0..60 {
+        let owner = if number % 4 == 0 { "pension-fund" } else { "bank-b" };
+        let legs = vec![noted(issue("central-bank", owner, "EUR", 1, 1), &memo); 12];
+        end = committed(settle(&bank, trade("central-bank", &format!("t{number}"), legs)).await)
+            .offset;
+    }
+    let mut expected = BTreeMap::new();
+    for owner in ["bank-b", "pension-fund"] {
+        expected.insert(owner.to_owned(), history(&test, owner, end).await);
+    }
+    assert_eq!(Vec::from_iter(expected.values().map(Vec::len)), [45, 15]);
+    assert!(read_all_to(&mut live, start, end).await.0 == expected);
+
+    let follow = async |client: &Client, after| {
+        read_all_to(&mut client.follow_all(after, Default::default()), after, end).await
+    };
+    let (replayed, offsets) = follow(&custodian, Offset::ZERO).await;
+    assert!(replayed == expected && offsets.len() > 5);
+    let (own, _) = follow(&test.client("pension-fund").await, Offset::ZERO).await;
+    assert!(own.iter().eq(expected.get_key_value("pension-fund")));
+    for after in offsets {
+        expected.retain(|_, updates| {
+            updates.retain(|it| it.offset > after);
+            !updates.is_empty()
+        });
+        assert!(follow(&custodian, after).await.0 == expected);
+    }
 }

@@ -4,6 +4,7 @@ pub(crate) mod history;
 pub(crate) mod holdings;
 pub(crate) mod instructions;
 pub(crate) mod lookup;
+pub(crate) mod merged_stream;
 pub(crate) mod receipts;
 pub(crate) mod registry;
 pub(crate) mod update_page;

@@ -10,7 +10,7 @@ use super::lanes::{self, Entry};
 use super::offsets::Offsets;
 use super::reads::{self, Closing};
 use super::streams::Progress;
-use super::{Answer, Batch, Findings, Node, Read, Record, Stream};
+use super::{Answer, Batch, Findings, Node, Read, Record, Stream, Update};
 use crate::spill::{self, Buckets, Lent, Packed, Scratch};
 use crate::trace::{PartyId, Trades, World};
 
@@ -44,15 +44,64 @@ impl StreamRecorder {
     }
 
     pub fn pack(&mut self, world: &World, batch: Batch) -> PackedBatch {
-        let (Batch { node, received_us, offset, updates }, stream) = (batch, self.id);
-        let sightings = updates.into_iter().map(|update| {
-            let (key, disorder) =
-                (update.trade.block().into(), self.progress.show(&update, offset));
-            (key, Event::Shown(Sighting { stream, received_us, disorder, update }))
+        let Batch { node, received_us, offset, updates } = batch;
+        let sightings = updates.into_iter().map(|it| self.show(it, received_us, offset)).collect();
+        self.complete(world, offset);
+        PackedBatch { node, received_us, offset, sightings }
+    }
+
+    /// `up_to` is the offset of the update's batch.
+    fn show(&mut self, update: Update, received_us: u64, up_to: u64) -> (u64, Event) {
+        let (key, disorder) = (update.trade.block().into(), self.progress.show(&update, up_to));
+        (key, Event::Shown(Sighting { stream: self.id, received_us, disorder, update }))
+    }
+
+    fn complete(&mut self, world: &World, offset: u64) {
+        self.progress.complete(&world[self.id.party].name, offset, &mut self.findings);
+    }
+}
+
+/// Judges one stream of many parties as if each party had been sent every batch on a stream of its own.
+/// The first party's recorder sees every batch, and the others take its offset when they need it.
+pub(crate) struct MergedRecorder(Vec<StreamRecorder>);
+
+impl MergedRecorder {
+    /// The parties are in order, and there is at least one.
+    pub fn new(parties: &[PartyId]) -> Self {
+        Self(
+            parties
+                .iter()
+                .map(|&party| StreamRecorder::new(StreamId { party, number: 0 }))
+                .collect(),
+        )
+    }
+
+    pub fn pack(
+        &mut self,
+        world: &World,
+        node: Option<Node>,
+        received_us: u64,
+        offset: u64,
+        updates: Vec<(PartyId, Update)>,
+    ) -> PackedBatch {
+        let complete_to = self.0[0].progress.complete_to;
+        let sightings = updates.into_iter().map(|(party, update)| {
+            let place = self.0.binary_search_by_key(&party, |it| it.id.party);
+            let stream = &mut self.0[place.expect("it is one of the stream's parties")];
+            stream.progress.complete_to = complete_to;
+            stream.show(update, received_us, offset)
         });
         let sightings = sightings.collect();
-        self.progress.complete(&world[stream.party].name, offset, &mut self.findings);
+        self.0[0].complete(world, offset);
         PackedBatch { node, received_us, offset, sightings }
+    }
+
+    pub fn into_streams(self) -> impl Iterator<Item = StreamRecorder> {
+        let complete_to = self.0[0].progress.complete_to;
+        self.0.into_iter().map(move |mut stream| {
+            stream.progress.complete_to = complete_to;
+            stream
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Follows every party's updates at its own node, and notes the moment at which each was shown.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use super::context::Context;
 use super::names::{self, Stranger};
 use super::scribe::Note;
 use super::testbed::STALL_PATIENCE;
-use crate::check::{Batch, Fingerprint, StreamId, StreamRecorder, Update};
+use crate::check::{Fingerprint, MergedRecorder, Update};
 use crate::trace::PartyId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,29 +30,37 @@ struct Shared {
     context: Arc<Context>,
     /// Aborts up to here are somebody else's, and have left nothing to explain.
     earlier: Offset,
-    /// How far each party's stream has got.
-    reached: Vec<AtomicU64>,
+    streams: Vec<Followed>,
+}
+
+/// The one stream of a participant.
+struct Followed {
+    /// The parties that it hosts, in order. There is at least one.
+    parties: Vec<PartyId>,
+    reached: AtomicU64,
 }
 
 impl Followers {
     /// Those of this process's parties, from the beginning of the ledger.
     pub fn start(context: &Arc<Context>, earlier: Offset) -> Self {
-        let shared = Arc::new(Shared {
-            context: context.clone(),
-            earlier,
-            reached: context.trace.world.party_ids().map(|_| AtomicU64::new(0)).collect(),
-        });
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for party in context.own_parties() {
+            by_host.entry(context.trace.world[party].participant).or_default().push(party);
+        }
+        let streams = by_host.into_values().map(|parties| Followed { parties, reached: 0.into() });
+        let shared =
+            Arc::new(Shared { context: context.clone(), earlier, streams: streams.collect() });
         let stop = CancellationToken::new();
-        let tasks =
-            context.own_parties().map(|it| follow(shared.clone(), it, stop.clone())).collect();
+        let places = 0..shared.streams.len();
+        let tasks = places.map(|it| follow(shared.clone(), it, stop.child_token())).collect();
         Self { shared, tasks, stop }
     }
 
     /// Waits until every stream has got to `offset`, or says which one has stopped.
     pub async fn reach(&self, offset: Offset) -> Result<(), String> {
-        let Shared { context, reached, .. } = &*self.shared;
-        for party in context.own_parties() {
-            let (party, reached) = (&context.trace.world[party], &reached[party.index()]);
+        let Shared { context, streams, .. } = &*self.shared;
+        for Followed { parties, reached } in streams {
+            let party = &context.trace.world[parties[0]];
             let (mut last, mut moved_at) = (reached.load(Relaxed), Instant::now());
             while last < offset.0 {
                 if moved_at.elapsed() > STALL_PATIENCE {
@@ -72,37 +81,46 @@ impl Followers {
     }
 }
 
-async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) {
-    let context = &shared.context;
-    let mut recorder = StreamRecorder::new(StreamId { party, number: 0 });
-    let line = &context.host(party).any;
-    let mut stream = line.client.follow(&context.names.party(party), Offset::ZERO);
+async fn follow(shared: Arc<Shared>, place: usize, stop: CancellationToken) {
+    let (context, Followed { parties, reached }) = (&shared.context, &shared.streams[place]);
+    let (world, line) = (&context.trace.world, &context.host(parties[0]).any);
+    let mut recorder = MergedRecorder::new(parties);
+    let mut stream = line.client.follow_all(Offset::ZERO, Default::default());
     let receive = async {
         while let Some(received) = stream.next().await {
             let received_us = context.time_us(Instant::now());
             let Ok(batch) = received.inspect_err(|problem| {
-                context.note_stranger(party, &format!("the end of its updates: {problem}"));
+                context.note_stranger(parties[0], &format!("the end of its updates: {problem}"));
             }) else {
                 break;
             };
-            let mut updates = Vec::with_capacity(batch.updates.len());
-            for update in batch.updates {
-                if update.offset > shared.earlier || update.outcome == Outcome::Committed {
-                    match shared.condense(update) {
-                        Ok(update) => updates.push(update),
-                        Err(stranger) => context.note_stranger(party, &stranger),
+            let mut updates = Vec::new();
+            for (name, own) in batch.parties {
+                let party = context.ids().party(&name).ok();
+                let Some(party) = party.filter(|it| parties.binary_search(it).is_ok()) else {
+                    // A cluster that has been used may have parties that the trace does not know.
+                    if own.updates.iter().any(|it| it.offset > shared.earlier) {
+                        context.note_stranger(parties[0], &format!("the updates of {name}"));
+                    }
+                    continue;
+                };
+                for update in own.updates {
+                    if update.offset > shared.earlier || update.outcome == Outcome::Committed {
+                        match shared.condense(update) {
+                            Ok(update) => updates.push((party, update)),
+                            Err(stranger) => context.note_stranger(party, &stranger),
+                        }
                     }
                 }
             }
-            let (offset, updates) = (batch.offset.0, updates.into());
-            let condensed = Batch { node: line.node, received_us, offset, updates };
-            context.scribe.note(Note::Batch(recorder.pack(&context.trace.world, condensed)));
+            let packed = recorder.pack(world, line.node, received_us, batch.offset.0, updates);
+            context.scribe.note(Note::Batch(packed));
             context.observe(batch.offset);
-            shared.reached[party.index()].store(offset, Relaxed);
+            reached.store(batch.offset.0, Relaxed);
         }
     };
     stop.run_until_cancelled(receive).await;
-    context.scribe.note(Note::EndOfStream(recorder.into()));
+    recorder.into_streams().for_each(|it| context.scribe.note(Note::EndOfStream(it.into())));
 }
 
 impl Shared {

@@ -14,7 +14,10 @@ use crate::state::schema::{
 };
 
 /// A batch of updates ends once it has about this many bytes.
-const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
+
+/// A reader that wants all but this much of a party's latest updates walks back from the newest.
+const NEARLY_ALL: std::time::Duration = std::time::Duration::from_millis(20);
 
 const MAX_LISTED_FLIGHTS: usize = 50;
 
@@ -134,6 +137,16 @@ impl LedgerSnapshot<'_> {
     /// The next of a party's updates, and the offset through which they are complete. Updates that
     /// share an offset, as a timeout and a verdict can, are never parted.
     pub fn updates(&self, party: &Party, after: Offset) -> Answer<(Vec<Update>, Offset)> {
+        self.updates_until(party, after, self.offset)
+    }
+
+    /// As [`Self::updates`], but it may stop at the first update after `until`.
+    pub(crate) fn updates_until(
+        &self,
+        party: &Party,
+        after: Offset,
+        until: Offset,
+    ) -> Answer<(Vec<Update>, Offset)> {
         self.check_hosts(party)?;
         let Some(latest) = LATEST_UPDATES.get(self.db, party)?.filter(|it| it.offset > after)
         else {
@@ -149,12 +162,18 @@ impl LedgerSnapshot<'_> {
         {
             return Err(self.context.history_pruned(self.pruned_through(party)?).into());
         }
-        if let Some(updates) = self.latest_updates(party, latest, after)? {
+        if latest.offset.since(until) <= NEARLY_ALL
+            && let Some(updates) = self.latest_updates(party, latest, after)?
+        {
             return Ok((updates, self.offset));
         }
         let (mut updates, mut bytes, mut through) = (Vec::<Update>::new(), 0, self.offset);
         for row in UPDATES.between(self.db, &first, party) {
             let ((_, place), entry) = row?;
+            if place.offset > until {
+                through = Offset(place.offset.0 - 1);
+                break;
+            }
             if let Some(last) = updates.last()
                 && bytes >= BATCH_BYTES
                 && place.offset > last.offset
@@ -239,7 +258,7 @@ fn sort(updates: &mut [Update]) {
     updates.sort_unstable_by_key(|update| (update.offset, update.requested_at));
 }
 
-fn rough_bytes(update: &Update) -> usize {
+pub(super) fn rough_bytes(update: &Update) -> usize {
     let lines = 1 + update.legs.len() + update.consumed.len() + update.created.len();
     64 * lines + update.legs.iter().map(|leg| leg.memo.as_str().len()).sum::<usize>()
 }

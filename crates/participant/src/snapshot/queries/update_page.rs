@@ -4,6 +4,7 @@
 use ledger::{Allegement, InstructionChange, Offset, Party, Update};
 use store::StoreError;
 
+use crate::snapshot::queries::history;
 use crate::snapshot::queries::instructions::{BATCH_BYTES, allegement, rough_bytes};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::pool::first_where;
@@ -15,7 +16,7 @@ use crate::state::schema::{
 const BATCH_CHANGES: usize = 2048;
 
 /// What a client wants to be told beside its updates.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Subscription {
     pub allegements: bool,
     pub instructions: bool,
@@ -28,28 +29,65 @@ pub struct UpdatePage {
     pub through: Offset,
 }
 
-impl LedgerSnapshot<'_> {
-    pub fn news(&self, party: &Party, after: Offset, wanted: Subscription) -> Answer<UpdatePage> {
-        let (mut updates, mut through) = self.updates(party, after)?;
-        let (mut allegements, mut instructions) = (Vec::new(), Vec::new());
-        if wanted.instructions {
-            (instructions, through) = self.changes(party, after, through)?;
-        }
-        if wanted.allegements {
-            (allegements, through) = self.allegements(party, after, through)?;
-        }
-        updates.retain(|it| it.offset <= through);
-        instructions.retain(|it| it.offset <= through);
-        Ok(UpdatePage { updates, allegements, instructions, through })
+impl UpdatePage {
+    /// The offset of each thing on the page, and about how many bytes it takes.
+    pub(super) fn entries(&self) -> impl Iterator<Item = (Offset, usize)> {
+        let Self { updates, allegements, instructions, through: _ } = self;
+        (updates.iter().map(|it| (it.offset, history::rough_bytes(it))))
+            .chain(allegements.iter().map(|it| (it.offset, 1 + rough_bytes(&it.legs))))
+            .chain(instructions.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
     }
 
-    /// Those after `after`, and the offset, `through` at most, up to which they are complete. It
+    /// Drops what comes after `offset`. The page is then complete until just before the first of that.
+    pub(super) fn cut(&mut self, offset: Offset) {
+        let later = self.entries().map(|(at, _)| at).filter(|at| *at > offset);
+        let Some(first_dropped) = later.min() else { return };
+        let Self { updates, allegements, instructions, through } = self;
+        updates.retain(|it| it.offset <= offset);
+        allegements.retain(|it| it.offset <= offset);
+        instructions.retain(|it| it.offset <= offset);
+        *through = Offset(first_dropped.0 - 1).min(*through);
+    }
+}
+
+impl LedgerSnapshot<'_> {
+    pub fn news(&self, party: &Party, after: Offset, wanted: Subscription) -> Answer<UpdatePage> {
+        self.news_until(party, after, self.offset, wanted)
+    }
+
+    /// The page reaches `until` unless it is full first, and further if that costs little.
+    pub(super) fn news_until(
+        &self,
+        party: &Party,
+        after: Offset,
+        until: Offset,
+        wanted: Subscription,
+    ) -> Answer<UpdatePage> {
+        let (updates, mut through) = self.updates_until(party, after, until)?;
+        let (mut allegements, mut instructions) = (Vec::new(), Vec::new());
+        if wanted.instructions {
+            let (found, reached) = self.changes(party, after, until.min(through))?;
+            (instructions, through) = (found, through.min(reached));
+        }
+        if wanted.allegements {
+            // A party with no other news is searched further, or every batch would ask about it again.
+            let is_idle = updates.is_empty() && instructions.is_empty();
+            let until = if is_idle { through } else { until.min(through) };
+            let (found, reached) = self.allegements(party, after, until)?;
+            (allegements, through) = (found, through.min(reached));
+        }
+        let mut page = UpdatePage { updates, allegements, instructions, through };
+        page.cut(through);
+        Ok(page)
+    }
+
+    /// Returns the changes from `after` to `until`, and the offset up to which they are complete. It
     /// searches from the newest, so a client that keeps up costs a few point reads.
     fn changes(
         &self,
         party: &Party,
         after: Offset,
-        through: Offset,
+        until: Offset,
     ) -> Answer<(Vec<InstructionChange>, Offset)> {
         let (pruned, earliest) = CHANGES_PRUNED.get(self.db, party)?.unwrap_or_default();
         if after < earliest {
@@ -67,27 +105,28 @@ impl LedgerSnapshot<'_> {
                 return Err(self.context.history_pruned(self.own_horizon).into());
             }
             match found.last().map(|last| last.offset) {
-                _ if through < change.offset => break,
+                _ if until < change.offset => return Ok((found, Offset(change.offset.0 - 1))),
                 Some(reached) if found.len() >= BATCH_CHANGES && reached < change.offset => {
                     return Ok((found, reached));
                 }
                 _ => found.push(change),
             }
         }
-        Ok((found, through))
+        Ok((found, self.offset))
     }
 
-    /// Those that arrived or were withdrawn after `after`, and the offset, `through` at most, up to
+    /// Returns those that arrived or were withdrawn from `after` to `until`, and the offset up to
     /// which they are complete.
     pub fn allegements(
         &self,
         party: &Party,
         after: Offset,
-        through: Offset,
+        until: Offset,
     ) -> Answer<(Vec<Allegement>, Offset)> {
         let (mut found, mut bytes) = (Vec::new(), 0);
-        if LAST_ALLEGED_AT.get(self.db, party)?.is_none_or(|last| last <= after) || through <= after
-        {
+        let latest = LAST_ALLEGED_AT.get(self.db, party)?.unwrap_or_default();
+        let through = if latest <= until { self.offset } else { until };
+        if latest <= after || until <= after {
             return Ok((found, through));
         }
         let (first, last) = ((party.clone(), Offset(after.0 + 1)), (party.clone(), through));
