@@ -6,6 +6,7 @@ mod governance;
 mod hostile;
 mod link;
 mod mediator;
+mod merged_streams;
 mod participant;
 mod sequencer;
 mod store;

@@ -42,6 +42,8 @@ pub use record::{
     Answer, Balance, Batch, Call, Contract, ContractId, Fingerprint, Found, Node, Outcome, Read,
     Record, Request, Run, Said, Stream, Update,
 };
+#[cfg(test)]
+pub(crate) use recorder::StreamId;
 pub(crate) use recorder::{LentRecord, MergedRecorder, PackedBatch, Recorder, StreamRecorder};
 pub use runs::Runs;
 

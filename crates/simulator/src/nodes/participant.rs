@@ -659,7 +659,7 @@ impl ParticipantNode {
         if (batch.through.offset.0 + u64::from(self.node.replica)).is_multiple_of(2) {
             core.look_ahead(batch).run();
         }
-        let was_held = core.missing_legs().is_some();
+        let (was_held, before) = (core.missing_legs().is_some(), core.position().offset);
         let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
         drop(own_votes);
         let effects = match applied {
@@ -699,6 +699,9 @@ impl ParticipantNode {
             "a commit was applied without all of its legs: {unseen:?}"
         );
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
+        if store.is_whole() && !(batch.deliveries.is_empty() && effects.touched.is_empty()) {
+            super::merged_streams::check(core, before, &effects.touched)?;
+        }
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
         core.on_congestion(link.congestion());

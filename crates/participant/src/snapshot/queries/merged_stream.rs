@@ -117,6 +117,6 @@ fn cut(pages: &mut Vec<(&Party, &mut Offset, UpdatePage)>, through: Offset) {
     pages.retain_mut(|(_, mark, page)| {
         page.cut(through);
         **mark = page.through;
-        page.entries().next().is_some()
+        !page.is_empty()
     });
 }

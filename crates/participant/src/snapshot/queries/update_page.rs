@@ -22,6 +22,11 @@ pub struct Subscription {
     pub instructions: bool,
 }
 
+impl Subscription {
+    pub const ALL: Self = Self { allegements: true, instructions: true };
+}
+
+#[derive(PartialEq)]
 pub struct UpdatePage {
     pub updates: Vec<Update>,
     pub allegements: Vec<Allegement>,
@@ -30,6 +35,10 @@ pub struct UpdatePage {
 }
 
 impl UpdatePage {
+    pub fn is_empty(&self) -> bool {
+        self.entries().next().is_none()
+    }
+
     /// The offset of each thing on the page, and about how many bytes it takes.
     pub(super) fn entries(&self) -> impl Iterator<Item = (Offset, usize)> {
         let Self { updates, allegements, instructions, through: _ } = self;
@@ -39,7 +48,7 @@ impl UpdatePage {
     }
 
     /// Drops what comes after `offset`. The page is then complete until just before the first of that.
-    pub(super) fn cut(&mut self, offset: Offset) {
+    pub fn cut(&mut self, offset: Offset) {
         let later = self.entries().map(|(at, _)| at).filter(|at| *at > offset);
         let Some(first_dropped) = later.min() else { return };
         let Self { updates, allegements, instructions, through } = self;
