@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use api::token::{Claims, Parties};
 use client::{AllUpdatesBatch, Client, UpdateBatch};
 use futures::future::join_all;
 use futures::stream::{BoxStream, TryStreamExt};
@@ -150,6 +151,10 @@ async fn one_stream_shows_what_the_stream_of_each_party_that_the_token_reads_wou
     assert!(replayed == expected && offsets.len() > 5);
     let (own, _) = follow(&test.client("pension-fund").await, Offset::ZERO).await;
     assert!(own.iter().eq(expected.get_key_value("pension-fund")));
+    let claims = Claims::new(Parties::NONE, Parties::All, PATIENCE);
+    let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    let actor = Client::connect(&client::Profile { token, ..profile }).await.unwrap();
+    assert!(follow(&actor, Offset::ZERO).await.0.is_empty());
     for after in offsets {
         expected.retain(|_, updates| {
             updates.retain(|it| it.offset > after);

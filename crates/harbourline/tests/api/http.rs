@@ -129,6 +129,8 @@ async fn every_path_in_the_document_is_served_and_needs_a_token_of_this_node() {
     for (path, operations) in paths {
         let method = operations.as_object().unwrap().keys().next().unwrap().to_uppercase();
         let options = ["--request", &method];
+        // A stream that needs no field would never end.
+        let path = &path.replace("/stream", "/stream?after=never");
         let answer = curl.call(path, &options).await;
         assert!([200, 400, 403].contains(&answer.status), "{path}: {answer:?}");
         for token in [String::new(), test.profile("bank-a").token] {
@@ -176,7 +178,10 @@ async fn every_call_that_names_a_party_needs_the_right_to_read_it_or_to_act_for_
         }
     }
     open.sort_unstable();
-    assert_eq!(open, ["/v1/access", "/v1/offset", "/v1/public-keys", "/v1/registry"]);
+    assert_eq!(
+        open,
+        ["/v1/access", "/v1/all-updates/stream", "/v1/offset", "/v1/public-keys", "/v1/registry"]
+    );
 }
 
 #[tokio::test]
