@@ -88,11 +88,6 @@ impl<'a> LedgerSnapshot<'a> {
         self.offset.plus(DEFAULT_EXPIRY)
     }
 
-    pub fn hosted_parties(&self) -> Answer<Vec<Party>> {
-        let all = self.context.directory.parties.keys();
-        Ok(all.filter(|it| self.context.hosts(it)).cloned().collect())
-    }
-
     pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {
         if self.context.directory.host(party)? == self.context.me() {
             return Ok(());
