@@ -10,6 +10,7 @@ mod trades;
 
 use std::str::FromStr;
 
+pub use controls::{given_offset, parse_amendment, parse_controls};
 pub use holdings::ReadAt;
 pub use instructions::term_fields;
 use ledger::{Code, Problem};

@@ -1,8 +1,8 @@
-//! Where instructions stand, and cancelling them.
+//! Where instructions stand, and amending and cancelling them.
 
 use api::{try_convert_all, v1};
 use bytes::Bytes;
-use ledger::{InstructionStatus, Party, Problem, TradeKey};
+use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
@@ -57,6 +57,39 @@ impl Client {
         let status = self.call(request, rpc!(get_instruction)).await?;
         self.observe(status.offset);
         status.try_into()
+    }
+
+    /// Holds or releases an instruction, or gives it another priority or deadline. A hold succeeds once nothing
+    /// can settle, and fails with [`TooLate`](ledger::Code::TooLate) if a trade got ahead of it. It is safe to repeat.
+    pub async fn amend_instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        amendment: Amendment,
+    ) -> Result<InstructionStatus, Problem> {
+        let request = v1::AmendInstructionRequest {
+            party: party.to_string(),
+            coordinator: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+            hold: v1::Hold::from(amendment.hold).into(),
+            priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
+            settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
+            if_revision: amendment.if_revision,
+        };
+        let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
+        let status = self.change(request, &doubt, rpc!(amend_instruction)).await;
+        let status = status.map_err(|last| {
+            let subject =
+                format_args!("Amend the instruction {id} of {submitter} again to be sure.");
+            doubt.explain(last, subject)
+        })?;
+        self.observe(status.offset);
+        status.try_into()
+    }
+
+    /// The business days, which bind the instructions that have a settlement date.
+    pub async fn calendar(&self) -> Result<Calendar, Problem> {
+        self.call(v1::GetCalendarRequest {}, rpc!(get_calendar)).await?.try_into()
     }
 
     /// Succeeds once the instruction can never settle, and fails with

@@ -6,8 +6,8 @@ use api::v1::exchange_request::Call;
 use api::{convert_all, term_fields, v1};
 use bytes::Bytes;
 use ledger::{
-    Code, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
-    TradeState, TradeStatus,
+    Code, Controls, Coordination, Deadline, Instruction, Offset, Party, Problem, Term, Trade,
+    TradeKey, TradeState, TradeStatus,
 };
 use parking_lot::Mutex;
 use seal::Registry;
@@ -220,8 +220,20 @@ impl Client {
         term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let term = term.into();
-        self.send_call(instruct_call(instruction, term, wait)?, &instruction.key, term).await
+        self.instruct_with(instruction, term.into(), Controls::default(), wait).await
+    }
+
+    /// The same with a settlement date, a hold or a priority.
+    pub async fn instruct_with(
+        &self,
+        instruction: &Instruction,
+        term: Term,
+        controls: Controls,
+        wait: Wait,
+    ) -> Result<TradeStatus, Problem> {
+        controls.check(term)?;
+        self.send_call(instruct_call(instruction, term, controls, wait)?, &instruction.key, term)
+            .await
     }
 
     /// Sends an [`Order::Coordination`], with an expiry or with [`Term::SettleBy`].
@@ -315,7 +327,9 @@ impl Client {
                 return self.try_kept(trade, kept, expires_at, wait, doubt).await;
             }
             Order::Plain(trade) => submit_call(trade, expires_at, wait),
-            Order::Instruction(side) => instruct_call(side, expires_at.into(), wait)?,
+            Order::Instruction(side) => {
+                instruct_call(side, expires_at.into(), Controls::default(), wait)?
+            }
             Order::Coordination(sides) => coordinate_call(sides, expires_at.into(), wait),
         };
         self.status(self.hand_in(call, doubt).await?)
@@ -378,12 +392,20 @@ fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
     })
 }
 
-fn instruct_call(instruction: &Instruction, term: Term, wait: Wait) -> Result<Call, Problem> {
+fn instruct_call(
+    instruction: &Instruction,
+    term: Term,
+    controls: Controls,
+    wait: Wait,
+) -> Result<Call, Problem> {
     // A leg that is not the party's own must not reach its node, even to be refused there.
     instruction.check()?;
     let (expires_at, settle_by) = term_fields(term);
     let sides = instruction.sides.as_ref();
     Ok(Call::Instruct(v1::InstructRequest {
+        settle_from: controls.settle_from.map_or(0, fixed),
+        hold: controls.is_held,
+        priority: v1::Priority::from(controls.priority).into(),
         party: instruction.party.to_string(),
         coordinator: instruction.key.submitter.to_string(),
         trade_id: instruction.key.id.to_string(),

@@ -1,5 +1,6 @@
 //! What the commands that call a participant's API have in common.
 
+pub mod dates;
 pub mod instructions;
 pub mod legs;
 pub mod order;

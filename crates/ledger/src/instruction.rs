@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::trade::check_legs;
-use crate::{Code, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, TradeKey};
+use crate::{Code, Controls, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, TradeKey};
 
 /// After this many aborted attempts, an instruction with a settle-by time has failed.
 pub const MAX_ATTEMPTS: u8 = 100;
@@ -290,6 +290,8 @@ pub struct Allegement {
     /// None for a mere coordinator, and none once it is withdrawn.
     pub legs: Vec<Leg>,
     pub term: Term,
+    pub settle_from: Option<Offset>,
+    pub is_held: bool,
     /// Its instruction names the trade's sides. Which they are is not told.
     pub names_sides: bool,
     pub is_withdrawn: bool,
@@ -326,6 +328,9 @@ pub struct InstructionStatus {
     pub sides: BTreeSet<Party>,
     /// The party's own. One that has only been alleged has none.
     pub term: Option<Term>,
+    pub controls: Controls,
+    /// It is still open after the first cut-off that followed its settlement date.
+    pub is_failing: bool,
     pub waiting_for: Vec<Obstacle>,
     pub allegements: Vec<Allegement>,
     /// Oldest first. All but the last have aborted.

@@ -37,6 +37,18 @@ impl Timeline {
         self.lower_bound(what, time)
     }
 
+    /// For a settlement date or a business day. It may have begun up to ten years before the ledger did.
+    pub fn date(self, what: &str, time: Offset) -> Result<Offset, Problem> {
+        if time < self.founded_at.minus(CENTURY / 10) {
+            return Err(self.refuse(
+                what,
+                time,
+                "is more than ten years before the ledger was founded",
+            ));
+        }
+        self.lower_bound(what, time)
+    }
+
     /// For the end of a trade, an instruction or a mandate.
     pub fn deadline(self, what: &str, time: Offset) -> Result<Offset, Problem> {
         if time >= FOR_EVER { Ok(time) } else { self.moment(what, time) }

@@ -314,6 +314,17 @@ impl Ledger for Service {
         self.change(request, instructions::cancel_instruction).await
     }
 
+    async fn amend_instruction(
+        &self,
+        request: Request<v1::AmendInstructionRequest>,
+    ) -> Reply<v1::InstructionStatus> {
+        self.change(request, instructions::amend_instruction).await
+    }
+
+    async fn get_calendar(&self, request: Request<v1::GetCalendarRequest>) -> Reply<v1::Calendar> {
+        self.answer(request, consortium::get_calendar).await
+    }
+
     async fn set_mandates(
         &self,
         request: Request<v1::SetMandatesRequest>,

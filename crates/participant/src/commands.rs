@@ -9,6 +9,7 @@
 //! The shell and the simulator both drive these. Each polls a command at first, whenever its topic
 //! is touched, and when the time that the last poll gave has passed.
 
+mod amendment;
 mod barrier;
 mod cancellation;
 mod mandates;
@@ -20,6 +21,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
 
+pub use self::amendment::Amend;
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::mandates::ChangeMandates;

@@ -61,7 +61,7 @@ use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{
-    KeyFate, LAST_THEFT, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
+    HIGH_NEEDS, KeyFate, LAST_THEFT, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
 };
 use crate::{CommitOffsets, Context, Pruning, State, Statement, Topic};
 
@@ -186,6 +186,7 @@ impl Participant {
             pending_requests.insert(row?.1.into());
         }
         let queues = trade::reserve::queue_up(&pending_requests, &*db, &mut cache)?;
+        let may_have_high_needs = HIGH_NEEDS.with_prefix(&*db, &()).next().transpose()?.is_some();
         let last_theft = LAST_THEFT.get(&*db, &())?;
         let (expiries, scheduler) =
             (instruction::expiries::load(&*db, position.offset)?, Scheduler::load(&*db)?);
@@ -202,6 +203,7 @@ impl Participant {
                 backing: backing.into(),
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
+                may_have_high_needs,
             },
             position,
             new_epochs: None,

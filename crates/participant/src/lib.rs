@@ -28,7 +28,7 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Cancellation, ChangeMandates, Command, Node, PendingCommand, Poll, ReadBarrier, Step,
+    Amend, Cancellation, ChangeMandates, Command, Node, PendingCommand, Poll, ReadBarrier, Step,
     SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;

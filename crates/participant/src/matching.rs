@@ -3,6 +3,8 @@
 //! It is a function of rows that only the log changes, and both the core and the ledger snapshot call it. So
 //! replicas agree, and what a client is shown is what the node acts on. It takes point reads only.
 
+mod controls;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,11 +16,11 @@ use seal::Contribution;
 use store::{Read, StoreError};
 use stream::MemberId;
 
+pub use self::controls::{lacks, may_release_at_once, needs_of, window};
 use crate::Context;
-use crate::state::cache::Cache;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Resource, Shortfall,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Shortfall,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
@@ -58,6 +60,9 @@ pub struct Assessment {
     pub suspensions: Vec<Obstacle>,
     /// The first thing that the party is short of, or else what it awaits its turn at.
     pub lack: Option<Shortfall>,
+    pub rank: Rank,
+    /// What it keeps from instructions of lower priority.
+    pub high_needs: Vec<Shortfall>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,
     /// If it has a settle-by time: the nodes that its trade is known to need.
@@ -72,6 +77,8 @@ impl Assessment {
             waiting_for: Vec::new(),
             suspensions: Vec::new(),
             lack: None,
+            rank: Rank::default(),
+            high_needs: Vec::new(),
             next: None,
             needed_members: Vec::new(),
         }
@@ -187,7 +194,9 @@ impl MatchState {
         let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
         let parties = self.named().into_iter().chain(sides).chain([&self.case.0]);
         let suspensions = context.suspensions(parties, self.legs());
+        let mut restraints = self.restraints(context, now);
         let may_release = self.may_release(&obstacles, context)
+            && !restraints.is_held
             && (suspensions.is_empty() || !self.life.term.retries());
         let (released, unready) = self.hear_sides(db, now, &mut obstacles)?;
         // A release under retired keys cannot serve, and its side makes another. Until then it still
@@ -197,6 +206,7 @@ impl MatchState {
             it.release.is_some_and(|release| !context.has_rekeyed(release.edition, confirms))
         };
         let is_ready = !released.is_empty()
+            && !restraints.is_held
             && unready.is_empty()
             && released.iter().all(is_current)
             && !obstacles.iter().any(Obstacle::is_objection);
@@ -209,15 +219,21 @@ impl MatchState {
         };
 
         let lacks = match &self.side {
-            Some(side) if self.life.term.retries() => lacks(db, side)?,
+            Some(side) if self.life.term.retries() => {
+                lacks(db, context, side, self.life.controls().priority, now)?
+            }
             _ => Vec::new(),
         };
         let short = BTreeSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.1)));
         obstacles.extend(short.into_iter().cloned().map(Obstacle::Funds));
         // A side that is matched and not ready is short, which a counterparty must not be told.
-        if self.side.is_none() && state == InstructionState::Pending {
+        if self.side.is_none()
+            && state == InstructionState::Pending
+            && restraints.obstacles.is_empty()
+        {
             obstacles.extend(unready.into_iter().cloned().map(Obstacle::Side));
         }
+        obstacles.append(&mut restraints.obstacles);
         if obstacles.is_empty() {
             obstacles.push(if is_ready || may_release {
                 Obstacle::NextAttempt
@@ -226,8 +242,18 @@ impl MatchState {
             });
         }
 
-        let lack =
-            lacks.into_iter().next().or_else(|| self.life.lack.clone().filter(|_| !has_turn));
+        let rank =
+            self.rank(&restraints, state == InstructionState::Pending && suspensions.is_empty());
+        let high_needs = match rank.blocks {
+            true => Vec::from_iter(needs_of(&self.case.0, self.legs())),
+            false => Vec::new(),
+        };
+        let kept_place = || self.life.lack.clone().filter(|_| !has_turn);
+        let lack = match lacks.into_iter().next().or_else(kept_place) {
+            _ if restraints.is_held => None,
+            None if may_release => self.queue(db, context, rank, has_turn, now)?,
+            lack => lack,
+        };
         let follow_ups = [
             is_ready.then_some((Offset::ZERO, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
@@ -236,7 +262,16 @@ impl MatchState {
         ];
         let next = follow_ups.into_iter().flatten().min();
         let needed_members = self.needed_members(&released, context);
-        Ok(Assessment { state, waiting_for: obstacles, suspensions, lack, next, needed_members })
+        Ok(Assessment {
+            state,
+            waiting_for: obstacles,
+            suspensions,
+            lack,
+            rank,
+            high_needs,
+            next,
+            needed_members,
+        })
     }
 
     /// A coordinator knows the confirmers of the others' legs only from their contributions.
@@ -361,29 +396,12 @@ impl MatchState {
         let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
         let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
         let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
+        if self.life.control.as_ref().is_some_and(|it| it.owes_allegement) {
+            return self.side.as_ref().map(|_| filed_at);
+        }
         let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
         (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
     }
-}
-
-/// What the party's committed holdings do not cover of what it is to send.
-pub fn lacks(db: &dyn Read, side: &Instruction) -> Result<Vec<Shortfall>, StoreError> {
-    let mut needs = BTreeMap::<Resource, u128>::new();
-    for leg in side.legs.iter().filter(|leg| leg.sender == side.party && !leg.is_issue()) {
-        let account = (side.party.clone(), leg.instrument.clone());
-        let (resource, need) = match &leg.lot {
-            None => (Resource::Funds(account), leg.amount.into()),
-            Some(name) => (Resource::Lot(account, name.clone(), leg.amount), 1),
-        };
-        *needs.entry(resource).or_default() += need;
-    }
-    let (mut lacks, mut cache) = (Vec::new(), Cache::default());
-    for (resource, need) in needs {
-        if resource.supply(db, &mut cache)? < need {
-            lacks.push((resource, need));
-        }
-    }
-    Ok(lacks)
 }
 
 /// What a side has given the coordinator, unless it has lapsed or is for the other kind of term. Its

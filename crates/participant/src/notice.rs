@@ -7,14 +7,15 @@ use commit::codec::{Malformed, decode_bounded, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
 use ledger::{
-    Coordination, Instruction, Leg, Mandate, NameWidths, Offset, Party, Revocation, Term, TradeKey,
+    Amendment, Controls, Coordination, Instruction, Leg, Mandate, NameWidths, Offset, Party,
+    Revocation, Term, TradeKey,
 };
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
 use stream::{Class, DedupKey, Delivery, MemberId, Submission};
 
 use crate::Statement;
-use crate::state::schema::Role;
+use crate::state::schema::{Role, Timing};
 
 const PURPOSE: Purpose = "harbourline notice";
 
@@ -76,6 +77,23 @@ pub enum Notice {
     Expiry { from: Party, key: TradeKey, to: Party },
     /// From a coordinator's host to itself, if it has twins: a call without a settle-by time waits for its sides.
     CoordinationHeld { key: TradeKey, until: Offset },
+    /// In place of an instruction that has controls.
+    ControlledInstruction {
+        instruction: Instruction,
+        settle_by: Offset,
+        controls: Controls,
+        release: Option<Release>,
+    },
+    /// From a party's host to itself. It may serve as the read barrier of its call.
+    Amendment { party: Party, key: TradeKey, amendment: Amendment, barrier: Option<u64> },
+    /// In place of an allegement, if the instruction is dated, held or amended. It replaces an earlier one.
+    RevisedAllegement {
+        from: Party,
+        key: TradeKey,
+        settle_by: Offset,
+        timing: Timing,
+        to: BTreeMap<Party, SharedLegs>,
+    },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -285,7 +285,10 @@ pub fn may_have_stopped(
     let last = life.attempts.last().and_then(|it| it.outcome);
     let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));
     let is_the_cause = |it: &Obstacle| {
-        it.is_objection() || it.is_suspension() || matches!(it, Obstacle::Side(_)) && !has_timed_out
+        it.is_objection()
+            || it.is_suspension()
+            || matches!(it, Obstacle::Hold(_))
+            || matches!(it, Obstacle::Side(_)) && !has_timed_out
     };
     if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_the_cause) {
         return Ok(false);

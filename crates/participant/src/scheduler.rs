@@ -14,6 +14,7 @@
 
 mod line;
 mod parking;
+mod waitlist;
 mod waitlists;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -202,7 +203,7 @@ impl Scheduler {
             self.rescan(db, now)?;
         }
         for _ in 0..LOOKS_PER_BATCH {
-            let Some((case, has_turn)) = self.next_look(db, now)? else { break };
+            let Some((case, has_turn)) = self.next_look(db, context, now)? else { break };
             let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
             let since = self.strike(&case).unwrap_or(now);
             self.line.leave(&case);
@@ -278,6 +279,7 @@ impl Scheduler {
     fn next_look(
         &mut self,
         db: &dyn Read,
+        context: &Context,
         now: Offset,
     ) -> Result<Option<(InstructionKey, bool)>, StoreError> {
         let due = |queue: usize| {
@@ -297,7 +299,7 @@ impl Scheduler {
         if let Some(news) = due(NEWS) {
             return Ok(Some(news));
         }
-        let turn = self.waitlists.next_turn(db, now)?.map(|case| (case, true));
+        let turn = self.waitlists.next_turn(db, context, now)?.map(|case| (case, true));
         Ok(turn.or_else(|| due(REPEATS)).or_else(|| due(FOUND)))
     }
 
@@ -325,9 +327,9 @@ impl Scheduler {
             return recount();
         }
         let found = match_state.assess(db, snapshot.context(), has_turn, now)?;
-        if let Some((resource, need)) = match_state.life.lack.clone().filter(|_| !has_turn) {
+        if let Some((resource, place)) = match_state.life.place(&case.1).filter(|_| !has_turn) {
             // Its last turn may have been lost.
-            self.waitlists.join(resource, (need, case.1.clone()));
+            self.waitlists.join(resource, place);
         }
         let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
             filed_at: match_state.life.filed_at,

@@ -11,6 +11,7 @@ pub(crate) mod context;
 pub(crate) mod contract_prefetch;
 pub(crate) mod directory;
 pub(crate) mod head;
+pub(crate) mod high_needs;
 pub(crate) mod legacy;
 pub(crate) mod pool;
 pub mod schema;

@@ -1,8 +1,70 @@
 //! Dates, holds and priorities.
 
-use ledger::Priority;
+use ledger::{Amendment, BusinessDay, Calendar, Controls, Offset, Priority, Problem, Timeline};
 
+use super::invalid;
 use crate::v1;
+
+/// Reads a field in which 0 means "not given".
+pub fn given_offset(field: u64) -> Option<Offset> {
+    (field > 0).then_some(Offset(field))
+}
+
+/// Parses the controls of a new instruction.
+pub fn parse_controls(
+    settle_from: u64,
+    hold: bool,
+    priority: i32,
+    timeline: Timeline,
+) -> Result<Controls, Problem> {
+    let settle_from = given_offset(settle_from).map(|it| timeline.date("`settle_from`", it));
+    let (settle_from, priority) = (settle_from.transpose()?, parse_priority(priority)?);
+    Ok(Controls { settle_from, priority, is_held: hold, revision: 0 })
+}
+
+pub fn parse_amendment(
+    hold: i32,
+    priority: i32,
+    settle_by: u64,
+    if_revision: Option<u32>,
+    timeline: Timeline,
+) -> Result<Amendment, Problem> {
+    let hold = v1::Hold::try_from(hold).map_err(|_| invalid("There is no such `hold`"))?.into();
+    let priority = Some(parse_priority(priority)?).filter(|it| *it != Priority::Unspecified);
+    let settle_by = given_offset(settle_by).map(|it| timeline.deadline("`settle_by`", it));
+    let amendment = Amendment { hold, priority, settle_by: settle_by.transpose()?, if_revision };
+    amendment.check().map(|()| amendment)
+}
+
+fn parse_priority(field: i32) -> Result<Priority, Problem> {
+    Ok(v1::Priority::try_from(field).map_err(|_| invalid("There is no such `priority`"))?.into())
+}
+
+impl From<&Calendar> for v1::Calendar {
+    fn from(calendar: &Calendar) -> Self {
+        let day = |day: &BusinessDay| v1::BusinessDay {
+            date: day.date.clone(),
+            opens_at: day.opens_at.0,
+            cash_cut_off: day.cash_cut_off.0,
+            closes_at: day.closes_at.0,
+        };
+        Self { days: calendar.days().iter().map(day).collect() }
+    }
+}
+
+impl TryFrom<v1::Calendar> for Calendar {
+    type Error = Problem;
+
+    fn try_from(calendar: v1::Calendar) -> Result<Self, Problem> {
+        let day = |day: v1::BusinessDay| BusinessDay {
+            date: day.date,
+            opens_at: Offset(day.opens_at),
+            cash_cut_off: Offset(day.cash_cut_off),
+            closes_at: Offset(day.closes_at),
+        };
+        Vec::from_iter(calendar.days.into_iter().map(day)).try_into()
+    }
+}
 
 impl From<Priority> for v1::Priority {
     fn from(priority: Priority) -> Self {

@@ -1,10 +1,11 @@
 //! The life of an instruction.
 
 use ledger::{
-    Allegement, Attempt, Code, InstructionChange, InstructionState, InstructionStatus, Obstacle,
-    Offset, Outcome, Problem, Term, TradeId,
+    Allegement, Attempt, Code, Controls, InstructionChange, InstructionState, InstructionStatus,
+    Obstacle, Offset, Outcome, Problem, Term, TradeId,
 };
 
+use super::controls::given_offset;
 use super::trades::key;
 use super::{convert_all, garbled, optional, or_empty, try_convert_all};
 use crate::v1;
@@ -103,6 +104,11 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             sides: status.sides.iter().map(ToString::to_string).collect(),
             expires_at,
             settle_by,
+            settle_from: status.controls.settle_from.unwrap_or_default().0,
+            hold: status.controls.is_held,
+            priority: v1::Priority::from(status.controls.priority).into(),
+            revision: status.controls.revision,
+            failing: status.is_failing,
             waiting_for: convert_all(status.waiting_for),
             allegements: convert_all(status.allegements),
             attempts: status.attempts.iter().map(|it| attempt(it, &status.key.id)).collect(),
@@ -115,6 +121,12 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
 
     fn try_from(status: v1::InstructionStatus) -> Result<Self, Problem> {
         let state = state(status.state(), status.problem.as_ref())?;
+        let controls = Controls {
+            settle_from: given_offset(status.settle_from),
+            priority: status.priority().into(),
+            is_held: status.hold,
+            revision: status.revision,
+        };
         Ok(Self {
             offset: Offset(status.offset),
             party: status.party.parse()?,
@@ -123,6 +135,8 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             legs: try_convert_all(status.legs)?,
             sides: status.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
             term: term(status.expires_at, status.settle_by),
+            controls,
+            is_failing: status.failing,
             waiting_for: try_convert_all(status.waiting_for)?,
             allegements: try_convert_all(status.allegements)?,
             attempts: try_convert_all(status.attempts)?,
@@ -200,6 +214,8 @@ impl From<Allegement> for v1::Allegement {
             settle_by,
             names_sides: allegement.names_sides,
             withdrawn: allegement.is_withdrawn,
+            settle_from: allegement.settle_from.unwrap_or_default().0,
+            hold: allegement.is_held,
         }
     }
 }
@@ -217,6 +233,8 @@ impl TryFrom<v1::Allegement> for Allegement {
                 .ok_or_else(|| garbled("expiry"))?,
             names_sides: allegement.names_sides,
             is_withdrawn: allegement.withdrawn,
+            settle_from: given_offset(allegement.settle_from),
+            is_held: allegement.hold,
         })
     }
 }

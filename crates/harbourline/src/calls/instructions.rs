@@ -1,8 +1,8 @@
 //! Instructions and allegements, as text for people and as JSON for scripts.
 
 use ledger::{
-    Allegement, Attempt, Code, InstructionChange, InstructionState, InstructionStatus, Obstacle,
-    Outcome, Term, TradeId,
+    Allegement, Attempt, Code, Controls, InstructionChange, InstructionState, InstructionStatus,
+    Obstacle, Outcome, Priority, Term, TradeId,
 };
 use serde_json::{Value, json};
 
@@ -15,7 +15,7 @@ pub fn list_text(instructions: &[InstructionStatus]) -> String {
         rows.add_row([
             it.key.submitter.to_string(),
             it.key.id.to_string(),
-            state_text(it.state),
+            state_text(it.state) + if it.is_failing { ", failing" } else { "" },
             it.attempts.len().to_string(),
             waiting_text(it),
         ]);
@@ -34,6 +34,13 @@ pub fn status_text(status: &InstructionStatus) -> String {
         let waiting = Some(waiting_text(status)).filter(|text| !text.is_empty());
         lines.extend(waiting.map(|text| format!("It is waiting for {text}.")));
         lines.extend(status.term.map(|term| format!("It stands {}.", term_text(term))));
+        let Controls { settle_from, priority, revision, .. } = status.controls;
+        lines.extend(settle_from.map(|from| format!("It may settle from {}.", date(from))));
+        lines.extend(status.is_failing.then(|| "It is failing: it has missed a cut-off.".into()));
+        lines.extend(
+            (priority != Priority::Unspecified).then(|| format!("Its priority is {priority}.")),
+        );
+        lines.extend((revision > 0).then(|| format!("Its revision is {revision}.")));
     }
     if !status.legs.is_empty() {
         lines.push(legs_text(&status.legs));
@@ -69,10 +76,14 @@ pub fn change_text(
 }
 
 pub fn allegement_text(
-    Allegement { key, from, legs, term, names_sides, is_withdrawn, .. }: &Allegement,
+    Allegement { key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn, .. }: &Allegement,
 ) -> String {
     let what = format!("{} of {}", key.id, key.submitter);
-    let terms = term_text(*term) + if *names_sides { ", naming its sides" } else { "" };
+    let from_date = settle_from.map(|it| format!(", not before {}", date(it))).unwrap_or_default();
+    let terms = term_text(*term)
+        + &from_date
+        + if *is_held { ", on hold" } else { "" }
+        + if *names_sides { ", naming its sides" } else { "" };
     if *is_withdrawn {
         format!("{from} has cancelled {what}.")
     } else if legs.is_empty() {
@@ -120,6 +131,11 @@ pub fn status_json(status: &InstructionStatus) -> Value {
         "sides": status.sides,
         "expires_at": expires_at,
         "settle_by": settle_by,
+        "settle_from": status.controls.settle_from,
+        "hold": status.controls.is_held,
+        "priority": status.controls.priority.to_string(),
+        "revision": status.controls.revision,
+        "failing": status.is_failing,
         "waiting_for": Value::from_iter(status.waiting_for.iter().map(obstacle_json)),
         "allegements": Value::from_iter(status.allegements.iter().map(allegement_json)),
         "attempts": Value::from_iter(status.attempts.iter().map(|it| attempt_json(it, &status.key.id))),
@@ -154,6 +170,8 @@ pub fn allegement_json(allegement: &Allegement) -> Value {
         "legs": Value::from_iter(allegement.legs.iter().map(leg_json)),
         "expires_at": expires_at,
         "settle_by": settle_by,
+        "settle_from": allegement.settle_from,
+        "hold": allegement.is_held,
         "withdrawn": allegement.is_withdrawn,
     })
 }

@@ -1,15 +1,15 @@
 //! Handing in an order, and showing what became of it.
 
 use std::cell::Cell;
-use std::fmt::Display;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use client::{DEFAULT_LIFETIME, Order, Wait};
 use ledger::{
-    Code, InstructionState, Leg, Offset, Problem, Term, Trade, TradeId, TradeKey, TradeState,
-    TradeStatus,
+    Code, Controls, InstructionState, Leg, Offset, Problem, Term, Trade, TradeId, TradeKey,
+    TradeState, TradeStatus,
 };
 
+use super::dates::{When, exact_time};
 use super::{Connection, instructions, render};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -35,10 +35,10 @@ pub struct Instructing {
     #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at"])]
     settle_within: Option<Duration>,
-    /// The same, until a time in UTC, such as 2027-03-01T16:00:00Z
-    #[arg(long, value_parser = time_in_utc, value_name = "TIME")]
+    /// The same, until a time in UTC, such as 2027-03-01T16:00:00Z, or the close of a date
+    #[arg(long, value_name = "WHEN")]
     #[arg(conflicts_with_all = ["expires_in", "expires_at", "settle_within"])]
-    settle_by: Option<SystemTime>,
+    settle_by: Option<When>,
     #[command(flatten)]
     sending: Sending,
 }
@@ -47,20 +47,22 @@ impl Instructing {
     pub async fn send(
         self,
         order: Order,
+        controls: Controls,
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
         let (client, key) = (&connection.client, order.key());
         let deadline = match (self.settle_within, self.settle_by) {
             (Some(span), _) => Deadline::Within(Some(span)),
-            (_, Some(time)) => {
-                Deadline::At(Offset::ZERO.plus(time.duration_since(UNIX_EPOCH).unwrap_or_default()))
+            (_, Some(when)) => Deadline::At(when.end(client).await?),
+            (None, None) => {
+                controls.check(Term::Once(Offset::MAX))?;
+                return self.sending.send(order, connection, output).await;
             }
-            (None, None) => return self.sending.send(order, connection, output).await,
         };
         let send = async |settle_by| match &order {
             Order::Instruction(side) => {
-                client.instruct(side, Term::SettleBy(settle_by), Wait::No).await
+                client.instruct_with(side, Term::SettleBy(settle_by), controls, Wait::No).await
             }
             Order::Coordination(sides) => {
                 client.coordinate(sides, Term::SettleBy(settle_by), Wait::No).await
@@ -187,21 +189,6 @@ fn advise(
         problem.message += &format!(" Give --id {} {}.", key.id, option(deadline));
     }
     problem
-}
-
-/// The library's parser takes a time without a zone, and some with another zone, for UTC. Either
-/// would move the time by hours.
-fn time_in_utc(text: &str) -> Result<SystemTime, &'static str> {
-    let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00"));
-    let bare = bare.filter(|it| !it.contains(['+', 'Z']));
-    let time = bare.and_then(|it| humantime::parse_rfc3339_weak(it).ok());
-    time.ok_or("give a time in UTC that ends with Z, such as 2027-03-01T16:00:00Z")
-}
-
-/// As `--settle-by` takes it. No later time can be written so.
-fn exact_time(offset: Offset) -> impl Display {
-    const LATEST: Duration = Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_micros(UNIX_EPOCH + offset.since(Offset::ZERO).min(LATEST))
 }
 
 /// Fails, once it has printed the status, if the trade has aborted or was refused.

@@ -1,6 +1,7 @@
 //! Reading what a party's own node holds, and proving it to others.
 
 mod balances;
+mod calendar;
 mod contracts;
 mod env;
 mod feed;
@@ -31,6 +32,8 @@ pub enum Command {
     Contracts(contracts::Arguments),
     /// Show the consortium's parties and instruments
     Registry(registry::Arguments),
+    /// Show the business days, with their cut-offs
+    Calendar(calendar::Arguments),
     /// Export proof that a party's legs of a trade committed
     Receipt(receipt::Arguments),
     /// Export the consortium's public keys, for `verify`
@@ -52,6 +55,7 @@ impl Command {
             Self::Balances(arguments) => balances::run(arguments, output),
             Self::Contracts(arguments) => contracts::run(arguments, output),
             Self::Registry(arguments) => registry::run(arguments, output),
+            Self::Calendar(arguments) => calendar::run(arguments, output),
             Self::Receipt(arguments) => receipt::run(arguments, output),
             Self::PublicKeys(arguments) => public_keys::run(arguments, output),
             Self::Verify(arguments) => verify::run(arguments, output),

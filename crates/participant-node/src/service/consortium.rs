@@ -27,6 +27,16 @@ pub async fn get_registry(
     })
 }
 
+/// A replica that lags would show days that governance has replaced, so it catches up first.
+pub async fn get_calendar(
+    shared: &Arc<Shared>,
+    _: Caller,
+    _: v1::GetCalendarRequest,
+) -> Result<v1::Calendar, Problem> {
+    shared.catch_up().await?;
+    shared.ask(|snapshot| Ok(snapshot.context().calendar().into()))
+}
+
 pub async fn get_public_keys(
     shared: &Arc<Shared>,
     caller: Caller,

@@ -1,10 +1,10 @@
-//! The calls that list and cancel instructions.
+//! The calls that list, amend and cancel instructions.
 
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{InstructionState, InstructionStatus, Problem, TradeKey};
-use participant::{Cancellation, InstructionQuery, LedgerSnapshot};
+use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot};
 
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
@@ -47,7 +47,7 @@ pub async fn get_instruction(
     reach(shared, &caller, body.min_offset).await?;
     let status =
         shared.ask(|snapshot| snapshot.instruction(&party, &key, &|it| shared.is_silent(it)))?;
-    if status.state == InstructionState::Cancelled {
+    if status.state == InstructionState::Cancelled || status.controls.revision > 0 {
         shared.keep_retractions().await?;
     }
     Ok(status)
@@ -62,5 +62,19 @@ pub async fn cancel_instruction(
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
     let status = shared.run(&caller.account, Cancellation::new(party, key)).await?;
+    shared.keep_retractions().await.map(|()| status)
+}
+
+pub async fn amend_instruction(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::AmendInstructionRequest,
+) -> Result<InstructionStatus, Problem> {
+    let party = caller.acting_for(&body.party)?;
+    let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+    let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
+    let amendment =
+        api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
+    let status = shared.run(&caller.account, Amend::new(party, key, amendment)).await?;
     shared.keep_retractions().await.map(|()| status)
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use api::v1;
-use ledger::{Code, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
+use ledger::{Code, Controls, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
 use participant::snapshot::submissions::admission;
 use participant::{PendingCommand, SubmitCommand, TradeCommand};
 use seal::Sealed;
@@ -38,11 +38,16 @@ pub async fn submit_sealed(
 pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
     caller.acting_for(&body.party)?;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
+    let controls = match (body.settle_from, body.hold, body.priority) {
+        (0, false, 0) => Controls::default(),
+        (from, hold, priority) => api::parse_controls(from, hold, priority, shared.timeline()?)?,
+    };
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
     shared.glance(|context| admission::of_instruction(&instruction, term, context))?;
     let term = or_default(term, shared)?;
-    let trade_command = shared.ask(|snapshot| snapshot.instruct(instruction, term))?;
+    let trade_command =
+        shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
     run(shared, caller, trade_command, waits, given == (0, 0), None).await
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use api::token::Parties;
 use api::{ReadAt, convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
-use ledger::{InstructionState, Offset, Party, Problem};
+use ledger::{InstructionState, Obstacle, Offset, Party, Problem};
 use participant::{CallError, LedgerSnapshot, MergedStream, Subscription, UpdatePage};
 use prost::Message;
 use stream::Abandoned;
@@ -142,7 +142,10 @@ impl Follower {
         self.caller.claims.check_live()?;
         let pages = self.read(limit).await?;
         let mut changes = pages.iter().flat_map(|(_, page)| &page.instructions);
-        if changes.any(|it| it.state == InstructionState::Cancelled) {
+        let is_hold = |it: &Obstacle| matches!(it, Obstacle::Hold(_));
+        if changes
+            .any(|it| it.state == InstructionState::Cancelled || it.waiting_for.iter().any(is_hold))
+        {
             Box::pin(self.shared.keep_retractions()).await?;
         }
         self.caller.unsent.admit(PARTY_BYTES * self.merged.unread_parties())?;

@@ -19,17 +19,27 @@ pub(super) const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
 pub struct ReadBarrier {
     /// The trade whose call it wakes.
     key: Option<TradeKey>,
-    /// Its nonce, and how far the node had read when it last sent that.
-    sent: Option<(u64, Offset)>,
+    nonce: Option<u64>,
+    /// How far the node had read when it last sent the nonce.
+    sent_at: Option<Offset>,
 }
 
 impl ReadBarrier {
     pub(super) fn for_trade(key: &TradeKey) -> Self {
-        Self { key: Some(key.clone()), sent: None }
+        Self { key: Some(key.clone()), ..Self::default() }
+    }
+
+    pub(super) fn nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
+        *self.nonce.get_or_insert_with(|| rng.next_u64())
+    }
+
+    /// Another notice of the call has taken the nonce along.
+    pub(super) fn was_carried(&mut self, offset: Offset) {
+        self.sent_at = Some(offset);
     }
 
     pub(super) fn has_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
-        self.sent.map_or(Ok(false), |(nonce, _)| snapshot.has_passed_barrier(nonce))
+        self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
     }
 
     pub(super) fn send_if_due(
@@ -38,11 +48,11 @@ impl ReadBarrier {
         node: &mut impl Node,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Problem> {
-        if self.sent.is_none_or(|(_, sent_at)| sent_at.plus(SEND_AGAIN_AFTER) <= offset) {
-            let nonce = self.sent.map_or_else(|| rng.next_u64(), |(nonce, _)| nonce);
+        if self.sent_at.is_none_or(|sent_at| sent_at.plus(SEND_AGAIN_AFTER) <= offset) {
+            let nonce = self.nonce(rng);
             let barrier = node.ask(|snapshot| snapshot.barrier(nonce, self.key.clone()))?;
             node.send(barrier)?;
-            self.sent = Some((nonce, offset));
+            self.sent_at = Some(offset);
         }
         Ok(())
     }
@@ -56,7 +66,7 @@ impl Command for ReadBarrier {
     }
 
     fn was_sent(&self) -> bool {
-        self.sent.is_some()
+        self.sent_at.is_some()
     }
 
     fn step(

@@ -2,6 +2,7 @@
 
 pub(crate) mod allegements;
 pub(crate) mod contributions;
+mod controls;
 pub(crate) mod expiries;
 mod held_coordinations;
 pub(crate) mod life_cycle;

@@ -1,13 +1,15 @@
 //! Files the instructions that come through the log. A member speaks only for the parties that
 //! it hosts.
 
+use base::version::Feature;
+use ledger::{Controls, Term};
 use store::StoreError;
 use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
-use crate::state::schema::BARRIERS;
+use crate::state::schema::{BARRIERS, Timing};
 use crate::{Notice, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
@@ -21,6 +23,8 @@ impl Step<'_> {
             Some(Opened::Notices(notices)) => notices,
             _ => Notice::open(delivery, &self.context.keyring).unwrap_or_default(),
         };
+        let (now, has_controls) =
+            (delivery.timestamp, self.context.protocol().allows(Feature::Controls));
         for notice in notices.into_iter().take(MAX_NOTICES) {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             let is_own = |party| speaks_for(party) && self.context.hosts(party);
@@ -28,7 +32,31 @@ impl Step<'_> {
                 Notice::Instruction { instruction, term, release }
                     if is_own(&instruction.party) =>
                 {
-                    self.file_instruction(instruction, *term, *release, delivery.timestamp)?;
+                    self.file_instruction(instruction, *term, Controls::default(), *release, now)?;
+                }
+                Notice::ControlledInstruction { instruction, settle_by, controls, release }
+                    if is_own(&instruction.party) && has_controls =>
+                {
+                    let term = Term::SettleBy(*settle_by);
+                    self.file_instruction(instruction, term, *controls, *release, now)?;
+                }
+                Notice::Amendment { party, key, amendment, barrier }
+                    if is_own(party) && has_controls =>
+                {
+                    self.on_controls_amended(&(party.clone(), key.clone()), amendment, now)?;
+                    barrier.map_or(Ok(()), |nonce| self.pass_barrier(nonce))?;
+                }
+                Notice::RevisedAllegement { from, key, settle_by, timing, to }
+                    if speaks_for(from) && has_controls =>
+                {
+                    let timing = Some(Timing { as_of: timing.as_of.min(now), ..*timing });
+                    self.on_allegement(
+                        from,
+                        key,
+                        (Term::SettleBy(*settle_by), timing),
+                        to,
+                        delivery,
+                    )?;
                 }
                 Notice::Turn { party, key, release } if is_own(party) => {
                     self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;
@@ -46,7 +74,7 @@ impl Step<'_> {
                     self.file_refusal(row, *is_overloaded, named, delivery.timestamp)?;
                 }
                 Notice::Allegement { from, key, term, to } if speaks_for(from) => {
-                    self.on_allegement(from, key, *term, to, delivery)?;
+                    self.on_allegement(from, key, (*term, None), to, delivery)?;
                 }
                 Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
@@ -86,10 +114,7 @@ impl Step<'_> {
                     self.effects.statements.push((delivery.sender, statement.clone()));
                 }
                 Notice::Barrier { nonce, key } if delivery.sender == self.context.me() => {
-                    let mut nonces = BARRIERS.get(&self.db, &())?.unwrap_or_default();
-                    nonces.push_back(*nonce);
-                    nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS));
-                    BARRIERS.put(&mut self.db, &(), &nonces);
+                    self.pass_barrier(*nonce)?;
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
                 Notice::Account { ends, replica, has_withdrawn }
@@ -100,6 +125,14 @@ impl Step<'_> {
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
         }
+        Ok(())
+    }
+
+    pub(crate) fn pass_barrier(&mut self, nonce: u64) -> Result<(), StoreError> {
+        let mut nonces = BARRIERS.get(&self.db, &())?.unwrap_or_default();
+        nonces.push_back(nonce);
+        nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS));
+        BARRIERS.put(&mut self.db, &(), &nonces);
         Ok(())
     }
 }

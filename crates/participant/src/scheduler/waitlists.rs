@@ -1,21 +1,25 @@
 //! Turns for the instructions that lack funds, paced by a delay-based window, as in TCP Vegas.
 //!
-//! Each account or lot has a waitlist on the disk, smallest need first. A credit *stirs* it, and its
+//! Each account or lot has a waitlist on the disk. A credit, a date or the calendar *stirs* it, and its
 //! instructions then get *turns* for as long as the holdings cover them and the turns still out. A turn
 //! ends with its attempt's outcome. So a million that wait cost nothing until funds come, a small credit
 //! wakes few of them, and a large one wakes them no faster than the ledger decides trades promptly.
 //!
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ledger::{Leg, Offset, TradeKey};
+use ledger::{Leg, Offset};
 use store::{Read, StoreError};
 
+use crate::Context;
+use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::cache::Cache;
-use crate::state::head::Head;
-use crate::state::schema::{Account, InstructionKey, Resource, Shortfall, WAITLISTS};
+use crate::state::high_needs;
+use crate::state::schema::{
+    Account, InstructionKey, RANKED_WAITLISTS, Resource, Shortfall, WAITLISTS, WaitKey,
+};
 
 /// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
 /// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.
@@ -28,13 +32,16 @@ const FORGET_AFTER: Duration = Duration::from_secs(3);
 const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 1024.0);
 /// What one turn adds to the window, and what a slow one takes from it.
 const STEP: (f64, f64) = (0.125, 0.5);
+/// The search for one turn bypasses no more than this many, and goes on after the next batch.
+const MAX_BYPASSES: u32 = 256;
 
-/// How much an instruction needs, and its id.
-type Place = (u128, TradeKey);
-
-struct Waitlist {
-    head: Head<Place, 128>,
+#[derive(Default)]
+struct List {
+    waiting: Waitlist,
     is_stirred: bool,
+    /// This is its place in [`Waitlists::dates`].
+    next_date: Option<Offset>,
+    turns_out: u32,
     /// What the turns that are out need in all.
     promised: u128,
     /// Turns may need this many times the holdings. It doubles with each that runs out of patience,
@@ -49,7 +56,11 @@ struct Turn {
 }
 
 pub struct Waitlists {
-    lists: BTreeMap<Resource, Waitlist>,
+    lists: BTreeMap<Resource, List>,
+    /// When each list next has an instruction whose date comes.
+    dates: BTreeSet<(Offset, Resource)>,
+    /// When the calendar next opens or closes. All lists are stirred then.
+    calendar_changes_at: Option<Offset>,
     /// They take turns in rotation.
     stirred: VecDeque<Resource>,
     turns: BTreeMap<InstructionKey, Turn>,
@@ -62,17 +73,13 @@ pub struct Waitlists {
     full_since: Option<Offset>,
 }
 
-impl Waitlist {
-    fn new(least: Option<Place>) -> Self {
-        Self { head: Head::new(least), is_stirred: false, promised: 0, overbooking: 1 }
-    }
-}
-
 impl Waitlists {
     /// Reads one row of each list.
     pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
         let mut this = Self {
             lists: BTreeMap::new(),
+            dates: BTreeSet::new(),
+            calendar_changes_at: Some(Offset::ZERO),
             stirred: VecDeque::new(),
             turns: BTreeMap::new(),
             turns_out: 0,
@@ -84,24 +91,36 @@ impl Waitlists {
         let mut next = None;
         while let Some(row) = WAITLISTS.resume(db, &(), next.as_ref()).next() {
             let ((resource, least), ()) = row?;
-            this.lists.insert(resource.clone(), Waitlist::new(Some(least.clone())));
+            this.list(&resource).waiting.load(WaitKey::unranked(least.clone()));
             this.stir(&resource);
             next = Some((resource, (u128::MAX, least.1)));
+        }
+        let mut next = None;
+        while let Some(row) = RANKED_WAITLISTS.resume(db, &(), next.as_ref()).next() {
+            let ((resource, least), ()) = row?;
+            this.list(&resource).waiting.load(least.clone());
+            this.stir(&resource);
+            next = Some((resource, WaitKey { from: Offset::MAX, filed_at: Offset::MAX, ..least }));
         }
         Ok(this)
     }
 
+    fn list(&mut self, resource: &Resource) -> &mut List {
+        self.lists
+            .entry(resource.clone())
+            .or_insert_with(|| List { overbooking: 1, ..List::default() })
+    }
+
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
-    pub fn join(&mut self, resource: Resource, place: Place) {
-        let list = self.lists.entry(resource.clone()).or_insert_with(|| Waitlist::new(None));
-        list.head.insert(place);
+    pub fn join(&mut self, resource: Resource, place: WaitKey) {
+        self.list(&resource).waiting.insert(place);
         // The funds may be there already, and then no credit will come to stir the list.
         self.stir(&resource);
     }
 
-    pub fn leave(&mut self, resource: &Resource, place: &Place) {
+    pub fn leave(&mut self, resource: &Resource, place: &WaitKey) {
         if let Some(list) = self.lists.get_mut(resource) {
-            list.head.remove(place);
+            list.waiting.remove(place);
         }
         self.stir(resource);
     }
@@ -119,11 +138,29 @@ impl Waitlists {
         }
     }
 
-    fn stir(&mut self, resource: &Resource) {
+    pub fn stir(&mut self, resource: &Resource) {
         if let Some(list) = self.lists.get_mut(resource).filter(|it| !it.is_stirred) {
             list.is_stirred = true;
             self.stirred.push_back(resource.clone());
         }
+    }
+
+    /// The log has a release of what was waiting. If a twin gave it that turn, the funds count as promised
+    /// here too, or this replica would give them to the next in order as well.
+    pub fn on_release(&mut self, case: &InstructionKey, waited_for: &Shortfall, now: Offset) {
+        if !self.turns.contains_key(case) && f64::from(self.turns_out) < WINDOW.3 {
+            self.begin_turn(case, waited_for.clone(), now);
+        }
+    }
+
+    fn begin_turn(&mut self, case: &InstructionKey, (resource, need): Shortfall, now: Offset) {
+        let list = self.list(&resource);
+        (list.promised, list.turns_out) = (list.promised + need, list.turns_out + 1);
+        self.turns_out += 1;
+        self.stir(&resource);
+        let turn = Turn { began_at: now, promise: Some((resource, need)) };
+        let earlier = self.turns.insert(case.clone(), turn);
+        self.take_back(earlier.and_then(|it| it.promise), |same| same);
     }
 
     pub fn on_outcome(&mut self, case: &InstructionKey, now: Offset) {
@@ -138,6 +175,8 @@ impl Waitlists {
     pub fn is_due(&self, now: Offset) -> bool {
         !self.stirred.is_empty() && f64::from(self.turns_out) < self.window
             || !self.turns.is_empty() && self.review_at <= now
+            || self.dates.first().is_some_and(|(date, _)| *date <= now)
+            || !self.lists.is_empty() && self.calendar_changes_at.is_some_and(|at| at <= now)
     }
 
     pub fn is_behind(&self, now: Offset) -> bool {
@@ -147,41 +186,65 @@ impl Waitlists {
     pub fn next_turn(
         &mut self,
         db: &dyn Read,
+        context: &Context,
         now: Offset,
     ) -> Result<Option<InstructionKey>, StoreError> {
         self.review(now);
+        self.wake(context, now);
+        let mut bypasses = MAX_BYPASSES;
         while f64::from(self.turns_out) < self.window
             && let Some(resource) = self.stirred.pop_front()
         {
             let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
             list.is_stirred = false;
-            let scan = |from| {
-                let rows = WAITLISTS.resume(db, &resource, Some(&(resource.clone(), from)));
-                rows.map(|row| Ok(row?.0.1))
-            };
-            let Some(&(need, _)) = list.head.first(scan)? else {
-                if list.promised == 0 {
-                    self.lists.remove(&resource);
-                }
-                continue;
-            };
             let supply = resource.supply(db, &mut Cache::default())?;
-            if supply < need || supply.saturating_mul(list.overbooking) < list.promised + need {
+            let funds = Funds { supply, high_needs: high_needs::sum(db, context, &resource, now)? };
+            let next = list.waiting.next(
+                db,
+                &resource,
+                funds,
+                (context.calendar(), now),
+                &mut bypasses,
+            )?;
+            let place = match next {
+                Next::Ready(place) => place,
+                Next::Unfinished => {
+                    self.stir(&resource);
+                    return Ok(None);
+                }
+                Next::Waiting(date) => {
+                    if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
+                        self.dates.remove(&(earlier, resource.clone()));
+                    }
+                    if list.waiting.is_empty() && list.turns_out == 0 {
+                        self.lists.remove(&resource);
+                    }
+                    self.dates.extend(date.map(|date| (date, resource)));
+                    continue;
+                }
+            };
+            if supply.saturating_mul(list.overbooking) < list.promised + place.need {
                 continue;
             }
-            let (_, key) = list.head.take().expect("it has just been seen");
-            let (party, _) = resource.account().expect("only funds and lots are lacked");
-            let case = (party.clone(), key);
-            list.promised += need;
-            self.turns_out += 1;
-            self.stir(&resource);
-            let turn = Turn { began_at: now, promise: Some((resource, need)) };
-            let earlier = self.turns.insert(case.clone(), turn);
-            self.take_back(earlier.and_then(|it| it.promise), |same| same);
+            list.waiting.serve(&place);
+            let (party, _) = resource.account().expect("nothing waits for a label");
+            let case = (party.clone(), place.key);
+            self.begin_turn(&case, (resource, place.need), now);
             return Ok(Some(case));
         }
         self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());
         Ok(None)
+    }
+
+    fn wake(&mut self, context: &Context, now: Offset) {
+        if self.calendar_changes_at.is_some_and(|at| at <= now) {
+            self.calendar_changes_at = context.calendar().next_change(now);
+            Vec::from_iter(self.lists.keys().cloned()).iter().for_each(|it| self.stir(it));
+        }
+        while self.dates.first().is_some_and(|(date, _)| *date <= now) {
+            let (_, resource) = self.dates.pop_first().expect("it has just been seen");
+            self.stir(&resource);
+        }
     }
 
     fn review(&mut self, now: Offset) {
@@ -205,6 +268,7 @@ impl Waitlists {
         let Some((resource, need)) = promise else { return };
         let list = self.lists.get_mut(&resource).expect("a list stays while it has promised");
         (list.promised, list.overbooking) = (list.promised - need, overbooking(list.overbooking));
+        list.turns_out -= 1;
         self.turns_out -= 1;
         self.stir(&resource);
     }

@@ -1,6 +1,7 @@
 //! The calls that send something to the log, and the submissions that are made for them.
 
 pub mod admission;
+pub(crate) mod amend;
 pub(crate) mod cancel;
 pub(crate) mod dedup;
 pub(crate) mod follow_up;

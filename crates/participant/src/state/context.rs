@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::version::Protocol;
 use commit::Keyring;
-use ledger::{Instrument, Leg, Obstacle, Offset, Party, Problem};
+use ledger::{Calendar, Instrument, InstrumentKind, Leg, Obstacle, Offset, Party, Problem};
 use seal::Directory;
 use store::StoreError;
 use stream::{Abandoned, MemberId};
@@ -26,6 +26,8 @@ pub struct Context {
     pub abandoned: Arc<[Abandoned]>,
     /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
     pub backlog: Duration,
+    /// If this is false, no instruction here has a high priority, and the others need not look for one.
+    pub(crate) may_have_high_needs: bool,
 }
 
 impl Context {
@@ -113,6 +115,15 @@ impl Context {
             found.extend(parties.into_iter().map(Obstacle::NodeSuspended));
         }
         found
+    }
+
+    pub fn calendar(&self) -> &Calendar {
+        static EMPTY: std::sync::LazyLock<Calendar> = std::sync::LazyLock::new(Calendar::default);
+        &EMPTY
+    }
+
+    pub fn is_cash(&self, instrument: &Instrument) -> bool {
+        self.directory.instruments.get(instrument).is_some_and(|it| it.kind == InstrumentKind::Cash)
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

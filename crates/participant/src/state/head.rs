@@ -51,6 +51,18 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
         self.keys.first().or(self.rest_from.as_ref())
     }
 
+    /// Gives the keys from this one on again, even those that were taken.
+    pub fn rewind(&mut self, from: K) {
+        let least = self.keys.pop_first().or(self.rest_from.take());
+        *self = Self::new(least.into_iter().chain([from]).min());
+    }
+
+    /// Takes all the keys that are less than this one.
+    pub fn skip_to(&mut self, key: K) {
+        self.keys = self.keys.split_off(&key);
+        self.rest_from = self.rest_from.take().map(|rest| rest.max(key));
+    }
+
     /// Passes over the key that [`Self::first`] has just given, although the table keeps it.
     pub fn take(&mut self) -> Option<K> {
         self.keys.pop_first()

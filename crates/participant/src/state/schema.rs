@@ -4,6 +4,7 @@
 //! A new table takes a constant with a free tag here, and the type of its rows goes in a module below.
 
 mod accounts;
+mod controls;
 mod directory;
 mod instructions;
 mod mandates;
@@ -32,6 +33,7 @@ use store::{Read, StoreError, Transaction};
 use stream::{DedupKey, EpochHistory, MemberId, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
+pub use self::controls::{ControlRecord, HighNeeds, Lane, Rank, SumsByHours, Timing, WaitKey};
 pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties,
 };
@@ -170,6 +172,12 @@ pub const CHANGE_COUNTS: Table<Party, u64> = Table::new(b'C');
 pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
 /// The open instructions that lack funds, by what they lack and how much of it they need.
 pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
+/// The same for those that have a date or a priority. They also wait here for their dates.
+pub const RANKED_WAITLISTS: Table<(Resource, WaitKey), ()> = Table::new(b',');
+/// What the instructions of high priority keep from the others. See [`high_needs`](super::high_needs).
+pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
+/// What they will keep from each later date on.
+pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'/');
 /// The latest spans of time in which the node met overload, by where it was.
 pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
 /// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.

@@ -5,13 +5,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use ledger::{
-    Amount, Coordination, Instruction, InstructionChange, InstructionStatus, Leg, LegKind, Mandate,
-    MandateTerms, Offset, Outcome, Party, Problem, Revocation, Rights, Term, Trade, TradeKey,
-    TradeState, Update,
+    Amendment, Amount, Controls, Coordination, Instruction, InstructionChange, InstructionStatus,
+    Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Revocation, Rights, Term,
+    Trade, TradeKey, TradeState, Update,
 };
 use participant::{
-    CallError, Cancellation, ChangeMandates, Context, Holdings, LedgerSnapshot, MandateChange,
-    PendingCommand, Poll, SubmitCommand, Subscription, TradeCommand, admission,
+    Amend, CallError, Cancellation, ChangeMandates, Context, Holdings, LedgerSnapshot,
+    MandateChange, PendingCommand, Poll, SubmitCommand, Subscription, TradeCommand, admission,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -113,8 +113,17 @@ impl Stage {
     }
 
     pub fn instruct_until(&mut self, side: Instruction, term: Term) -> Result<TradeState, Problem> {
+        self.instruct_with(side, term, Controls::default())
+    }
+
+    pub fn instruct_with(
+        &mut self,
+        side: Instruction,
+        term: Term,
+        controls: Controls,
+    ) -> Result<TradeState, Problem> {
         self.glance(&side.party, |context| admission::of_instruction(&side, term, context))?;
-        self.call(&side.party.clone(), |snapshot, _| snapshot.instruct(side, term))
+        self.call(&side.party.clone(), |snapshot, _| snapshot.instruct_with(side, term, controls))
     }
 
     pub fn coordinate_within(
@@ -145,6 +154,15 @@ impl Stage {
     pub fn cancel(&mut self, asker: &str, name: &str) -> Result<bool, Problem> {
         let cancellation = Cancellation::new(party(asker), key(name));
         let mut call = PendingCommand::new(cancellation, Duration::ZERO);
+        let host = self.host(&party(asker));
+        self.poll(host, &mut call)?;
+        self.run();
+        Ok(matches!(self.poll(host, &mut call)?, Poll::Ready(_)))
+    }
+
+    /// Whether it is done, rather than on its way or waiting for an outcome.
+    pub fn amend(&mut self, asker: &str, name: &str, to: Amendment) -> Result<bool, Problem> {
+        let mut call = PendingCommand::new(Amend::new(party(asker), key(name), to), Duration::ZERO);
         let host = self.host(&party(asker));
         self.poll(host, &mut call)?;
         self.run();

@@ -7,6 +7,7 @@ mod allegements;
 mod answers;
 mod attempts;
 mod contributions;
+mod controls;
 mod extremes;
 mod forgeries;
 mod hidden_mandates;

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use ledger::{Coordination, Party, TradeId, TradeKey};
+use ledger::{Controls, Coordination, Party, TradeId, TradeKey};
 
 use crate::calls::Caller;
 use crate::calls::order::Instructing;
@@ -33,6 +33,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
         let key = TradeKey { submitter: connection.party()?.clone(), id };
         let coordination = Coordination { key, sides: sides.into_iter().collect() };
-        sending.send(coordination.into(), &connection, output).await
+        sending.send(coordination.into(), Controls::default(), &connection, output).await
     })
 }

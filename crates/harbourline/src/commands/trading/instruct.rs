@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use ledger::{Instruction, Party, Sides, SidesSecret, TradeId, TradeKey};
 
 use crate::calls::Caller;
+use crate::calls::dates::ControlArgs;
 use crate::calls::legs::Legs;
 use crate::calls::order::Instructing;
 use crate::failure::Failure;
@@ -14,7 +15,7 @@ use crate::output::Output;
 #[command(after_help = "\
 Each side gives every leg that it sends or receives, exactly as its counterparty does. Nobody needs
 a mandate, and nobody sees the whole trade. It settles once the coordinator has run `coordinate`.
-`harbourline instructions` shows where it stands, and cancels it.
+`harbourline instructions` shows where it stands, and amends or cancels it.
 
 If the sides fall into groups that share no leg, as when two banks move the cash and their two
 depots the bonds, every side must give the same --sides. Any other trade may do so too.
@@ -41,16 +42,20 @@ pub struct Arguments {
     #[command(flatten)]
     sending: Instructing,
     #[command(flatten)]
+    controls: ControlArgs,
+    #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { legs, coordinator, id, sides, sides_secret, sending, caller } = arguments;
+    let Arguments { legs, coordinator, id, sides, sides_secret, sending, controls, caller } =
+        arguments;
     let (legs, key) = (legs.read()?, TradeKey { submitter: coordinator, id });
     let secret = sides_secret.unwrap_or_default();
     let sides = (!sides.is_empty()).then(|| Sides { parties: sides.into_iter().collect(), secret });
     caller.call(async |connection| {
         let instruction = Instruction { party: connection.party()?.clone(), key, legs, sides };
-        sending.send(instruction.into(), &connection, output).await
+        let controls = controls.resolve(&connection.client).await?;
+        sending.send(instruction.into(), controls, &connection, output).await
     })
 }

@@ -1,11 +1,12 @@
-//! `harbourline instructions`: where a party's instructions stand, and cancelling one.
+//! `harbourline instructions`: where a party's instructions stand, and amending or cancelling one.
 
 use std::process::ExitCode;
 
-use client::Show;
-use ledger::{Offset, Party, TradeId, TradeKey};
+use client::{Client, Show};
+use ledger::{InstructionStatus, Offset, Party, Problem, TradeId, TradeKey};
 use serde_json::{Value, json};
 
+use crate::calls::dates::AmendArgs;
 use crate::calls::instructions::{list_text, status_json, status_text};
 use crate::calls::{Caller, Connection};
 use crate::failure::Failure;
@@ -19,6 +20,7 @@ and in the end settled, failed, cancelled or expired.
 Examples:
   harbourline instructions list --as bank-b
   harbourline instructions show t3 --coordinator registrar --as bank-b
+  harbourline instructions amend t3 --coordinator registrar --as bank-a --hold
   harbourline instructions cancel t3 --coordinator registrar --as bank-a")]
 pub struct Arguments {
     #[command(subcommand)]
@@ -37,6 +39,13 @@ enum Action {
     },
     /// Show one: your legs, the counterparties', its attempts, and what it is waiting for
     Show(One),
+    /// Hold or release one, or give it another priority or deadline
+    Amend {
+        #[command(flatten)]
+        one: One,
+        #[command(flatten)]
+        amendment: AmendArgs,
+    },
     /// Cancel one, unless a trade has got ahead. Its id stays used
     Cancel(One),
 }
@@ -56,22 +65,33 @@ struct One {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let (One { id, coordinator, min_offset, caller }, cancels) = match arguments.action {
+    match arguments.action {
         Action::List { all, caller } => {
             let show = if all { Show::All } else { Show::Open };
-            return caller.call(async |connection| list(&connection, show, output).await);
+            caller.call(async |connection| list(&connection, show, output).await)
         }
-        Action::Show(one) => (one, false),
-        Action::Cancel(one) => (one, true),
-    };
+        Action::Show(one) => {
+            act_on(one, output, async |client, party, key| client.instruction(party, key).await)
+        }
+        Action::Amend { one, amendment } => act_on(one, output, async |client, party, key| {
+            client.amend_instruction(party, key, amendment.resolve(client).await?).await
+        }),
+        Action::Cancel(one) => act_on(one, output, async |client, party, key| {
+            client.cancel_instruction(party, key).await
+        }),
+    }
+}
+
+fn act_on(
+    One { id, coordinator, min_offset, caller }: One,
+    output: Output,
+    act: impl AsyncFnOnce(&Client, &Party, &TradeKey) -> Result<InstructionStatus, Problem>,
+) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
         let key = TradeKey { submitter: coordinator.unwrap_or_else(|| party.clone()), id };
         client.resume_from(Offset(min_offset.unwrap_or_default()));
-        let status = match cancels {
-            true => client.cancel_instruction(party, &key).await?,
-            false => client.instruction(party, &key).await?,
-        };
+        let status = act(client, party, &key).await?;
         output.print(status_text(&status), status_json(&status))
     })
 }

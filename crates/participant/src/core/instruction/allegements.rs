@@ -12,8 +12,8 @@ use crate::core::{Step, Topic};
 use crate::matching::MatchState;
 use crate::notice::SharedLegs;
 use crate::state::schema::{
-    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, InstructionKey, LAST_ALLEGED_AT, TRADES,
-    Timer, WITHDRAWALS,
+    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, INSTRUCTION_RECORDS, InstructionKey,
+    LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWALS,
 };
 use crate::state::table::{self, Table};
 
@@ -27,21 +27,23 @@ const LEG_BYTES: u32 = 256;
 type Key = (InstructionKey, Party);
 
 impl Step<'_> {
-    /// The first stands. One that finds no room is sent again if its party here instructs, and asks.
+    /// The first stands, unless a later one has a `timing`. One that finds no room is sent again if its
+    /// party here instructs, and asks.
     pub(crate) fn file_allegement(
         &mut self,
         case @ (to, key): &InstructionKey,
         from: &Party,
-        term: Term,
+        (term, timing): (Term, Option<Timing>),
         SharedLegs { legs, names_sides, asks }: &SharedLegs,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let is_between = |leg: &Leg| {
             leg.has_side(from) && leg.has_side(to) && self.context.directory.confirmers(leg).is_ok()
         };
+        let has_earlier = ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from));
         if !self.is_addressed_here(case, term, delivery)
             || from == to
-            || ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from))
+            || has_earlier && timing.is_none()
             || legs.len() > MAX_LEGS
             || !legs.iter().all(is_between)
             || (legs.is_empty() && *to != key.submitter)
@@ -50,15 +52,29 @@ impl Step<'_> {
         }
         let bytes = legs.iter().map(|leg| LEG_BYTES + leg.memo.as_str().len() as u32).sum::<u32>();
         let charge = self.charge(case, from, ROW_BYTES + bytes, delivery)?;
+        let (row, mut asks) = ((case.clone(), from.clone()), *asks);
+        if has_earlier {
+            let earlier = self.indexed(&row)?;
+            let as_of = |timing: Option<Timing>| timing.map(|it| it.as_of);
+            // What nobody here has asked for is always replaced, so that no large row is read in vain.
+            if earlier.is_withdrawn || charge.1 == 0 && as_of(timing) < as_of(earlier.timing) {
+                return Ok(());
+            }
+            // A question is answered once, however often the allegement is revised.
+            let answered_at = INSTRUCTION_RECORDS.get(&self.db, case)?.and_then(|it| it.alleged_at);
+            asks = earlier.asks && answered_at < Some(earlier.at);
+            self.discard(&row, &earlier)?;
+        }
         let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
         if is_over || !self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
             return Ok(());
         }
         let (at, mut legs) = (delivery.timestamp, legs.clone());
         legs.sort();
-        let (names_sides, asks, is_withdrawn, is_shown) = (*names_sides, *asks, false, true);
-        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
-        self.keep(&(case.clone(), from.clone()), &alleged)
+        let (names_sides, is_withdrawn, is_shown) = (*names_sides, false, true);
+        let alleged =
+            Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge, timing };
+        self.keep(&row, &alleged)
     }
 
     /// It stays until it expires, whatever is decided meanwhile, as the coordinator's parcels do.
@@ -85,7 +101,17 @@ impl Step<'_> {
         earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
         let (at, legs, is_shown) = (delivery.timestamp, Vec::new(), earlier.is_some());
         let (names_sides, asks, is_withdrawn) = (false, false, true);
-        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
+        let alleged = Alleged {
+            at,
+            legs,
+            term,
+            names_sides,
+            asks,
+            is_withdrawn,
+            is_shown,
+            charge,
+            timing: None,
+        };
         self.keep(&key, &alleged)
     }
 

@@ -8,7 +8,7 @@
 //! **Invariant:** none is kept that has not passed [`Contribution::check`], and filing one reads no parcel
 //! but those that came with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use stream::MemberId;
 
 use crate::core::{Step, Topic};
 use crate::state::schema::{
-    ALLEGERS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
+    ALLEGEMENTS, CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Kept, PARCELS, TRADES, Timer,
     TradeRecord,
 };
@@ -101,6 +101,22 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// The coordination now stands `until` a later time, and so may what its sides have given.
+    pub(crate) fn extend_contributions(
+        &mut self,
+        trade: &TradeKey,
+        sides: &BTreeSet<Party>,
+        until: Offset,
+    ) -> Result<(), StoreError> {
+        for side in sides {
+            if let Some(given) = CONTRIBUTIONS.get(&self.db, &(trade.clone(), side.clone()))? {
+                let kept = Kept { until: until.min(given.expires_at), charge: 0 };
+                self.set_terms(&(side.clone(), trade.clone()), Some(kept))?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
         let mut sides = self.contributors(trade)?.into_keys();
         sides.try_for_each(|side| self.forget_contribution(&(side, trade.clone())))
@@ -116,12 +132,14 @@ impl Step<'_> {
         self.forget_contribution(case)?;
         let coordinator = (case.1.submitter.clone(), case.1.clone());
         // One that was recalled may end before its instruction does, whose allegement then still stands.
-        let is_alleged =
-            ALLEGERS.get(&self.db, &coordinator)?.is_some_and(|it| it.contains(&case.0));
+        // So does one from before an extension.
+        let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
+        let (is_alleged, is_revised) =
+            (alleged.is_some(), alleged.is_some_and(|it| it.timing.is_some()));
         let is_over =
             |it: Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
         // The coordinator's own may be left from an instruction that its coordination overtook.
-        if *case != coordinator && given.is_some_and(is_over) {
+        if *case != coordinator && !is_revised && given.is_some_and(is_over) {
             self.note_expiry_of(&case.0, &coordinator, now)?;
         }
         let life =

@@ -15,20 +15,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use base::version::Feature;
 use ledger::{
-    Attempt, Code, Coordination, Deadline, Instruction, InstructionChange, InstructionState,
-    MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
+    Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionChange,
+    InstructionState, MAX_ATTEMPTS, Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
+use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::notice::{CoordinatorSignal, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
     CHANGES, DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
-    LocalTrade, REFUSALS, Role, Side, TRADES, Timer, WAITLISTS,
+    LocalTrade, REFUSALS, Role, Side, TRADES, Timer, Timing,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -42,6 +43,8 @@ pub struct Claims {
     pub is_barred: bool,
     /// One of them was open.
     pub is_open: bool,
+    /// The controls of a side or of the submitter rule out an attempt at this time.
+    pub is_postponed: bool,
 }
 
 impl Step<'_> {
@@ -49,6 +52,7 @@ impl Step<'_> {
         &mut self,
         instruction: &Instruction,
         term: Term,
+        controls: Controls,
         release: Option<Release>,
         now: Offset,
     ) -> Result<(), StoreError> {
@@ -58,6 +62,7 @@ impl Step<'_> {
         };
         life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
         life.filed_at = now;
+        self.file_controls(&mut life, instruction, controls);
         note_release(&mut life, release);
         let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
         match is_first {
@@ -167,6 +172,11 @@ impl Step<'_> {
             return self.amend(case, now, |life| note_release(life, release));
         };
         note_release(&mut match_state.life, release);
+        if let InstructionRecord { control: Some(_), lack: Some(lack), .. } = &match_state.life
+            && release.is_some()
+        {
+            self.scheduler.waitlists.on_release(case, lack, now);
+        }
         self.assess(match_state, true, now)
     }
 
@@ -199,17 +209,19 @@ impl Step<'_> {
         &mut self,
         from: &Party,
         key: &TradeKey,
-        term: Term,
+        (term, timing): (Term, Option<Timing>),
         to: &BTreeMap<Party, SharedLegs>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let now = delivery.timestamp;
         let sender = (from.clone(), key.clone());
-        self.amend(&sender, now, |life| life.alleged_at = Some(now))?;
+        self.amend(&sender, now, |life| {
+            note_allegement(life, term, timing.unwrap_or_default(), now)
+        })?;
         self.correct_allegement(&sender, term.end(), now)?;
         for (party, shared) in to {
             let case = (party.clone(), key.clone());
-            self.file_allegement(&case, from, term, shared, delivery)?;
+            self.file_allegement(&case, from, (term, timing), shared, delivery)?;
             self.answer_latecomer(&case, from, term.end(), now)?;
         }
         Ok(())
@@ -259,8 +271,11 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        let is_funded = |side| lacks(&self.db, side).map(|it| it.is_empty());
+        let (priority, end) = (life.controls().priority, life.term.end().min(now));
+        let is_funded =
+            |side| lacks(&self.db, self.context, side, priority, now).map(|it| it.is_empty());
         let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
+            && life.control.iter().all(|it| self.context.calendar().allows(it.rank.window, end))
             && side.as_ref().map_or(Ok(true), is_funded)?;
         let state =
             if is_overloaded { InstructionState::OVERLOADED } else { InstructionState::Expired };
@@ -291,6 +306,7 @@ impl Step<'_> {
                 && trade.waits() == life.term.retries()
             {
                 claims.is_barred |= side != life.side;
+                claims.is_postponed |= self.must_postpone(&case.0, &life, trade, now)?;
                 claims.agreed.insert(case.0.clone());
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
@@ -446,7 +462,7 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &InstructionKey,
         mut life: InstructionRecord,
-        Assessment { state, waiting_for, lack, next, needed_members, .. }: Assessment,
+        Assessment { state, waiting_for, lack, rank, high_needs, next, needed_members, .. }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
@@ -462,24 +478,17 @@ impl Step<'_> {
             life.needed_members.clear();
         }
         self.scheduler.set(case, next.map(|(due, _)| due.max(now)));
-        if let Some((resource, need)) = life.lack.take() {
-            let row = (resource, (need, key.clone()));
-            WAITLISTS.delete(&mut self.db, &row);
-            self.scheduler.waitlists.leave(&row.0, &row.1);
-        }
-        if let Some((resource, need)) = lack.clone() {
-            let row = (resource, (need, key.clone()));
-            WAITLISTS.insert(&mut self.db, &row, &());
-            self.scheduler.waitlists.join(row.0, row.1);
-        }
-        INSTRUCTION_RECORDS.put(&mut self.db, case, &InstructionRecord { lack, ..life });
+        self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
+        INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         Ok(())
     }
 }
 
-/// A release counts only if it was made after the last attempt, here as at every confirmer.
+/// A release counts only if it was made after the last attempt, here as at every confirmer, and with the
+/// present deadline or a later one.
 fn note_release(life: &mut InstructionRecord, release: Option<Release>) {
     let last = life.attempts.last().map(|it| it.requested_at);
+    let last = last.max(life.control.as_ref().map(|it| it.extended_at));
     if let Some(release) = release.filter(|it| last <= Some(it.as_of)) {
         life.released = Some(release.edition);
     }

@@ -72,7 +72,8 @@ impl Step<'_> {
         let has_sent_nothing = life.lack.is_some() && life.released.is_none();
         for other in match_state.named().into_iter().filter(|it| !life.lapsed.contains(it)) {
             let waits_until = match alleged_to.contains(other) {
-                true => given.map_or(life.term.end(), |it| it.at),
+                true if life.control.as_ref().is_some_and(|it| it.owes_allegement) => Offset::MAX,
+                true => given.map_or(Offset::ZERO, |it| it.at).max(life.term.end()),
                 // The coordinator may have asked before the party instructed, and asks only once.
                 false if has_sent_nothing && *other == case.1.submitter => Offset::MAX,
                 false => heard.get(other).map_or(now, |it| it.term.end()),

@@ -1,4 +1,4 @@
-//! Making revocations and cancellations again, if the history that had them has been given up.
+//! Making revocations, cancellations, holds and earlier deadlines again, if the history that had them has been given up.
 //!
 //! **Invariant:** a node that has read such a retraction sends no approval for a request that the
 //! resumed log has before its repetition. It holds because the node neither votes nor answers until
@@ -9,15 +9,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{Instrument, MandateTerms, Offset, Party, Revocation, TradeKey};
+use ledger::{Amendment, Instrument, MandateTerms, Offset, Party, Revocation, TradeKey};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 use stream::{Abandoned, Submission};
 
 use crate::core::Effects;
 use crate::core::recovery::lost_history::Accounting;
+use crate::snapshot::submissions::amend::Amending;
 use crate::snapshot::{Cancelling, Withdrawal};
-use crate::state::schema::{EXPIRIES, MANDATES, MandateKey, Timer, hosted_parties};
+use crate::state::schema::{
+    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, MANDATES, MandateKey, Timer, hosted_parties,
+};
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -45,6 +48,8 @@ enum Consent {
         instruments: Vec<Instrument>,
     },
     Instruction(TradeKey),
+    /// A hold or an earlier deadline. It is repeated even if the lost history went on to undo it.
+    Restricted(TradeKey, Amendment),
 }
 
 impl Effects {
@@ -70,6 +75,16 @@ impl Effects {
         }
         let of =
             Consent::Mandates { grantee: grantee.clone(), instruments: vec![instrument.clone()] };
+        self.retractions.push(Retraction { at, party: party.clone(), of });
+    }
+
+    pub(crate) fn note_restriction(
+        &mut self,
+        (party, key): &InstructionKey,
+        to: Amendment,
+        at: Offset,
+    ) {
+        let of = Consent::Restricted(key.clone(), to);
         self.retractions.push(Retraction { at, party: party.clone(), of });
     }
 
@@ -218,6 +233,15 @@ impl Retraction {
         let snapshot = LedgerSnapshot::new(db, context)?;
         let (grantee, instruments) = match &self.of {
             Consent::Mandates { grantee, instruments } => (grantee, instruments),
+            Consent::Restricted(key, lost) => {
+                let life = INSTRUCTION_RECORDS.get(db, &(self.party.clone(), key.clone()))?;
+                let owed = life.and_then(|it| lost.restriction(it.controls(), it.term.end()));
+                let amending = owed.map(|it| snapshot.amend(&self.party, key, &it, None));
+                let Some(Amending::Send(withdrawal, _)) = amending.transpose()? else {
+                    return Ok(None);
+                };
+                return Ok(Some(withdrawal));
+            }
             Consent::Instruction(key) => {
                 let Cancelling::Send(withdrawal) = snapshot.cancel(&self.party, key)? else {
                     return Ok(None);

@@ -33,7 +33,7 @@ impl Step<'_> {
             Authority::Mandates => self.check_mandates(trade, at),
             Authority::Instructions => {
                 check_instructions(trade, claims, tags, self.context, &self.db)?;
-                Ok(Vec::new())
+                if claims.is_postponed { Err(Reason::Postponed.into()) } else { Ok(Vec::new()) }
             }
         }
     }

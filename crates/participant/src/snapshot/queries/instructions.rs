@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ledger::{
-    Allegement, Code, InstructionState, InstructionStatus, Leg, Obstacle, Party, Problem, TradeKey,
-    TradeState,
+    Allegement, Code, Controls, InstructionState, InstructionStatus, Leg, Obstacle, Party, Problem,
+    TradeKey, TradeState,
 };
 use store::StoreError;
 use stream::MemberId;
@@ -14,7 +14,7 @@ use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
-    InstructionRecord,
+    InstructionRecord, Timing,
 };
 
 /// A page ends after this many keys of any table, however few of them it shows.
@@ -121,6 +121,8 @@ impl LedgerSnapshot<'_> {
             legs: Vec::new(),
             sides: BTreeSet::new(),
             term: None,
+            controls: Controls::default(),
+            is_failing: false,
             waiting_for: Vec::new(),
             allegements,
             attempts: Vec::new(),
@@ -132,6 +134,9 @@ impl LedgerSnapshot<'_> {
             Some(state) => (state, Vec::new()),
             None => self.obstacles(&match_state, is_silent)?,
         };
+        status.controls = match_state.life.controls();
+        status.is_failing =
+            !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         let MatchState { life, side, .. } = match_state;
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;
@@ -168,8 +173,9 @@ impl LedgerSnapshot<'_> {
 }
 
 pub(crate) fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
-    let Alleged { at: offset, legs, term, names_sides, is_withdrawn, .. } = alleged;
-    Allegement { offset, key, from, legs, term, names_sides, is_withdrawn }
+    let Alleged { at: offset, legs, term, names_sides, is_withdrawn, timing, .. } = alleged;
+    let Timing { settle_from, is_held, .. } = timing.unwrap_or_default();
+    Allegement { offset, key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn }
 }
 
 pub(crate) fn rough_bytes(legs: &[Leg]) -> usize {

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use ledger::{
-    Attempt, Code, Coordination, Deadline, Instruction, InstructionState, Offset, Outcome, Problem,
-    Term, TradeKey, TradeState,
+    Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionState, Offset,
+    Outcome, Problem, Term, TradeKey, TradeState,
 };
 use seal::{Authority, CommandHash, SidesDigest};
 
@@ -74,6 +74,7 @@ impl LedgerSnapshot<'_> {
         &self,
         side: &Instruction,
         term: Term,
+        controls: Controls,
     ) -> Answer<DedupStatus> {
         let (case, hash) =
             ((side.party.clone(), side.key.clone()), Side::of(&side.legs, SidesDigest::of(side)));
@@ -82,7 +83,14 @@ impl LedgerSnapshot<'_> {
                 let if_open = if term.retries() { conflict } else { given_a_time };
                 return Err(self.claimed(&side.key, &life, if_open).into());
             }
-            return self.standing(&case, &life, life.side.as_ref().map(|filed| *filed == hash));
+            let is_same = life.side.as_ref().map(|filed| *filed == hash);
+            let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
+            if is_same == Some(true)
+                && ![first, Controls { revision: 0, ..life.controls() }].contains(&controls)
+            {
+                return Err(self.claimed(&side.key, &life, other_controls).into());
+            }
+            return self.standing(&case, &life, is_same);
         }
         // The trade came first: without this side, or under mandates.
         let Some(state) = self.conclusion(&case)? else { return Ok(DedupStatus::Absent) };
@@ -154,7 +162,7 @@ impl LedgerSnapshot<'_> {
     }
 
     /// A repeat of what is still open must give the time that its party gave in that role, or the earlier
-    /// one that its status shows. Any other would be taken for an amendment, and there is none.
+    /// one that its status shows. Any other would be taken for an amendment, which is a call of its own.
     pub(crate) fn check_deadline(
         &self,
         row @ (case, _): &(InstructionKey, Role),
@@ -165,6 +173,9 @@ impl LedgerSnapshot<'_> {
         else {
             return Ok(());
         };
+        if life.control.as_ref().is_some_and(|it| it.first_deadline == Some(given)) {
+            return Ok(());
+        }
         let standing = match DEADLINES.get(self.db, row)? {
             Some(own) if own.at == given => return Ok(()),
             Some(own) => own,
@@ -228,6 +239,14 @@ fn out_of_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
 fn conflict(key: &TradeKey) -> Problem {
     let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
     Problem::new(Code::IdConflict, what)
+}
+
+fn other_controls(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "The instruction {id} of {submitter} was given with another `settle_from`, `hold` or \
+         `priority`, and this call has changed nothing. To change a hold or a priority, amend it."
+    );
+    Problem { message, ..Code::IdConflict.into() }
 }
 
 fn used_the_other_way(TradeKey { submitter, id }: &TradeKey) -> Problem {

@@ -4,14 +4,15 @@
 
 use std::time::Duration;
 
-use ledger::{Coordination, Instruction, Offset, Party, Term};
+use ledger::{Controls, Coordination, Instruction, Offset, Party, Term};
 use rand::CryptoRng;
-use stream::{Class, Submission, Work};
+use stream::{Class, MemberId, Submission, Work};
 
 use crate::matching::{FollowUp, MatchState, may_be_dropped};
 use crate::notice::{CoordinatorSignal, Notice, SharedLegs};
 use crate::overload::Reports;
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::schema::Timing;
 
 impl LedgerSnapshot<'_> {
     /// `None` if the follow-up cannot be done after all.
@@ -101,23 +102,43 @@ impl LedgerSnapshot<'_> {
             waits => waits,
         };
         let notices = [(self.context.me(), notice), self.contribute(side, term, rng)?];
-        let subject = ("release", case, life.attempts.len(), life.released, life.recalls);
+        let extended_at = life.control.as_ref().map_or(Offset::ZERO, |it| it.extended_at);
+        let subject =
+            ("release", case, life.attempts.len(), life.released, life.recalls, extended_at);
+        Ok(self.notices(notices, &subject, life.term.end())?)
+    }
+
+    fn allege(&self, side: &Instruction, match_state: &MatchState) -> Answer<Submission> {
+        let (life, Controls { settle_from, is_held, .. }) =
+            (&match_state.life, match_state.life.controls());
+        let is_retimed = life.control.as_ref().is_some_and(|it| it.retimed_at > Offset::ZERO);
+        let timing = Timing { settle_from, is_held, as_of: self.offset };
+        let timing = (settle_from.is_some() || is_held || is_retimed).then_some(timing);
+        let notices = self.allegement_notices(side, match_state, life.term, timing)?;
+        let subject = ("allegement", &side.key, &side.party, life.alleged_at);
         Ok(self.notices(notices, &subject, life.term.end())?)
     }
 
     /// Each counterparty is shown the legs between it and this party. A coordinator is shown none.
-    fn allege(&self, side: &Instruction, match_state: &MatchState) -> Answer<Submission> {
-        let (Instruction { party, key, sides, .. }, term) = (side, match_state.life.term);
+    pub(crate) fn allegement_notices(
+        &self,
+        side @ Instruction { party, key, sides, .. }: &Instruction,
+        match_state: &MatchState,
+        term: Term,
+        timing: Option<Timing>,
+    ) -> Answer<Vec<(MemberId, Notice)>> {
         let share = |other: Party| {
             let legs = side.legs_with(&other);
             let asks = !legs.is_empty() && !match_state.heard.contains_key(&other);
             (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
         };
-        let notices = self.to_hosts(match_state.addressees(), |to| {
+        self.to_hosts(match_state.addressees(), |to| {
             let to = to.into_iter().map(share).collect();
-            Notice::Allegement { from: party.clone(), key: key.clone(), term, to }
-        })?;
-        let subject = ("allegement", key, party, match_state.life.alleged_at);
-        Ok(self.notices(notices, &subject, term.end())?)
+            let (from, key, settle_by) = (party.clone(), key.clone(), term.end());
+            match timing {
+                Some(timing) => Notice::RevisedAllegement { from, key, settle_by, timing, to },
+                None => Notice::Allegement { from, key, term, to },
+            }
+        })
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Code, Instruction, Offset, Party, Problem, Term, TradeKey};
+use ledger::{Code, Controls, Instruction, Offset, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Release};
 use stream::{MemberId, Submission};
 
-use crate::matching::lacks;
+use crate::matching::may_release_at_once;
 use crate::snapshot::{Answer, LedgerSnapshot, check_size};
 use crate::{CoordinatorSignal, Notice};
 
@@ -34,13 +34,23 @@ impl LedgerSnapshot<'_> {
         &self,
         side: &Instruction,
         term: Term,
+        controls: Controls,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
-        let is_funded = !term.retries() || lacks(self.db, side)?.is_empty();
-        let release = is_funded.then(|| self.release());
-        let notice = Notice::Instruction { instruction: side.clone(), term, release };
+        let is_ready =
+            may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
+        let (instruction, release) = (side.clone(), is_ready.then(|| self.release()));
+        let notice = match controls.is_default() {
+            true => Notice::Instruction { instruction, term, release },
+            false => Notice::ControlledInstruction {
+                instruction,
+                settle_by: term.end(),
+                controls,
+                release,
+            },
+        };
         let mut notices = vec![(self.context.me(), notice)];
-        if is_funded {
+        if is_ready {
             notices.push(self.contribute(side, term, rng)?);
         }
         Ok(self.notices(notices, &instruction_subject(&side.party, &side.key), term.end())?)

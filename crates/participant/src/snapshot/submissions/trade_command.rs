@@ -9,8 +9,8 @@ use std::time::Duration;
 use base::version::Feature;
 use envelope::Seed;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
-    TradeStatus,
+    Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey,
+    TradeState, TradeStatus,
 };
 use rand::CryptoRng;
 use seal::{Authority, CommandHash, Draft, Opened, Sealed};
@@ -45,7 +45,7 @@ enum Task {
         edition: u64,
         key_ids: seal::KeyIds,
     },
-    Instruct(Instruction, Term),
+    Instruct(Instruction, Term, Controls),
     /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
     /// at once saves that message, and the trade command makes its one attempt.
     Coordinate(Coordination, Term),
@@ -81,7 +81,7 @@ impl TradeCommand {
     /// Who hands it in, under which id, and as what.
     fn role(&self) -> (InstructionKey, Role) {
         let (party, role) = match &self.task {
-            Task::Instruct(side, _) => (&side.party, Role::Side),
+            Task::Instruct(side, ..) => (&side.party, Role::Side),
             Task::Submit { .. } | Task::Coordinate(..) => (&self.key.submitter, Role::Submitter),
         };
         ((party.clone(), self.key.clone()), role)
@@ -90,7 +90,7 @@ impl TradeCommand {
     /// The parties whose instructions may be waiting for it.
     fn named(&self) -> Vec<&Party> {
         match &self.task {
-            Task::Instruct(side, _) => {
+            Task::Instruct(side, ..) => {
                 side.counterparties().into_iter().chain([&self.key.submitter]).collect()
             }
             Task::Coordinate(it, _) => it.sides.iter().collect(),
@@ -102,7 +102,7 @@ impl TradeCommand {
     fn is_of_the_coordinator(&self) -> bool {
         match &self.task {
             Task::Submit { .. } => false,
-            Task::Instruct(side, _) => side.party == self.key.submitter,
+            Task::Instruct(side, ..) => side.party == self.key.submitter,
             Task::Coordinate(..) => true,
         }
     }
@@ -120,7 +120,7 @@ impl TradeCommand {
     pub(crate) fn work(&self) -> Work {
         match self.task {
             Task::Submit { .. } => Work::New,
-            Task::Instruct(_, term) | Task::Coordinate(_, term @ Term::SettleBy(_)) => {
+            Task::Instruct(_, term, _) | Task::Coordinate(_, term @ Term::SettleBy(_)) => {
                 admission::work_of_notice(&self.key, term)
             }
             Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
@@ -181,8 +181,21 @@ impl LedgerSnapshot<'_> {
         instruction: Instruction,
         term: impl Into<Term>,
     ) -> Answer<TradeCommand> {
+        self.instruct_with(instruction, term.into(), Controls::default())
+    }
+
+    pub fn instruct_with(
+        &self,
+        instruction: Instruction,
+        term: Term,
+        controls: Controls,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&instruction.party)?;
         instruction.check()?;
+        if !controls.is_default() {
+            controls.check(term)?;
+            self.check_allows_controls()?;
+        }
         self.context.directory.host(&instruction.key.submitter)?;
         for leg in &instruction.legs {
             self.context.directory.confirmers(leg)?;
@@ -190,11 +203,10 @@ impl LedgerSnapshot<'_> {
         for side in instruction.sides.iter().flat_map(|sides| &sides.parties) {
             self.context.directory.host(side)?;
         }
-        let term = term.into();
         Ok(TradeCommand::new(
             &instruction.key.clone(),
             term.end(),
-            Task::Instruct(instruction, term),
+            Task::Instruct(instruction, term, controls),
         ))
     }
 
@@ -233,7 +245,9 @@ impl LedgerSnapshot<'_> {
                 Authority::Instructions,
             )?,
             Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
-            Task::Instruct(it, term) => self.standing_of_instruction(it, *term)?,
+            Task::Instruct(it, term, controls) => {
+                self.standing_of_instruction(it, *term, *controls)?
+            }
         };
         let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_)));
         let standing = match standing {
@@ -291,7 +305,9 @@ impl LedgerSnapshot<'_> {
                 self.check_keys_are_current(request, *edition, key_ids)?;
                 Some(request.clone())
             }
-            Task::Instruct(it, term) => Some(self.instruction_notice(it, *term, rng)?),
+            Task::Instruct(it, term, controls) => {
+                Some(self.instruction_notice(it, *term, *controls, rng)?)
+            }
             // It would join the queue, and must have time to spare at the end of that.
             Task::Coordinate(_, Term::SettleBy(settle_by))
                 if self.context.backlog > settle_by.since(self.offset) / 8 =>

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use commit::codec::encode;
-use ledger::{Attempt, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
+use ledger::{Attempt, Controls, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
 use seal::SidesDigest;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::state::schema::Resource;
+use crate::state::schema::controls::{ControlRecord, Timing, WaitKey, trailing};
 use crate::state::table::Key;
 
 /// A party on this node, and the id of a trade.
@@ -92,7 +93,7 @@ pub struct InstructionRecord {
     pub lapsed: BTreeSet<Party>,
     /// If the next attempt has been released: the edition of the roster with which that was done.
     pub released: Option<u64>,
-    /// Its place in [`WAITLISTS`](crate::state::schema::WAITLISTS).
+    /// What it has a [place](Self::place) in a waitlist for.
     pub lack: Option<Shortfall>,
     /// A cancellation came during the attempt that is in flight.
     pub is_cancelling: bool,
@@ -105,6 +106,9 @@ pub struct InstructionRecord {
     pub must_recall: bool,
     /// As a side: how often its contribution has been recalled.
     pub recalls: u8,
+    /// This must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub control: Option<Box<ControlRecord>>,
 }
 
 impl InstructionRecord {
@@ -126,7 +130,19 @@ impl InstructionRecord {
             needed_members: BTreeSet::new(),
             must_recall: false,
             recalls: 0,
+            control: None,
         }
+    }
+
+    pub fn controls(&self) -> Controls {
+        self.control.as_ref().map(|it| it.controls).unwrap_or_default()
+    }
+
+    /// Its place in a waitlist, if it has one.
+    pub fn place(&self, key: &TradeKey) -> Option<(Resource, WaitKey)> {
+        let (resource, need) = self.lack.clone()?;
+        let rank = self.control.as_ref().map(|it| it.rank).unwrap_or_default();
+        Some((resource, WaitKey::new(rank, self.filed_at, need, key.clone())))
     }
 
     /// The state, if an attempt, a cancellation or the time decides it, for whoever has read through
@@ -171,6 +187,9 @@ pub struct Alleged {
     pub is_shown: bool,
     /// Whose allowance it uses, and how many bytes of that.
     pub charge: (MemberId, u32),
+    /// This must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub timing: Option<Timing>,
 }
 
 /// A hash of a party's legs, in whatever order, and one of the sides that it named. The node's vote rests on them.

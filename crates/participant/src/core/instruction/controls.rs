@@ -1,0 +1,168 @@
+//! Dates, holds and priorities in the core: filing them, amending them, and voting by them.
+//!
+//! **Invariant:** a node approves no attempt that is sequenced before its party's date, outside the
+//! calendar's hours or during its party's hold, and none that would take what the party's high
+//! priorities need. A release that is already out changes none of that, so it trusts no coordinator.
+
+use ledger::{Amendment, Controls, Instruction, InstructionState, Offset, Party, Priority, Term};
+use store::StoreError;
+
+use crate::Topic;
+use crate::core::Step;
+use crate::matching::{needs_of, window};
+use crate::state::high_needs;
+use crate::state::schema::{
+    ControlRecord, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
+    RANKED_WAITLISTS, Rank, Shortfall, Timer, Timing, WAITLISTS,
+};
+
+impl Step<'_> {
+    /// A hold that the party has put on its coordination stays.
+    pub(crate) fn file_controls(
+        &self,
+        life: &mut InstructionRecord,
+        side: &Instruction,
+        given: Controls,
+    ) {
+        if !given.is_default() {
+            let control = life.control.get_or_insert_default();
+            let Controls { is_held, revision, .. } = control.controls;
+            control.controls = Controls { is_held: is_held || given.is_held, revision, ..given };
+            control.first_controls = given;
+            control.window = window(given.settle_from, side.legs.iter(), self.context);
+        }
+    }
+
+    /// It does nothing to an instruction that is over, or that has another revision than the amendment
+    /// names. An attempt that is in flight goes on.
+    pub(crate) fn on_controls_amended(
+        &mut self,
+        case: &InstructionKey,
+        amendment: &Amendment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        self.effects.touched.push(Topic::Trade(case.1.clone()));
+        let applies = |it: &InstructionRecord| {
+            (it.is_waiting(now) || it.state == InstructionState::InFlight && now <= it.term.end())
+                && it.term.retries()
+                && amendment.if_revision.is_none_or(|named| named == it.controls().revision)
+        };
+        let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)?.filter(applies) else {
+            return Ok(());
+        };
+        let (old, old_end) = (life.controls(), life.term.end());
+        if let Some(restriction) = amendment.restriction(old, old_end) {
+            self.effects.note_restriction(case, restriction, now);
+        }
+        let (new, end) = (amendment.apply(old), amendment.settle_by.unwrap_or(old_end).max(now));
+        if end != old_end {
+            self.clear_expiry(&(old_end, case.clone(), Timer::InstructionRecord));
+            self.set_expiry((end, case.clone(), Timer::InstructionRecord));
+        }
+        if let Some(sides) = life.coordinates.as_ref().filter(|_| old_end < end) {
+            self.extend_contributions(&case.1, sides, end)?;
+        }
+        self.amend(case, now, |life| {
+            let control = life.control.get_or_insert_default();
+            (life.term, control.controls) = (Term::SettleBy(end), new);
+            if end != old_end {
+                control.first_deadline.get_or_insert(old_end);
+            }
+            if old_end < end {
+                (life.released, life.is_held_back, control.extended_at) = (None, false, now);
+            }
+            if (new.is_held, end) != (old.is_held, old_end) {
+                (control.retimed_at, control.owes_allegement) = (now, true);
+            }
+        })
+    }
+
+    /// Whether the party's controls rule out an attempt that is sequenced `now`.
+    pub(crate) fn must_postpone(
+        &mut self,
+        party: &Party,
+        life: &InstructionRecord,
+        trade: &LocalTrade,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        if let Some(control) = &life.control
+            && (control.controls.is_held || !self.context.calendar().allows(control.window, now))
+        {
+            return Ok(true);
+        }
+        let gives_way = life.term.retries() && life.controls().priority != Priority::High;
+        if !gives_way || !self.context.may_have_high_needs {
+            return Ok(false);
+        }
+        for (resource, need) in needs_of(party, trade.legs()) {
+            high_needs::catch_up(&mut self.db, &resource, now)?;
+            let kept = high_needs::sum(&self.db, self.context, &resource, now)?;
+            let supply = resource.supply(&self.db, self.cache)?;
+            let taken = self.queues.granted(&resource) + need;
+            if kept > 0 && (supply < kept + taken || self.queues.has_waiters(&resource)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Moves an instruction to its place in the waitlists, if it has one.
+    pub(crate) fn move_in_waitlists(
+        &mut self,
+        (_, key): &InstructionKey,
+        life: &mut InstructionRecord,
+        lack: Option<Shortfall>,
+        (rank, high_needs): (Rank, Vec<Shortfall>),
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if let Some((resource, place)) = life.place(key) {
+            self.scheduler.waitlists.leave(&resource, &place);
+            match place.lane() == Lane::default() {
+                true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
+                false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
+            }
+        }
+        life.lack = lack;
+        if let Some(control) = &mut life.control
+            && (control.rank, &control.high_needs) != (rank, &high_needs)
+        {
+            self.count_high_needs(control, -1, now)?;
+            (control.rank, control.high_needs) = (rank, high_needs);
+            self.count_high_needs(control, 1, now)?;
+        }
+        if let Some((resource, place)) = life.place(key) {
+            self.scheduler.waitlists.join(resource.clone(), place.clone());
+            match place.lane() == Lane::default() {
+                true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
+                false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),
+            }
+        }
+        Ok(())
+    }
+
+    fn count_high_needs(
+        &mut self,
+        control: &ControlRecord,
+        sign: i128,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for (resource, need) in &control.high_needs {
+            let need = sign * need.cast_signed();
+            high_needs::add(&mut self.db, resource, control.rank.window, need, now)?;
+            self.context.may_have_high_needs = true;
+            self.scheduler.waitlists.stir(resource);
+        }
+        Ok(())
+    }
+}
+
+/// The party's own allegement has come back from the log. One that has crossed an amendment is sent again.
+pub(super) fn note_allegement(life: &mut InstructionRecord, term: Term, said: Timing, now: Offset) {
+    life.alleged_at = Some(now);
+    let Some(control) = &mut life.control else { return };
+    let is_untrue = (said.is_held, term) != (control.controls.is_held, life.term);
+    if is_untrue {
+        control.retimed_at = now;
+    }
+    control.owes_allegement = is_untrue || said.as_of < control.retimed_at;
+}

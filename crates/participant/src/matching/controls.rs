@@ -1,0 +1,153 @@
+//! What dates, holds and priorities add to the assessment of an instruction.
+//!
+//! A node's vote goes only by its own party's controls. What it has heard of the others' spares attempts
+//! that they would reject, and tells the party why it waits.
+
+use std::collections::BTreeMap;
+
+use ledger::{Controls, Hours, Instruction, Leg, Obstacle, Offset, Party, Priority, Term, Window};
+use store::{Read, StoreError};
+
+use crate::Context;
+use crate::matching::MatchState;
+use crate::state::cache::Cache;
+use crate::state::high_needs;
+use crate::state::schema::{Rank, Resource, Shortfall};
+
+/// What the controls that a node knows of say about one instruction now.
+#[derive(Default)]
+pub struct Restraints {
+    /// The holds, and the date or the calendar.
+    pub obstacles: Vec<Obstacle>,
+    pub is_held: bool,
+    pub window: Window,
+}
+
+impl MatchState {
+    pub fn restraints(&self, context: &Context, now: Offset) -> Restraints {
+        let own = self.life.controls();
+        let (mut settle_from, mut obstacles) = (own.settle_from, Vec::new());
+        obstacles.extend(own.is_held.then(|| Obstacle::Hold(self.case.0.clone())));
+        for (other, alleged) in &self.heard {
+            let Some(timing) = alleged.timing else { continue };
+            settle_from = settle_from.max(timing.settle_from);
+            obstacles.extend(timing.is_held.then(|| Obstacle::Hold(other.clone())));
+        }
+        let (is_held, window) = (!obstacles.is_empty(), window(settle_from, self.legs(), context));
+        if now < window.from {
+            obstacles.push(Obstacle::Date(window.from));
+        } else if !context.calendar().is_open(window.hours, now) {
+            obstacles.push(Obstacle::Closed);
+        }
+        Restraints { obstacles, is_held, window }
+    }
+
+    /// Whether an instruction that is still open has missed the first cut-off after its date.
+    pub fn is_failing(&self, context: &Context, now: Offset) -> bool {
+        context.calendar().is_failing(self.restraints(context, now).window, now)
+    }
+
+    /// An instruction without controls of its own is released whatever the others' dates.
+    pub(super) fn rank(&self, restraints: &Restraints, is_matched: bool) -> Rank {
+        self.life.control.as_ref().map_or_else(Rank::default, |it| Rank {
+            priority: it.controls.priority,
+            window: restraints.window,
+            blocks: it.controls.priority == Priority::High && is_matched && !restraints.is_held,
+        })
+    }
+
+    /// Where a side that is funded must await a turn all the same: until its window opens, or
+    /// because the party cannot pay all of its high priorities.
+    pub(super) fn queue(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        rank: Rank,
+        has_turn: bool,
+        now: Offset,
+    ) -> Result<Option<Shortfall>, StoreError> {
+        let (Some(side), Some(control)) = (&self.side, &self.life.control) else { return Ok(None) };
+        let needs = needs_of(&side.party, side.legs.iter());
+        if !context.calendar().allows(rank.window, now) {
+            let room =
+                |leg: &Leg| (Resource::Room((side.party.clone(), leg.instrument.clone())), 0);
+            return Ok(needs.into_iter().next().or_else(|| side.legs.first().map(room)));
+        }
+        if rank.priority == Priority::High && !has_turn {
+            let is_counted =
+                control.rank.blocks && context.calendar().allows(control.rank.window, now);
+            for (resource, need) in needs {
+                let all = high_needs::sum(db, context, &resource, now)?;
+                let supply = resource.supply(db, &mut Cache::default())?;
+                if supply < all + if is_counted { 0 } else { need } {
+                    return Ok(Some((resource, need)));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub fn window<'a>(
+    settle_from: Option<Offset>,
+    mut legs: impl Iterator<Item = &'a Leg>,
+    context: &Context,
+) -> Window {
+    let Some(from) = settle_from else { return Window::default() };
+    let has_cash = legs.any(|leg| context.is_cash(&leg.instrument));
+    Window { from, hours: if has_cash { Hours::UntilCashCutOff } else { Hours::UntilClose } }
+}
+
+/// What the party must hold in order to send its share of these legs.
+pub fn needs_of<'a>(
+    party: &Party,
+    legs: impl Iterator<Item = &'a Leg>,
+) -> BTreeMap<Resource, u128> {
+    let mut needs = BTreeMap::new();
+    for leg in legs.filter(|leg| leg.sender == *party && !leg.is_issue()) {
+        let account = (party.clone(), leg.instrument.clone());
+        let (resource, need) = match &leg.lot {
+            None => (Resource::Funds(account), leg.amount.into()),
+            Some(name) => (Resource::Lot(account, name.clone(), leg.amount), 1),
+        };
+        *needs.entry(resource).or_default() += need;
+    }
+    needs
+}
+
+/// What the party's committed holdings do not cover of what it is to send. Only an instruction of high
+/// priority can count on what those need.
+pub fn lacks(
+    db: &dyn Read,
+    context: &Context,
+    side: &Instruction,
+    priority: Priority,
+    now: Offset,
+) -> Result<Vec<Shortfall>, StoreError> {
+    let (mut lacks, mut cache) = (Vec::new(), Cache::default());
+    for (resource, need) in needs_of(&side.party, side.legs.iter()) {
+        let kept = match priority {
+            Priority::High => 0,
+            _ => high_needs::sum(db, context, &resource, now)?,
+        };
+        if resource.supply(db, &mut cache)? < need + kept {
+            lacks.push((resource, need));
+        }
+    }
+    Ok(lacks)
+}
+
+/// Whether a new instruction may carry its first release. Even a high one comes after those that wait.
+pub fn may_release_at_once(
+    db: &dyn Read,
+    context: &Context,
+    side: &Instruction,
+    (term, controls): (Term, Controls),
+    now: Offset,
+) -> Result<bool, StoreError> {
+    let window = window(controls.settle_from, side.legs.iter(), context);
+    Ok(!term.retries()
+        || !controls.is_held
+            && context.calendar().allows(window, now)
+            && lacks(db, context, side, Priority::Normal, now)?.is_empty())
+}

@@ -1,0 +1,302 @@
+//! Settlement dates, the calendar, holds, new deadlines and priorities, among honest nodes.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, key, legs, member, party};
+use ledger::InstructionState::{self, Expired, Pending, Settled};
+use ledger::Priority::{High, Low, Normal, Unspecified};
+use ledger::{Amendment, Code, Controls, Instruction, Obstacle, Offset, Problem, Term, TradeState};
+use participant::{Amend, PendingCommand, Poll};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const PAYMENT: &str = "a pays b 10 EUR";
+const NONE: Controls =
+    Controls { settle_from: None, priority: Unspecified, is_held: false, revision: 0 };
+const SAME: Amendment =
+    Amendment { hold: None, priority: None, settle_by: None, if_revision: None };
+const HOLD: Amendment = Amendment { hold: Some(true), ..SAME };
+const RELEASE: Amendment = Amendment { hold: Some(false), ..SAME };
+
+fn pass(stage: &mut Stage, span: Duration) {
+    let end = stage.now().plus(span);
+    while stage.now() < end {
+        stage.pass_to(stage.now().plus(SECOND / 10));
+    }
+}
+
+fn instruct(
+    stage: &mut Stage,
+    (side, name, text): (&str, &str, &str),
+    settle_by: Offset,
+    controls: Controls,
+) -> Result<TradeState, Problem> {
+    let side = Instruction { party: party(side), key: key(name), legs: legs(text), sides: None };
+    stage.instruct_with(side, Term::SettleBy(settle_by), controls)
+}
+
+/// `c` coordinates `a`, which gives the controls, and `b`. It returns the deadline of the sides, which is in an hour.
+fn agree(stage: &mut Stage, name: &str, text: &str, controls: Controls) -> Offset {
+    let settle_by = stage.now().plus(HOUR);
+    instruct(stage, ("a", name, text), settle_by, controls).unwrap();
+    instruct(stage, ("b", name, text), settle_by, NONE).unwrap();
+    stage.coordinate_within(Some(HOUR), name, &["a", "b"]).unwrap();
+    settle_by
+}
+
+fn states(stage: &Stage, name: &str) -> [InstructionState; 3] {
+    ["a", "b", "c"].map(|asker| stage.instruction(asker, name).unwrap().state)
+}
+
+fn obstacles(stage: &Stage, asker: &str, name: &str) -> Vec<Obstacle> {
+    stage.instruction(asker, name).unwrap().waiting_for
+}
+
+/// The ids of the trades of `c` that have settled, in order.
+fn settled(stage: &Stage) -> Vec<String> {
+    stage.updates("c", Offset::ZERO).iter().map(|it| it.trade_id.to_string()).collect()
+}
+
+fn until(settle_by: Offset) -> Amendment {
+    Amendment { settle_by: Some(settle_by), ..SAME }
+}
+
+#[test]
+fn a_dated_trade_sends_nothing_until_its_date_and_then_settles_at_once_even_after_lost_disks() {
+    for (text, disk) in [(PAYMENT, true), ("b pays a 10 EUR", true), (PAYMENT, false)] {
+        let mut stage = Stage::default();
+        ["a", "b"].into_iter().for_each(|owner| stage.fund(owner, "10 EUR"));
+        let date = stage.now().plus(HOUR / 2);
+        agree(&mut stage, "c/t", text, Controls { settle_from: Some(date), ..NONE });
+        pass(&mut stage, 3 * SECOND);
+        stage.restart("a", if disk { stage.disk("a") } else { Default::default() });
+        let length = stage.log.len();
+        stage.pass_to(Offset(date.0 - 1));
+        assert_eq!(stage.log.len(), length);
+        for asker in ["a", "b", "c"] {
+            assert_eq!(obstacles(&stage, asker, "c/t"), [Obstacle::Date(date)]);
+        }
+        stage.pass_to(date);
+        assert_eq!(states(&stage, "c/t"), [Settled; 3]);
+        assert_eq!(stage.instruction("a", "c/t").unwrap().attempts.len(), 1);
+    }
+}
+
+#[test]
+fn a_held_trade_is_matched_and_settles_when_both_holds_are_lifted() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    agree(&mut stage, "c/t", PAYMENT, Controls { is_held: true, ..NONE });
+    assert!(stage.amend("b", "c/t", HOLD).unwrap());
+    assert!(stage.amend("a", "c/t", RELEASE).unwrap());
+    pass(&mut stage, 3 * SECOND);
+    for asker in ["a", "b", "c"] {
+        assert_eq!(obstacles(&stage, asker, "c/t"), [Obstacle::Hold(party("b"))]);
+    }
+    assert!(stage.amend("b", "c/t", RELEASE).unwrap());
+    assert_eq!(states(&stage, "c/t"), [Settled; 3]);
+    assert_eq!(stage.instruction("a", "c/t").unwrap().attempts.len(), 1);
+    assert!(stage.amend("b", "c/t", RELEASE).unwrap(), "a repeat is safe");
+    assert_eq!(stage.amend("b", "c/t", HOLD).unwrap_err().code, Code::TooLate);
+}
+
+#[test]
+fn a_hold_during_an_attempt_is_answered_by_that_attempts_outcome() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    stage.pause("mint");
+    agree(&mut stage, "c/t", PAYMENT, NONE);
+    assert!(!stage.amend("a", "c/t", HOLD).unwrap());
+    let mut committed = stage.fork();
+    committed.wake("mint");
+    assert_eq!(committed.amend("a", "c/t", HOLD).unwrap_err().code, Code::TooLate);
+
+    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    stage.wake("mint");
+    assert!(stage.amend("a", "c/t", HOLD).unwrap());
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(states(&stage, "c/t"), [Pending; 3]);
+}
+
+#[test]
+fn a_replica_that_lags_does_not_confirm_a_hold_that_has_been_lifted_since() {
+    let mut stage = Stage::default();
+    agree(&mut stage, "c/t", PAYMENT, Controls { is_held: true, ..NONE });
+    stage.pause("a");
+    assert!(!stage.amend("a", "c/t", RELEASE).unwrap());
+    let mut call = PendingCommand::new(Amend::new(party("a"), key("c/t"), HOLD), Duration::ZERO);
+    let mut is_answered = |stage: &mut Stage| {
+        stage.pass_to(stage.now());
+        matches!(stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap(), Poll::Ready(_))
+    };
+    assert!(!is_answered(&mut stage));
+    stage.wake("a");
+    assert!((0..3).any(|_| is_answered(&mut stage)));
+    stage.fund("a", "10 EUR");
+    pass(&mut stage, SECOND);
+    assert_eq!(states(&stage, "c/t"), [Pending; 3]);
+}
+
+#[test]
+fn an_amendment_for_another_revision_changes_nothing_and_a_retry_is_safe() {
+    let mut stage = Stage::default();
+    let first = Controls { priority: Low, ..NONE };
+    let end = agree(&mut stage, "c/t", PAYMENT, first);
+    let both = Amendment { if_revision: Some(0), settle_by: Some(end.plus(HOUR)), ..HOLD };
+    assert!(stage.amend("a", "c/t", both).unwrap() && stage.amend("a", "c/t", both).unwrap());
+    let stale = Amendment { if_revision: Some(0), ..RELEASE };
+    assert_eq!(stage.amend("a", "c/t", stale).unwrap_err().code, Code::IdConflict);
+
+    let side = ("a", "c/t", PAYMENT);
+    assert_eq!(instruct(&mut stage, side, end, first), Ok(TradeState::Pending));
+    assert_eq!(instruct(&mut stage, side, end, NONE).unwrap_err().code, Code::IdConflict);
+    let status = stage.instruction("a", "c/t").unwrap();
+    assert_eq!(status.controls, Controls { is_held: true, revision: 1, ..first });
+    assert_eq!(status.term, both.settle_by.map(Term::SettleBy));
+}
+
+/// `b` has released with the old expiry. In the second round it can no longer pay, and so makes no new release.
+#[test]
+fn a_trade_that_all_have_extended_settles_after_its_first_deadline() {
+    for is_spent in [false, true] {
+        let mut stage = Stage::default();
+        stage.fund("b", "1 BOND");
+        let end = agree(&mut stage, "c/t", "a pays b 10 EUR, b pays a 1 BOND", NONE);
+        pass(&mut stage, SECOND);
+        if is_spent {
+            agree(&mut stage, "c/other", "b pays a 1 BOND", NONE);
+        }
+        for name in ["a", "b", "c"] {
+            assert!(stage.amend(name, "c/t", until(end.plus(HOUR))).unwrap());
+        }
+        stage.pass_to(end.plus(HOUR / 2));
+        assert_eq!(states(&stage, "c/t"), [Pending; 3]);
+        stage.fund("b", "1 BOND");
+        stage.fund("a", "10 EUR");
+        assert_eq!(states(&stage, "c/t"), [Settled; 3]);
+    }
+}
+
+#[test]
+fn the_earliest_deadline_ends_the_trade_for_all_whoever_has_amended_it() {
+    let mut stage = Stage::default();
+    let end = agree(&mut stage, "c/extended", PAYMENT, NONE);
+    agree(&mut stage, "c/shortened", PAYMENT, NONE);
+    pass(&mut stage, SECOND);
+    stage.amend("a", "c/extended", until(end.plus(HOUR))).unwrap();
+    stage.amend("b", "c/shortened", until(stage.now().plus(SECOND))).unwrap();
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(states(&stage, "c/shortened"), [Expired; 3]);
+    stage.pass_to(end.plus(SECOND));
+    assert_eq!(states(&stage, "c/extended"), [Expired; 3]);
+    let late = stage.amend("a", "c/extended", until(end.plus(2 * HOUR)));
+    assert_eq!(late.unwrap_err().code, Code::TooLate);
+}
+
+#[test]
+fn a_hold_and_an_earlier_deadline_that_a_resumed_log_has_lost_are_made_again() {
+    let mut stage = Stage::default();
+    agree(&mut stage, "c/held", PAYMENT, NONE);
+    agree(&mut stage, "c/shortened", PAYMENT, NONE);
+    pass(&mut stage, SECOND);
+    let mut abandoned = stage.fork();
+    abandoned.amend("a", "c/held", HOLD).unwrap();
+    abandoned.amend("a", "c/shortened", until(stage.now().plus(SECOND))).unwrap();
+    pass(&mut stage, 2 * SECOND);
+    stage.come_back_from(&abandoned, "a");
+    pass(&mut stage, 2 * SECOND);
+    stage.fund("a", "20 EUR");
+    assert_eq!(obstacles(&stage, "b", "c/held"), [Obstacle::Hold(party("a"))]);
+    assert_eq!(states(&stage, "c/shortened"), [Expired; 3]);
+}
+
+#[test]
+fn funds_go_by_priority_and_then_by_age_and_an_unspecified_priority_goes_by_size() {
+    for is_dated in [false, true] {
+        let mut stage = Stage::default();
+        let date = stage.now().plus(10 * SECOND);
+        let given = [
+            (Low, 10),
+            (Unspecified, 12),
+            (Unspecified, 11),
+            (Normal, 14),
+            (Normal, 13),
+            (High, 16),
+            (High, 15),
+        ];
+        for (priority, amount) in given {
+            let controls = Controls { priority, settle_from: is_dated.then_some(date), ..NONE };
+            agree(&mut stage, &format!("c/{amount}"), &format!("a pays b {amount} EUR"), controls);
+        }
+        pass(&mut stage, SECOND);
+        stage.restart("a", stage.disk("a"));
+        stage.fund("a", "81 EUR");
+        pass(&mut stage, 11 * SECOND);
+        assert_eq!(settled(&stage), ["16", "15", "14", "13", "11", "12"]);
+    }
+}
+
+#[test]
+fn a_normal_priority_that_cannot_be_paid_is_bypassed_and_keeps_its_place() {
+    let mut stage = Stage::default();
+    let normal = Controls { priority: Normal, ..NONE };
+    for number in 0..300 {
+        agree(
+            &mut stage,
+            &format!("c/{number}"),
+            &format!("a pays b {} EUR", 400 - number),
+            normal,
+        );
+    }
+    pass(&mut stage, SECOND);
+    for amount in [101, 400, 250] {
+        stage.fund("a", &format!("{amount} EUR"));
+        pass(&mut stage, SECOND);
+    }
+    assert_eq!(settled(&stage), ["299", "0", "150"]);
+}
+
+#[test]
+fn small_payments_do_not_take_the_cash_that_a_margin_call_is_collecting() {
+    let mut stage = Stage::default();
+    stage.fund("a", "50 EUR");
+    agree(&mut stage, "c/margin", "a pays b 100 EUR", Controls { priority: High, ..NONE });
+    pass(&mut stage, SECOND);
+    stage.restart("a", stage.disk("a"));
+    for (name, priority) in [("c/plain", Unspecified), ("c/high", High)] {
+        agree(&mut stage, name, PAYMENT, Controls { priority, ..NONE });
+    }
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(obstacles(&stage, "a", "c/plain"), [Obstacle::Funds("EUR".parse().unwrap())]);
+    for lifts in [HOLD, Amendment { priority: Some(Normal), ..SAME }] {
+        let mut other = stage.fork();
+        other.amend("a", "c/margin", lifts).unwrap();
+        assert_eq!(settled(&other), ["high", "plain"]);
+    }
+    stage.fund("a", "50 EUR");
+    pass(&mut stage, SECOND);
+    assert_eq!(settled(&stage), ["margin"]);
+}
+
+#[test]
+fn a_high_priority_holds_up_nothing_while_it_is_unmatched_or_before_its_date() {
+    let mut stage = Stage::default();
+    stage.fund("a", "50 EUR");
+    let (date, high) = (stage.now().plus(HOUR / 2), Controls { priority: High, ..NONE });
+    let end = agree(
+        &mut stage,
+        "c/dated",
+        "a pays b 100 EUR",
+        Controls { settle_from: Some(date), ..high },
+    );
+    instruct(&mut stage, ("a", "c/unmatched", "a pays b 100 EUR"), end, high).unwrap();
+    pass(&mut stage, 3 * SECOND);
+    agree(&mut stage, "c/before", PAYMENT, NONE);
+    stage.pass_to(date);
+    agree(&mut stage, "c/after", PAYMENT, NONE);
+    pass(&mut stage, SECOND);
+    assert_eq!(settled(&stage), ["before"]);
+}
