@@ -2,6 +2,7 @@
 
 mod bursts;
 mod counterparty;
+mod due;
 mod fates;
 mod figures;
 mod files;
@@ -27,6 +28,7 @@ use serde::Serialize;
 
 pub use self::bursts::Burst;
 pub use self::counterparty::Counterparty;
+pub use self::due::DueTogether;
 pub use self::footprint::Footprint;
 pub(crate) use self::footprint::Spent;
 pub(crate) use self::gather::{Gathered, LentRemarks, Remarks};
@@ -81,6 +83,7 @@ pub struct Report {
     pub turned_away_share: Option<f64>,
     pub hot: Option<Hot>,
     pub bursts: Vec<Burst>,
+    pub due: Option<DueTogether>,
     pub counterparty: Option<Counterparty>,
     pub wave: Option<Wave>,
     pub down: Option<Down>,

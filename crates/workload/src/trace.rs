@@ -195,6 +195,12 @@ impl Trade {
         self.controls.settle_from_ms.map_or(self.at_ms, |from_ms| from_ms.max(self.at_ms))
     }
 
+    /// The offset of its settlement date, if it has one, given the offset of its deadline.
+    pub fn settle_from(&self, settle_by: u64) -> Option<u64> {
+        let open_ms = self.settle_by_ms? - self.controls.settle_from_ms?;
+        Some(settle_by.saturating_sub((open_ms * 1e3).round() as u64))
+    }
+
     /// The submitter and every leg's stakeholders, sorted, each once.
     pub fn parties(&self, world: &World) -> Vec<PartyId> {
         let stakeholders = self.legs.iter().flat_map(|leg| leg.stakeholders(world));

@@ -21,6 +21,8 @@ pub enum Breach {
     Undecided,
     /// A trade committed that was sequenced after its expiry or settle-by time.
     TooLate,
+    /// A trade committed that was sequenced before its settlement date.
+    TooEarly,
     /// A contract or a lot was consumed twice.
     DoubleSpend,
     /// A contract was consumed that no commit had created.

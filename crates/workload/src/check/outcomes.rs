@@ -118,10 +118,14 @@ fn check_trade(
 /// The earliest time that anybody gave counts. It bounds the request, and the verdict may come later.
 fn check_in_time(case: Case, histories: &Histories, findings: &mut Findings) {
     let commits = histories.updates.iter().filter(|(_, it)| it.outcome == Outcome::Committed);
-    if let Some(until) = case.answers.iter().filter_map(|it| it.until).min()
-        && let Some(at) = commits.map(|(_, it)| it.requested_at).find(|at| *at > until)
+    let Some(until) = case.answers.iter().filter_map(|it| it.until).min() else { return };
+    let (id, mut requests) = (&case.trade.id, commits.map(|(_, it)| it.requested_at));
+    if let Some(from) = case.trade.settle_from(until)
+        && let Some(at) = requests.clone().find(|at| *at < from)
     {
-        let id = &case.trade.id;
+        report!(findings, TooEarly, "{id} was due at {from}, but committed on a request at {at}");
+    }
+    if let Some(at) = requests.find(|at| *at > until) {
         report!(findings, TooLate, "{id} had until {until}, but committed on a request at {at}");
     }
 }

@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use client::Wait;
 use futures::future::{OptionFuture, join, join_all};
-use ledger::{Code, Coordination, Instruction, Offset, Problem, Term, TradeState, TradeStatus};
+use ledger::{
+    Code, Controls, Coordination, Instruction, Offset, Problem, Term, TradeState, TradeStatus,
+};
 use tokio::time::{sleep, timeout_at};
 
 use super::context::{Context, Delays};
@@ -12,7 +14,7 @@ use super::names;
 use super::play::TRADE_LIFETIME;
 use super::scribe::Note;
 use crate::check::{Answer, Request, Said};
-use crate::trace::{Leg, PartyId, Trade, TradeIndex};
+use crate::trace::{Leg, PartyId, Priority, Trade, TradeIndex};
 
 /// How the sending of a trade ended.
 #[derive(Debug)]
@@ -54,6 +56,16 @@ impl Sending<'_> {
         let term = trade
             .settle_by_ms
             .map_or(Term::Once(self.expires_at), |_| Term::SettleBy(self.expires_at));
+        let controls = Controls {
+            settle_from: trade.settle_from(self.expires_at.0).map(Offset),
+            priority: match trade.controls.priority {
+                Some(Priority::High) => ledger::Priority::High,
+                Some(Priority::Normal) => ledger::Priority::Normal,
+                None => ledger::Priority::Unspecified,
+                Some(Priority::Low) => ledger::Priority::Low,
+            },
+            ..Controls::default()
+        };
         // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
         let is_star = trade.legs.iter().all(|leg| [leg.from, leg.to].contains(&trade.submitter));
         let instruct = async |&side: &PartyId| {
@@ -61,7 +73,7 @@ impl Sending<'_> {
             let sides = (!is_star).then(|| sides.iter().map(|&side| names.party(side)).collect());
             let instruction =
                 Instruction { party: names.party(side), key: names.key(trade), legs, sides };
-            let send = || client(side).instruct(&instruction, term, Wait::No);
+            let send = || client(side).instruct_with(&instruction, term, controls, Wait::No);
             // Otherwise the coordinator would give the reason, and it knows only that time ran out.
             if let Sent::Failed(Problem { code, .. }) =
                 self.until_answered(side, Request::Instruct, Wait::No, send).await

@@ -10,8 +10,8 @@ use super::rows::{Row, ratio};
 use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
 use super::{
-    Classes, Counterparty, Counts, Down, Driver, Hot, Impact, Report, Run, Wave, bursts, footprint,
-    load,
+    Classes, Counterparty, Counts, Down, Driver, DueTogether, Hot, Impact, Report, Run, Wave,
+    bursts, footprint, load,
 };
 use crate::check::{Breach, Violation};
 use crate::faults::Struck;
@@ -81,6 +81,7 @@ pub fn report(run: &Run) -> Report {
         counterparty: (landmarks.counterparty)
             .and_then(|party| Counterparty::of(&trace.world[party].name, timeline, &bursts)),
         bursts,
+        due: DueTogether::find(timeline),
         wave: Wave::of(timeline, landmarks.wave_funded_ms),
         down: down(&trace.world, timeline),
         hot: landmarks.hot.map(|(owner, instrument)| Hot {

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use super::{Burst, Counterparty, Counts, Footprint, Impact, Percentiles, Report, Wave, load};
+use super::{
+    Burst, Counterparty, Counts, DueTogether, Footprint, Impact, Percentiles, Report, Wave, load,
+};
 use crate::audit::{self, Source};
 use crate::faults::Struck;
 
@@ -60,6 +62,13 @@ impl fmt::Display for Report {
 
 impl Report {
     fn describe_load(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(DueTogether { at_ms, trades, committed, wait_ms, others_wait_ms }) = self.due {
+            writeln!(
+                f,
+                "{trades} fell due at {at_ms:.0} ms, and {committed} committed: {wait_ms}"
+            )?;
+            writeln!(f, "  waits of the other trades meanwhile: {others_wait_ms}")?;
+        }
         self.bursts.iter().try_for_each(|burst| write!(f, "{burst}"))?;
         if !self.bursts.is_empty() && self.wait_ms_outside_bursts.trades > 0 {
             writeln!(

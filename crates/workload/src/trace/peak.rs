@@ -90,6 +90,9 @@ pub struct Peak {
     /// Adds trades at one instant, such as 30000:20000, or at a rate, such as 30000:40000/s:10000. May be repeated
     #[arg(long = "burst", value_name = "AT_MS:TRADES|AT_MS:RATE/s:FOR_MS")]
     pub bursts: Vec<String>,
+    /// Adds funded trades that are instructed beforehand and all fall due at one instant, such as 60000:200000
+    #[arg(long, value_name = "AT_MS:TRADES", conflicts_with = "counterparty")]
+    pub due: Option<String>,
     /// Has every trade instructed through a central counterparty that owns nothing
     #[arg(long, conflicts_with_all = ["hot", "blind"])]
     pub counterparty: bool,
@@ -125,6 +128,7 @@ impl Default for Peak {
             faults: Vec::new(),
             random_faults: false,
             bursts: Vec::new(),
+            due: None,
             counterparty: false,
             counterparty_cash: false,
             wave: None,
@@ -171,7 +175,7 @@ impl Peak {
         let (wave, wave_holdings) = Wave::plan(self, &mut market, length_ms, rng(Part::Wave))?;
         let market = Arc::new(market);
         let mut positions = Positions::new(&market, contracts, wave_holdings.len() as u64)?;
-        let arrivals = Arrivals::new(rate, length_ms, &self.bursts, rng(Part::Arrivals))?;
+        let arrivals = Arrivals::new(rate, length_ms, self, rng(Part::Arrivals))?;
         progress.set_length(arrivals.expected() as u64 + wave.len() as u64);
         let dealer = Dealer::new(market.clone(), self, rng(Part::Trades));
         let retries = Retries::new(length_ms, rng(Part::Retries));

@@ -305,7 +305,7 @@ impl Reader {
             Event::Fault(fault) => self.faults.push(fault),
             Event::Trade(trade) => {
                 self.length_ms = at_ms;
-                for field in trade.controls.fields() {
+                for field in trade.controls.unsupported() {
                     self.unsupported.entry(field).or_insert(Some(line));
                 }
                 spooler.push(line, trade);

@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
-use super::{MAX_TRADES, bad_options};
+use super::{MAX_TRADES, Peak, bad_options};
 use crate::trace::TraceError;
 
 const SWING: f64 = 0.5;
@@ -31,17 +31,25 @@ struct Burst {
     for_ms: f64,
     trades: u32,
     yielded: u32,
+    settle_from_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub at_ms: f64,
+    pub settle_from_ms: Option<f64>,
 }
 
 impl Arrivals {
     pub fn new(
         mean_per_second: f64,
         length_ms: f64,
-        bursts: &[String],
+        options: &Peak,
         rng: ChaCha8Rng,
     ) -> Result<Self, TraceError> {
-        let bursts = bursts.iter().map(|burst| Burst::parse(burst, length_ms));
-        let bursts = bursts.collect::<Result<Vec<_>, _>>()?;
+        let bursts = options.bursts.iter().map(|burst| Burst::parse(burst, length_ms));
+        let dated = options.due.iter().map(|due| Burst::parse_dated(due, length_ms));
+        let bursts = bursts.chain(dated).collect::<Result<Vec<_>, _>>()?;
         let mut arrivals = Self { mean_per_second, length_ms, rng, now_ms: 0.0, bursts };
         if arrivals.expected() > MAX_TRADES {
             return Err(bad_options("keep all trades, bursts included, within 500 million."));
@@ -72,18 +80,18 @@ impl Arrivals {
 }
 
 impl Iterator for Arrivals {
-    type Item = f64;
+    type Item = Arrival;
 
-    fn next(&mut self) -> Option<f64> {
+    fn next(&mut self) -> Option<Arrival> {
         let drawn_ms = (self.now_ms < self.length_ms).then(|| to_microsecond(self.now_ms));
         let bursts = self.bursts.iter_mut().filter_map(|burst| Some((burst.next_ms()?, burst)));
         if let Some((at_ms, burst)) = bursts.min_by(|a, b| a.0.total_cmp(&b.0))
             && drawn_ms.is_none_or(|drawn_ms| at_ms < drawn_ms)
         {
             burst.yielded += 1;
-            return Some(at_ms);
+            return Some(Arrival { at_ms, settle_from_ms: burst.settle_from_ms });
         }
-        drawn_ms.inspect(|_| self.draw())
+        drawn_ms.inspect(|_| self.draw()).map(|at_ms| Arrival { at_ms, settle_from_ms: None })
     }
 }
 
@@ -103,6 +111,18 @@ impl Burst {
         Ok(burst)
     }
 
+    /// Its trades are instructed evenly in the first nine tenths of the time before their date.
+    fn parse_dated(text: &str, length_ms: f64) -> Result<Self, TraceError> {
+        let is_sound = |it: &Self| it.for_ms == 0.0 && 0.0 < it.at_ms && it.at_ms < length_ms;
+        let Some(due) = Self::spelled(text).filter(is_sound) else {
+            return Err(bad_options(format!(
+                "give --due as AT_MS:TRADES, such as 60000:200000, with an AT_MS above 0 and below {length_ms}."
+            )));
+        };
+        let settle_from_ms = Some(to_microsecond(due.at_ms));
+        Ok(Self { at_ms: 0.0, for_ms: 0.9 * due.at_ms, settle_from_ms, ..due })
+    }
+
     fn spelled(text: &str) -> Option<Self> {
         let (at_ms, size) = text.split_once(':')?;
         let (trades, for_ms) = match size.split_once("/s:") {
@@ -112,7 +132,7 @@ impl Burst {
                 ((u64::from(rate) * u64::from(for_ms) / 1000).try_into().ok()?, for_ms.into())
             }
         };
-        Some(Self { at_ms: at_ms.parse().ok()?, for_ms, trades, yielded: 0 })
+        Some(Self { at_ms: at_ms.parse().ok()?, for_ms, trades, yielded: 0, settle_from_ms: None })
     }
 
     fn next_ms(&self) -> Option<f64> {

@@ -23,7 +23,7 @@ impl Checkpoint {
     /// Draws the next trade, and gives it the id for `index`. If the trade is to be unpayable, this
     /// also returns the leg that must be raised beyond the supply.
     pub fn draw(&mut self, index: u32, stock: Option<&Stock>) -> Option<(Trade, Option<usize>)> {
-        let next_ms = self.arrivals.peek().copied().unwrap_or(f64::INFINITY);
+        let next_ms = self.arrivals.peek().map_or(f64::INFINITY, |it| it.at_ms);
         let (trade, doomed) = if let Some(delivery) = self.dealer.onward_delivery() {
             // The delivery is due with its receipt, and uses up an arrival so that the rate holds.
             self.arrivals.next();

@@ -15,7 +15,7 @@ use smol_str::SmolStr;
 
 use super::{
     COUNTERPARTY_DEADLINE_MS, Peak, Share, UNPAYABLE_SHARE,
-    arrivals::to_microsecond,
+    arrivals::{Arrival, to_microsecond},
     holdings::Stock,
     market::{CENTRAL_BANK, Counterparty, MAIN_CURRENCY, Market, log_normal},
 };
@@ -33,6 +33,8 @@ pub(super) const MEDIAN_PRICE: f64 = 10_000.0;
 const QUANTITY_SIGMA: f64 = 1.5;
 const PRICE_SIGMA: f64 = 0.25;
 const FEE_SHARE: f64 = 0.001;
+/// A trade with a settlement date expires this long after it.
+const DATED_OPEN_MS: f64 = 60_000.0;
 const CANARY_CHARACTERS: usize = 32;
 
 #[derive(Clone)]
@@ -66,7 +68,11 @@ impl Dealer {
     }
 
     /// If the trade is to be unpayable, also returns the leg that must be raised beyond the supply.
-    pub fn deal(&mut self, at_ms: f64, stock: Option<&Stock>) -> (Trade, Option<usize>) {
+    pub fn deal(
+        &mut self,
+        Arrival { at_ms, settle_from_ms }: Arrival,
+        stock: Option<&Stock>,
+    ) -> (Trade, Option<usize>) {
         if let Some(counterparty) = self.market.counterparty {
             return self.novate(counterparty, at_ms, stock);
         }
@@ -76,6 +82,11 @@ impl Dealer {
         trade.settle_by_ms =
             self.settle_within_ms.filter(|_| trade.blind).map(|it| to_microsecond(at_ms + it));
         trade.legs.iter_mut().for_each(|leg| leg.memo = canary(&mut self.rng));
+        if let Some(from_ms) = settle_from_ms {
+            (trade.blind, trade.controls.settle_from_ms) = (true, settle_from_ms);
+            trade.settle_by_ms = Some(to_microsecond(from_ms + DATED_OPEN_MS));
+            return (trade, None);
+        }
         let doomed = self.unpayable.next(&mut self.rng).then(|| {
             let candidates: Vec<_> =
                 (0..legs).filter(|&leg| trade.legs[leg].from != CENTRAL_BANK).collect();

@@ -23,7 +23,7 @@ fn funding(lines: &[String]) -> Vec<Funding> {
 const AGENT: &str = "{\"type\":\"participant\",\"name\":\"p003\",\"netting_agent\":true}\n";
 
 #[test]
-fn each_control_is_written_back_and_is_refused_by_name_for_a_replay() {
+fn each_control_is_written_back_and_one_that_the_ledger_lacks_is_refused_by_name() {
     let controls = [
         ("net_funding", "true"),
         ("settle_from_ms", "7.5"),
@@ -36,6 +36,10 @@ fn each_control_is_written_back_and_is_refused_by_name_for_a_replay() {
     for (field, line) in trades.iter().chain([&("netting_agent", AGENT.to_owned())]) {
         let trace = read(line).unwrap();
         assert_eq!(Whole::read(&written(&trace)).unwrap(), trace);
+        if ["settle_from_ms", "priority"].contains(field) {
+            assert_eq!(trace.check_replayable(), Ok(()));
+            continue;
+        }
         let error = trace.check_replayable().unwrap_err();
         assert_eq!((error.code, error.line), (TraceCode::Unsupported, Some(FIRST_EVENT_LINE)));
         assert!(error.message.contains(&format!("`{field}`")), "{error}");
