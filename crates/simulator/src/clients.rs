@@ -9,6 +9,7 @@ mod orders;
 mod reads;
 mod second_thoughts;
 mod timelines;
+mod treasuries;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use self::market::{Market, any_instrument, any_party};
 pub use self::orders::CallId;
 use self::orders::{Call, Order};
 use self::timelines::Timelines;
+use self::treasuries::Treasuries;
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
@@ -49,6 +51,9 @@ pub enum Event {
     /// An instruction with a settle-by time, or a few.
     Plan,
     Chore(usize),
+    /// A few instructions with dates, holds and priorities.
+    PlanWithControls,
+    Script(usize),
     ChangeMandate {
         grantor: PartyId,
         grantee: PartyId,
@@ -108,6 +113,7 @@ pub struct Clients {
     mandates: Mandates,
     back_offices: BackOffices,
     timelines: Timelines,
+    treasuries: Treasuries,
     sealing_key: Seed,
     channels: seal::Channels,
     /// Fetched from some node, and kept until one turns a trade away for it.
@@ -139,7 +145,8 @@ impl Clients {
         };
         for _ in 0..scenario.plan_count {
             let time = some_time(env).saturating_sub(env.dice.up_to(2 * round_trip));
-            Event::Plan.at(env, time.min(scenario.calm_at));
+            let plan = if scenario.has_controls { Event::PlanWithControls } else { Event::Plan };
+            plan.at(env, time.min(scenario.calm_at));
         }
         for number in 0..if scenario.binds_sides && scenario.has_hostile_member() { 8 } else { 0 } {
             let time = WARM_UP + env.dice.up_to(scenario.calm_at - WARM_UP);
@@ -170,6 +177,7 @@ impl Clients {
             mandates: Mandates::new(env),
             back_offices: BackOffices::default(),
             timelines: Timelines::default(),
+            treasuries: Treasuries::default(),
             sealing_key: Seed::random(&mut env.dice.0),
             channels: seal::Channels::default(),
             registry: None,
@@ -200,6 +208,8 @@ impl Clients {
             Event::Attempt(order) => self.attempt(env, nodes, order),
             Event::Repeat(order) => self.repeat(env, nodes, order),
             Event::Plan => self.plan_something(env),
+            Event::PlanWithControls => self.plan_with_controls(env),
+            Event::Script(script) => self.treasuries.step(env, nodes, script)?,
             Event::Chore(chore) => self.do_chore(env, nodes, chore)?,
             Event::ChangeMandate { grantor, grantee, instrument } => {
                 self.mandates.change(env, grantor, grantee, instrument)
@@ -321,6 +331,7 @@ impl Clients {
     /// Judges all but the streams of instructions' changes, from which nothing has been struck.
     pub fn close_after_a_loss(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         self.judge_plans(env, nodes)?;
+        self.judge_controls(env, nodes)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)
     }

@@ -106,9 +106,11 @@ pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
 /// In these the ledger is founded in the oldest format, and governance upgrades it in mid-storm.
 pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
+/// In these, instructions have dates, holds and priorities, are amended, and keep to a calendar. A fifth end in a disaster.
+pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 30] = [
+const KINDS: [u64; 31] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -139,6 +141,7 @@ const KINDS: [u64; 30] = [
     TANGLED_DISASTER_SEEDS.start,
     LONE_LEADER_SEEDS.start,
     UPGRADE_SEEDS.start,
+    CONTROL_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -171,6 +174,8 @@ pub struct Scenario {
     pub suspensions: usize,
     /// The ledger begins with the oldest protocol, and governance puts the newest in force.
     pub is_upgraded: bool,
+    /// Whether its plans are those with dates, holds and priorities.
+    pub has_controls: bool,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub store_limits: lsm::Limits,
@@ -379,6 +384,17 @@ impl Scenario {
             let storm = Self::draw(first + seed % 100_000_000, dice);
             return Self { is_upgraded: true, ..storm };
         }
+        if CONTROL_SEEDS.contains(&seed) {
+            let first =
+                dice.pick(&[0, 0, FIRST_SETTLE_BY_SEED, COUNCIL_SEEDS.start, DISASTER_SEEDS.start]);
+            let storm = Self::draw(first + seed % 100_000_000, dice);
+            return Self {
+                has_controls: true,
+                plan_count: dice.between(3, 8),
+                grows: false,
+                ..storm
+            };
+        }
         if COUNCIL_SEEDS.contains(&seed) {
             let storm = Self::draw(seed - COUNCIL_SEEDS.start + FIRST_SETTLE_BY_SEED, dice);
             return Self { has_a_council: true, suspensions: dice.pick(&[1, 3, 6]), ..storm };
@@ -407,6 +423,7 @@ impl Scenario {
             has_a_council: false,
             suspensions: 0,
             is_upgraded: false,
+            has_controls: false,
             retention: Retention {
                 segment_bytes,
                 segment_ms: 5_000,

@@ -63,6 +63,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
             ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
             promises: Default::default(),
             suspensions: Default::default(),
+            closures: Vec::new(),
         },
         tally: Tally::default(),
     };

@@ -21,4 +21,6 @@ pub struct Witness {
     pub ballots: Ballots,
     pub promises: stores::Promises,
     pub suspensions: suspensions::Suspensions,
+    /// When the calendar is known to have been closed for cash.
+    pub closures: Vec<std::ops::Range<ledger::Offset>>,
 }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use harbourline_simulator::{
-    COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
+    CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
     FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
     FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS,
@@ -37,6 +37,22 @@ fn every_guarantee_holds_while_a_ledger_of_the_oldest_format_is_upgraded() {
             (Group::Calls, "upgrades"),
             (Group::Faults, "torn write"),
             (Group::Recovery, "segments read from the archive"),
+        ],
+    );
+}
+
+#[test]
+fn nothing_settles_early_or_on_hold_and_nothing_funded_and_due_is_left_waiting() {
+    exercising(
+        CONTROL_SEEDS,
+        100,
+        &[
+            (Group::Instructions, "settled on a date"),
+            (Group::Instructions, "settled after a hold"),
+            (Group::Instructions, "new deadlines confirmed"),
+            (Group::Attacks, "an attempt before its date or on hold"),
+            (Group::Recovery, "backups restored"),
+            (Group::Recovery, "disasters after which trades commit"),
         ],
     );
 }

@@ -52,7 +52,7 @@ impl Command for Amend {
     }
 
     fn was_sent(&self) -> bool {
-        self.sent.is_some()
+        self.sent.is_some() || self.barrier.was_sent()
     }
 
     fn step(
@@ -82,8 +82,8 @@ impl Command for Amend {
                     .sent
                     .is_none_or(|(sent_for, until)| sent_for != revision || until <= offset) =>
             {
-                self.sent = None;
-                if whole.class != Class::Urgent {
+                // A refusal would say that nothing of this call is on its way.
+                if whole.class != Class::Urgent && !self.was_sent() {
                     node.admit(&whole, Work::Unpaced).map_err(|it| admission::refusal(it, rng))?;
                 }
                 let until = whole.expires_at;

@@ -302,7 +302,12 @@ impl Clients {
         }
     }
 
-    fn add_deal(&mut self, key: &TradeKey, trade: Trade, is_forbidden: bool) -> TradeIndex {
+    pub(super) fn add_deal(
+        &mut self,
+        key: &TradeKey,
+        trade: Trade,
+        is_forbidden: bool,
+    ) -> TradeIndex {
         let index = TradeIndex(self.deals.len() as u32);
         self.by_key.insert(key.clone(), index);
         let (terms, expires_at) = (vec![trade], Offset::MAX);
@@ -459,10 +464,15 @@ impl Clients {
         if let Some(chore) = chores.iter().find(|chore| !chore.is_done) {
             return Some(format!("a call about {}", plans[chore.plan].key.id));
         }
+        if let Some(controlled) =
+            self.treasuries.unsettled(env, nodes).unwrap_or_else(|it| Some(it.0))
+        {
+            return Some(controlled);
+        }
         plans.iter().find_map(|plan| match self.is_at_rest(env, nodes, plan) {
             Ok(true) => None,
             Ok(false) => {
-                let shown = statuses(env, nodes, plan).into_iter().flatten();
+                let shown = statuses(env, nodes, &plan.key, &plan.parties).into_iter().flatten();
                 let shown =
                     Vec::from_iter(shown.map(|(_, it)| (it.party, it.state, it.waiting_for)));
                 Some(format!("{} to settle: {shown:?}", plan.key.id))
@@ -472,7 +482,7 @@ impl Clients {
     }
 
     fn is_at_rest(&self, env: &Environment, nodes: &Nodes, plan: &Plan) -> Checked<bool> {
-        let shown = statuses(env, nodes, plan)?;
+        let shown = statuses(env, nodes, &plan.key, &plan.parties)?;
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
         // Nobody is told of an expiry that came before the upgrade.
         let is_stranded = |open| {
@@ -519,23 +529,30 @@ impl Clients {
     /// The checker then holds it against every party's updates, where a second commit would show, and
     /// so would an abort of an id that has committed.
     pub fn ask_after_plans(&mut self, env: &Environment, nodes: &Nodes) -> Checked {
-        for plan in &self.back_offices.plans {
-            let (key, deal) = (&plan.key, &mut self.deals[plan.deal.index()]);
-            let party = deal.terms[0].submitter;
-            let node = nodes
-                .participants
-                .iter()
-                .find(|it| it.node.participant == env.consortium.host(party));
-            let status = |snapshot: &LedgerSnapshot| snapshot.status(&key.submitter, key, None);
-            if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
-                deal.outcome = Some((0, update.outcome));
-                deal.offsets = (update.requested_at, update.offset);
-                // No client handed it in, but the checker wants to see that somebody did.
-                let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
-                let (trade, request, said) = (plan.deal, Request::Submit, Said::Lost);
-                self.answers
-                    .push((None, Answer { trade, party, request, until: None, call, said }));
-            }
+        let plans =
+            Vec::from_iter(self.back_offices.plans.iter().map(|it| (it.key.clone(), it.deal)));
+        plans.into_iter().try_for_each(|(key, deal)| self.ask_after(env, nodes, &key, deal))
+    }
+
+    pub(super) fn ask_after(
+        &mut self,
+        env: &Environment,
+        nodes: &Nodes,
+        key: &TradeKey,
+        trade: TradeIndex,
+    ) -> Checked {
+        let deal = &mut self.deals[trade.index()];
+        let party = deal.terms[0].submitter;
+        let node =
+            nodes.participants.iter().find(|it| it.node.participant == env.consortium.host(party));
+        let status = |snapshot: &LedgerSnapshot| snapshot.status(&key.submitter, key, None);
+        if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
+            deal.outcome = Some((0, update.outcome));
+            deal.offsets = (update.requested_at, update.offset);
+            // No client handed it in, but the checker wants to see that somebody did.
+            let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
+            let (request, said) = (Request::Submit, Said::Lost);
+            self.answers.push((None, Answer { trade, party, request, until: None, call, said }));
         }
         Ok(())
     }
@@ -551,7 +568,7 @@ impl Clients {
             require!(commit.is_none() || !plan.is_over, "{id} settled, though shown to be over");
             env.tally.add(Group::Instructions, "seen to be over", plan.is_over.into());
             require!(commit.is_none() || !plan.is_cancelled, "{id} settled, though cancelled");
-            let shown = statuses(env, nodes, plan)?;
+            let shown = statuses(env, nodes, &plan.key, &plan.parties)?;
             require!(
                 commit.is_some()
                     || !plan.must_settle
@@ -636,24 +653,25 @@ fn with_term(
     again.collect()
 }
 
-fn answer<T>(
+pub(super) fn answer<T>(
     node: &ParticipantNode,
     question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
 ) -> Checked<T> {
     node.ask(question)?.map_err(|problem| Breach(format!("an answer, and has: {problem}")))
 }
 
-/// What every process shows each of the plan's parties, unless it has nothing left of it.
-fn statuses<'a>(
+/// What every process shows each of these parties of an id, unless it has nothing left of it.
+pub(super) fn statuses<'a, 'p>(
     env: &Environment,
     nodes: &'a Nodes,
-    plan: &Plan,
+    key: &TradeKey,
+    parties: impl IntoIterator<Item = &'p PartyId>,
 ) -> Checked<Vec<(&'a ParticipantNode, InstructionStatus)>> {
     let mut shown = Vec::new();
-    for party in &plan.parties {
+    for party in parties {
         let (name, host) = (env.consortium.names.party(*party), env.consortium.host(*party));
         for node in nodes.participants.iter().filter(|it| it.node.participant == host) {
-            match node.ask(|snapshot| snapshot.instruction(&name, &plan.key, &|_| false))? {
+            match node.ask(|snapshot| snapshot.instruction(&name, key, &|_| false))? {
                 Ok(status) => shown.push((node, status)),
                 Err(problem) => require!(problem.code == Code::UnknownInstruction, "{problem}"),
             }

@@ -46,6 +46,8 @@ impl HostileNode {
     pub const MEMBER: MemberId = MemberId(100);
     /// How the ids begin that honest parties leave to it to coordinate.
     pub const COORDINATED: &str = "bound-";
+    /// How those of them begin that a date or a hold rules out.
+    pub const RULED_OUT: &str = "bound-by-controls-";
 
     pub fn party() -> Party {
         "mallory".parse().expect("a valid name")
@@ -76,7 +78,7 @@ impl HostileNode {
         if id.as_str().starts_with(Self::COORDINATED) {
             require!(
                 outcome != Outcome::Committed,
-                "{id} committed without exactly its named sides"
+                "{id} committed without exactly its named sides, before its date or on hold"
             );
             // The sides agreed to their own legs, and only the leg that it adds names a lot.
             let is_considered = outcome == Outcome::Aborted(Code::UnknownLot);
@@ -103,6 +105,11 @@ impl HostileNode {
         for it in &log.submissions[self.seen..] {
             submissions.extend(self.hostile.see(it.timestamp, it.sender, &it.submission));
             for side in self.hostile.contributions_in(it.sender, &it.submission) {
+                if side.key.id.as_str().starts_with(Self::RULED_OUT) && !side.leaves.is_empty() {
+                    env.tally.count(Group::Attacks, "an attempt before its date or on hold");
+                    submissions.push(self.hostile.coordinate(&[side], &[], Cover::NoLeaves));
+                    continue;
+                }
                 let sides = self.contributions.entry(side.key.clone()).or_default();
                 sides.retain(|earlier| earlier.party != side.party);
                 sides.push(side);

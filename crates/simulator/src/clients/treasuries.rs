@@ -1,0 +1,416 @@
+//! Instructions with dates, holds and priorities, whose parties amend them at either twin.
+//!
+//! Nothing may settle before its date, while the calendar is closed, under a hold that was confirmed or
+//! after a deadline that was. And in the end nothing may be left that is funded and due.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledger::{
+    Amendment, Amount, Code, Controls, Coordination, Instruction, InstructionState,
+    InstructionStatus, Instrument, Leg, Offset, Priority, Problem, Term, TradeKey,
+};
+use participant::{Amend, Holdings, SubmitCommand};
+use workload::trace::{PartyId, Trade, TradeIndex};
+
+use super::back_offices::{answer, statuses};
+use super::market::{any_instrument, any_party};
+use super::orders::to_ledger;
+use super::{Clients, Event, is_running, pick_node};
+use crate::dice::{micros, millis};
+use crate::environment::{Checked, Environment, narrate, require};
+use crate::nodes::calls::Call;
+use crate::nodes::{EPOCH, HostileNode, Nodes, ParticipantNode};
+use crate::tally::Group;
+
+const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
+const PRIORITIES: [Priority; 4] =
+    [Priority::High, Priority::Normal, Priority::Low, Priority::Unspecified];
+
+#[derive(Default)]
+pub struct Treasuries {
+    plans: Vec<Plan>,
+    scripts: Vec<Script>,
+}
+
+/// One id, and what its parties have been promised about it.
+struct Plan {
+    /// It is `None` if the hostile member coordinates, whose updates are judged as they are read.
+    deal: Option<TradeIndex>,
+    key: TradeKey,
+    /// Each party's latest deadline that has been confirmed.
+    deadlines: BTreeMap<PartyId, Offset>,
+    /// The earliest deadline for which any amendment has asked, confirmed or not.
+    may_end_at: Offset,
+    settle_from: Option<Offset>,
+    /// For each party that has had a hold confirmed: the head of the log when it first asked to lift that.
+    held_through: BTreeMap<PartyId, Offset>,
+}
+
+/// Each of these calls is made until it has its answer, and only then the next.
+struct Script {
+    plan: usize,
+    tasks: VecDeque<(PartyId, Task)>,
+    call: Option<OpenCall>,
+}
+
+#[derive(Clone)]
+enum Task {
+    Instruct(Instruction, Term, Controls),
+    Coordinate(Coordination, Term),
+    Amend(Amendment),
+}
+
+enum OpenCall {
+    Submit(Box<Call<SubmitCommand>>),
+    Amend(Box<Call<Amend>>),
+}
+
+impl Plan {
+    fn new(deal: Option<TradeIndex>, key: TradeKey) -> Self {
+        let (deadlines, settle_from, held_through) = Default::default();
+        Self { deal, key, deadlines, may_end_at: Offset::MAX, settle_from, held_through }
+    }
+
+    fn deadline(&self) -> Offset {
+        self.deadlines.values().copied().min().unwrap_or(Offset::MAX)
+    }
+
+    fn shown<'a>(
+        &self,
+        env: &Environment,
+        nodes: &'a Nodes,
+    ) -> Checked<Vec<(&'a ParticipantNode, InstructionStatus)>> {
+        statuses(env, nodes, &self.key, self.deadlines.keys())
+    }
+
+    fn on_confirmed(&mut self, env: &mut Environment, party: PartyId, task: &Task) {
+        let (hold, settle_by) = match task {
+            Task::Instruct(.., controls) => (controls.is_held, None),
+            Task::Coordinate(..) => (false, None),
+            Task::Amend(it) => (it.hold == Some(true), it.settle_by),
+        };
+        self.held_through.extend(hold.then_some((party, Offset::MAX)));
+        self.deadlines.extend(settle_by.map(|it| (party, it)));
+        env.tally.add(Group::Instructions, "holds confirmed", hold.into());
+        env.tally.add(Group::Instructions, "new deadlines confirmed", settle_by.is_some().into());
+    }
+}
+
+impl Clients {
+    pub(super) fn plan_with_controls(&mut self, env: &mut Environment) {
+        if env.scenario.has_hostile_member() {
+            self.treasuries.tempt_the_hostile_coordinator(env);
+        }
+        let trades = match env.dice.chance(60) {
+            true => self.market.burst(env, 3),
+            false => <[Trade; 2]>::from(self.market.unfunded(env)).into(),
+        };
+        for trade in trades {
+            let (key, trade) = (env.consortium.names.key(&trade), Trade { blind: true, ..trade });
+            narrate!(env, "{} is planned with controls: {trade:?}", trade.id);
+            let deal = self.add_deal(&key, trade.clone(), false);
+            self.treasuries.plan(env, Plan::new(Some(deal), key), &trade);
+        }
+    }
+
+    pub(super) fn judge_controls(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
+        for plan in std::mem::take(&mut self.treasuries.plans) {
+            let (Some(deal), id) = (plan.deal, &plan.key.id) else { continue };
+            self.ask_after(env, nodes, &plan.key, deal)?;
+            let deal = &self.deals[deal.index()];
+            for (_, status) in plan.shown(env, nodes)? {
+                let is_explained = match status.state {
+                    InstructionState::Settled => deal.is_committed(),
+                    _ if deal.is_committed() => false,
+                    InstructionState::Expired | InstructionState::OVERLOADED => {
+                        plan.deadline().min(plan.may_end_at) <= status.offset
+                            || env.witness.log.has_had_a_disaster()
+                    }
+                    InstructionState::Failed(code) => code == Code::LotLabelTaken,
+                    _ => true,
+                };
+                require!(is_explained, "{id} is shown as {status:?}");
+            }
+            if !deal.is_committed() {
+                continue;
+            }
+            let at = deal.offsets.0;
+            require!(plan.settle_from <= Some(at), "{id} settled before its date");
+            require!(at <= plan.deadline(), "{id} settled after a deadline that was confirmed");
+            require!(plan.held_through.values().all(|it| *it < at), "{id} settled on hold");
+            let is_closed = plan.settle_from.is_some()
+                && !env.witness.log.has_had_a_disaster()
+                && env.witness.closures.iter().any(|it| it.contains(&at));
+            require!(!is_closed, "{id} settled while the calendar was closed");
+            env.tally.add(
+                Group::Instructions,
+                "settled on a date",
+                plan.settle_from.is_some().into(),
+            );
+            env.tally.add(
+                Group::Instructions,
+                "settled after a hold",
+                plan.held_through.len() as u64,
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Treasuries {
+    fn plan(&mut self, env: &mut Environment, mut plan: Plan, trade: &Trade) {
+        let (names, now) = (&env.consortium.names, env.witness.log.head().offset.max(EPOCH));
+        let (sides, key) = (trade.sides(), plan.key.clone());
+        let named = || sides.iter().map(|it| names.party(*it));
+        for party in sides.iter().copied().chain([trade.submitter]) {
+            let soon = now.plus(millis(500) + env.dice.up_to(millis(4_000)));
+            let is_brief = env.dice.chance(20);
+            let end = if is_brief { soon } else { now.plus(FOR_THE_DAY) };
+            if plan.deadlines.contains_key(&party) {
+                continue;
+            }
+            plan.deadlines.insert(party, end);
+            let (mut tasks, mut controls) = (Vec::new(), Controls::default());
+            if party == trade.submitter {
+                let coordination = Coordination { key: key.clone(), sides: named().collect() };
+                tasks.push(Task::Coordinate(coordination, Term::SettleBy(end)));
+            }
+            if sides.contains(&party) {
+                let date = now.plus(env.dice.up_to(soon.since(now) - millis(100)));
+                controls.settle_from = env.dice.chance(30).then_some(date);
+                (controls.priority, controls.is_held) =
+                    (env.dice.pick(&PRIORITIES), env.dice.chance(15));
+                plan.settle_from = plan.settle_from.max(controls.settle_from);
+                let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
+                let (party, legs) =
+                    (names.party(party), own.map(|it| to_ledger(env, it)).collect());
+                let side =
+                    Instruction { party, key: key.clone(), legs, sides: Some(named().collect()) };
+                tasks.push(Task::Instruct(side, Term::SettleBy(end), controls));
+            }
+            let settle_by = match is_brief {
+                true => env.dice.chance(90).then(|| now.plus(FOR_THE_DAY)),
+                false => env.dice.chance(5).then_some(soon),
+            };
+            plan.may_end_at = plan.may_end_at.min(settle_by.unwrap_or(Offset::MAX));
+            tasks.extend(amendments(env, controls, settle_by).map(Task::Amend));
+            self.begin(env, tasks.into_iter().map(|task| (party, task)).collect());
+        }
+        self.plans.push(plan);
+    }
+
+    /// The payer instructs only once the receiver has ruled the trade out, so any commit is a breach.
+    fn tempt_the_hostile_coordinator(&mut self, env: &mut Environment) {
+        let (names, now) = (&env.consortium.names, env.witness.log.head().offset.max(EPOCH));
+        let (payer, receiver, instrument) = (any_party(env), any_party(env), any_instrument(env));
+        if payer == receiver {
+            return;
+        }
+        let id = format!("{}{}", HostileNode::RULED_OUT, self.plans.len());
+        let key = TradeKey { submitter: HostileNode::party(), id: id.parse().expect("a valid id") };
+        let one = Amount::new(1).expect("it is in range");
+        let leg = Leg::transfer(
+            names.party(payer),
+            names.party(receiver),
+            names.instrument(instrument),
+            one,
+        );
+        let instruct = |party, controls| {
+            let (key, legs) = (key.clone(), vec![leg.clone()]);
+            let side = Instruction { party: names.party(party), key, legs, sides: None };
+            (party, Task::Instruct(side, Term::SettleBy(now.plus(2 * FOR_THE_DAY)), controls))
+        };
+        let (none, hold) =
+            (Controls::default(), Amendment { hold: Some(true), ..Amendment::default() });
+        let mut tasks = env.dice.pick(&[
+            vec![instruct(receiver, Controls { settle_from: Some(now.plus(FOR_THE_DAY)), ..none })],
+            vec![instruct(receiver, Controls { is_held: true, ..none })],
+            vec![instruct(receiver, none), (receiver, Task::Amend(hold))],
+        ]);
+        tasks.push(instruct(payer, none));
+        self.begin(env, tasks.into());
+        self.plans.push(Plan::new(None, key));
+    }
+
+    /// It is for the plan that is added next.
+    fn begin(&mut self, env: &mut Environment, tasks: VecDeque<(PartyId, Task)>) {
+        let delay = env.dice.span(micros(10), millis(700));
+        Event::Script(self.scripts.len()).after(env, delay);
+        self.scripts.push(Script { plan: self.plans.len(), tasks, call: None });
+    }
+
+    /// A party waits for its call, or gives up and makes another, to either twin.
+    pub(super) fn step(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+        index: usize,
+    ) -> Checked {
+        let script = &mut self.scripts[index];
+        let Some((party, task)) = script.tasks.front().cloned() else { return Ok(()) };
+        let plan = &mut self.plans[script.plan];
+        if let Task::Amend(Amendment { hold: Some(false), .. }) = task {
+            let head = env.witness.log.head().offset;
+            plan.held_through.entry(party).and_modify(|it| *it = head.min(*it));
+        }
+        match script.poll(env, nodes, party, &plan.key, &task)? {
+            Ok(false) => {}
+            Ok(true) => {
+                plan.on_confirmed(env, party, &task);
+                script.tasks.pop_front();
+            }
+            Err(problem) if problem.retryable() => {}
+            Err(problem) => {
+                let has_run_out =
+                    plan.deadline().min(plan.may_end_at) <= env.witness.log.head().offset;
+                let is_explained = match problem.code {
+                    Code::TooLate => true,
+                    Code::UnknownInstruction | Code::InvalidRequest => has_run_out,
+                    _ => false,
+                };
+                require!(
+                    is_explained || env.witness.log.has_had_a_disaster(),
+                    "{} was told: {problem}",
+                    plan.key.id
+                );
+                script.tasks.clear();
+            }
+        }
+        let patience = env.dice.span(millis(1), millis(300));
+        Event::Script(index).after(env, patience);
+        Ok(())
+    }
+
+    /// An instruction that the nodes could take further, and have not.
+    pub(super) fn unsettled(&self, env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
+        if let Some(script) = self.scripts.iter().find(|it| !it.tasks.is_empty()) {
+            return Ok(Some(format!("a call about {}", self.plans[script.plan].key.id)));
+        }
+        let all =
+            self.plans.iter().map(|plan| plan.shown(env, nodes)).collect::<Checked<Vec<_>>>()?;
+        for (plan, shown) in self.plans.iter().zip(&all) {
+            let any = |state| shown.iter().any(|(_, it)| it.state == state);
+            let is_open = |it: &InstructionStatus| it.term.is_some() && !it.state.is_final();
+            // A lost history may have had any of the calls, and a party that came too late has filed nothing.
+            let mut may_wait = env.witness.log.has_had_a_disaster()
+                || shown.iter().all(|(_, it)| plan.deadline().min(plan.may_end_at) < it.offset);
+            for (node, status) in shown.iter().filter(|(_, it)| is_open(it)) {
+                let own = all
+                    .iter()
+                    .flatten()
+                    .filter(|(at, it)| at.process == node.process && it.party == status.party);
+                let high =
+                    own.map(|(_, it)| it).filter(|it| it.controls.priority == Priority::High);
+                let ahead =
+                    high.filter(|it| it.state == InstructionState::Pending && it.key != status.key);
+                may_wait |= is_short(node, status, &Vec::from_iter(ahead))?;
+            }
+            let is_moving = any(InstructionState::InFlight) || any(InstructionState::Settled);
+            if (is_moving || !may_wait) && shown.iter().any(|(_, it)| is_open(it)) {
+                let shown = Vec::from_iter(
+                    shown.iter().map(|(_, it)| (&it.party, it.state, &it.waiting_for)),
+                );
+                return Ok(Some(format!("{} to settle: {shown:?}", plan.key.id)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Script {
+    /// Returns whether the call has been answered with success.
+    fn poll(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+        party: PartyId,
+        key: &TradeKey,
+        task: &Task,
+    ) -> Checked<Result<bool, Problem>> {
+        let alive_at = match &self.call {
+            Some(OpenCall::Submit(call)) if call.is_alive(env) => Some(call.process),
+            Some(OpenCall::Amend(call)) if call.is_alive(env) => Some(call.process),
+            _ => None,
+        };
+        let kept = alive_at.filter(|_| env.dice.chance(80));
+        let process = kept.unwrap_or_else(|| pick_node(env, nodes, party));
+        let waiting = kept.and(self.call.take());
+        let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) else {
+            return Ok(Ok(false));
+        };
+        let submit =
+            |it| OpenCall::Submit(Call::new(env, process, SubmitCommand::new(it, false)).into());
+        let call = match (waiting, task.clone()) {
+            (Some(call), _) => Ok(call),
+            (_, Task::Instruct(side, term, controls)) => {
+                node.ask(|it| it.instruct_with(side, term, controls))?.map(submit)
+            }
+            (_, Task::Coordinate(sides, term)) => {
+                node.ask(|it| it.coordinate(sides, term))?.map(submit)
+            }
+            (_, Task::Amend(to)) => {
+                let command = Amend::new(env.consortium.names.party(party), key.clone(), to);
+                Ok(OpenCall::Amend(Call::new(env, process, command).into()))
+            }
+        };
+        let mut call = match call {
+            Ok(call) => call,
+            Err(problem) => return Ok(Err(problem)),
+        };
+        let answer = match &mut call {
+            OpenCall::Submit(call) => call.poll(env, node)?.map(|it| it.map(|it| it.is_complete)),
+            OpenCall::Amend(call) => call.poll(env, node)?.map(|it| it.map(|_| true)),
+        };
+        self.call = matches!(answer, Ok(None)).then_some(call);
+        Ok(answer.map(|it| it == Some(true)))
+    }
+}
+
+/// Each changes something, and names its revision, so that a call which was given up cannot apply later.
+/// They end with no hold.
+fn amendments(
+    env: &mut Environment,
+    given: Controls,
+    settle_by: Option<Offset>,
+) -> impl Iterator<Item = Amendment> + use<> {
+    let same = Amendment::default();
+    let priority = Some(env.dice.pick(&PRIORITIES[..3])).filter(|it| *it != given.priority);
+    let mut all = Vec::from_iter(
+        priority.filter(|_| env.dice.chance(15)).map(|_| Amendment { priority, ..same }),
+    );
+    let toggles = usize::from(given.is_held) + env.dice.pick(&[0, 0, 2, 4]);
+    all.extend((0..toggles).rev().map(|left| Amendment { hold: Some(left % 2 == 1), ..same }));
+    match all.first_mut().filter(|it| it.hold != Some(true)) {
+        Some(first) => first.settle_by = settle_by,
+        None if settle_by.is_some() => all.insert(0, Amendment { settle_by, ..same }),
+        None => {}
+    }
+    (0..).zip(all).map(|(revision, it)| Amendment { if_revision: Some(revision), ..it })
+}
+
+/// Whether the party lacks what this instruction sends, once those that are `ahead` of it are paid.
+fn is_short(
+    node: &ParticipantNode,
+    status: &InstructionStatus,
+    ahead: &[&InstructionStatus],
+) -> Checked<bool> {
+    let is_paid = |leg: &&Leg| leg.sender == status.party && !leg.is_issue();
+    let due = |instrument: &Instrument| -> u64 {
+        let legs = ahead.iter().chain([&status]).flat_map(|it| &it.legs).filter(is_paid);
+        legs.filter(|it| it.instrument == *instrument && it.lot.is_none())
+            .map(|it| it.amount.get())
+            .sum()
+    };
+    for leg in status.legs.iter().filter(is_paid) {
+        let instrument = Some(leg.instrument.clone());
+        let holdings = Holdings { party: status.party.clone(), instrument, as_issuer: false };
+        let held = answer(node, |snapshot| snapshot.balances(&holdings, snapshot.offset()))?;
+        let lacks_lot = leg.lot.is_some()
+            && status.waiting_for.contains(&ledger::Obstacle::Funds(leg.instrument.clone()));
+        if lacks_lot || held.iter().map(|it| it.amount).sum::<u64>() < due(&leg.instrument) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
