@@ -173,11 +173,11 @@ pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
 /// The open instructions that lack funds, by what they lack and how much of it they need.
 pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
 /// The same for those that have a date or a priority. They also wait here for their dates.
-pub const RANKED_WAITLISTS: Table<(Resource, WaitKey), ()> = Table::new(b',');
+pub const RANKED_WAITLISTS: Table<(Resource, WaitKey), ()> = Table::new(b'-');
 /// What the instructions of high priority keep from the others. See [`high_needs`](super::high_needs).
 pub const HIGH_NEEDS: Table<Resource, HighNeeds> = Table::new(b'.');
 /// What they will keep from each later date on.
-pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'/');
+pub const LATER_HIGH_NEEDS: Table<(Resource, Offset), SumsByHours> = Table::new(b'_');
 /// The latest spans of time in which the node met overload, by where it was.
 pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
 /// The earlier ones, by their end, where they decide the code of a refusal. None is ever pruned.
