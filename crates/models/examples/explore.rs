@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, commit, prefix, preview, restart, sides};
+use models::{check, commit, prefix, preview, quorum, restart, sides};
 
 #[derive(Parser)]
 enum Command {
@@ -31,6 +31,8 @@ enum Command {
         #[arg(long)]
         weakening: Option<preview::Weakening>,
     },
+    /// Rejoining while other replicas are away.
+    Quorum(quorum::Quorum),
     /// The sequencer's restart rule, on top of Raft.
     Restart {
         #[command(flatten)]
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
         Command::Prefix(model) => check(model),
         Command::Preview { epochs, weakening } => check(preview::Previews { epochs, weakening }),
+        Command::Quorum(model) => check(model),
         Command::Restart { bounds, weakening } => check(restart::Restart::new(bounds, weakening)),
         Command::Sides { weakening } => check(sides::Binding(weakening)),
     };

@@ -10,6 +10,7 @@ pub mod commit;
 pub mod leases;
 pub mod prefix;
 pub mod preview;
+pub mod quorum;
 pub mod restart;
 pub mod resumption;
 pub mod runs;

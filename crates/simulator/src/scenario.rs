@@ -100,6 +100,8 @@ pub const PRUNED_HIDING_SEEDS: Range<u64> = 57_000_000_000..58_000_000_000;
 pub const TANGLED_DISASTER_SEEDS: Range<u64> = 58_000_000_000..59_000_000_000;
 /// In these a leader's followers cannot sync or are down, and it then loses its disk.
 pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
+/// These end with the loss of a site, of the object store and of a member's node. The other replicas then fail in turn, and come back.
+pub const SITE_SEEDS: Range<u64> = 60_000_000_000..61_000_000_000;
 
 /// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
 /// with one replica more.
@@ -110,7 +112,7 @@ pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 31] = [
+const KINDS: [u64; 32] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -142,6 +144,7 @@ const KINDS: [u64; 31] = [
     LONE_LEADER_SEEDS.start,
     UPGRADE_SEEDS.start,
     CONTROL_SEEDS.start,
+    SITE_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -270,7 +273,7 @@ pub enum Aftermath {
     SecondDisaster,
 }
 
-/// All but `Member` and `Store` befall one sequencer.
+/// All but `Member`, `Store` and `Site` befall one sequencer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outage {
     /// It is dead, frozen or cut off.
@@ -287,6 +290,8 @@ pub enum Outage {
     Store,
     /// One process of a mediator or a participant is dead, frozen or cut off.
     Member,
+    /// The same befalls as many sequencers as can be spared too, and the object store is away.
+    Site,
 }
 
 impl Scenario {
@@ -340,7 +345,7 @@ impl Scenario {
     }
 
     fn draw(seed: u64, dice: &mut Dice) -> Self {
-        if (MOVING_SEEDS.start..LONE_LEADER_SEEDS.end).contains(&seed) {
+        if (MOVING_SEEDS.start..SITE_SEEDS.end).contains(&seed) {
             return Self::draw_on_an_earlier_kind(seed, dice);
         }
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
@@ -502,6 +507,7 @@ impl Scenario {
                 if dice.chance(33) { storm.lose_a_majority() } else { storm }
             }
             _ if OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).end_with_an_outage(dice),
+            _ if SITE_SEEDS.contains(&seed) => storm(&ordinary).end_with(Outage::Site),
             _ if LONG_OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).stop_everything(dice),
             _ if LONE_LEADER_SEEDS.contains(&seed) => storm(&ordinary).leave_leaders_alone(),
             _ if PUT_BACK_SEEDS.contains(&seed) => {
@@ -619,9 +625,13 @@ impl Scenario {
         let of_a_sequencer =
             [Sequencer, Retired, Mute, Deaf, NarrowLink, FullDisk, HungDisk, StoreAwayFromOne];
         let outage = dice.pick(&[&of_a_sequencer[..], &[Store, Member, Member, Member]].concat());
+        self.end_with(outage)
+    }
+
+    fn end_with(self, outage: Outage) -> Self {
         Self {
             outage: Some(outage),
-            sequencers: if outage == Retired { 5 } else { self.sequencers },
+            sequencers: if outage == Outage::Retired { 5 } else { self.sequencers },
             mediators: 2,
             retention: Retention { backlog_bytes: 1 << 30, ..self.retention },
             calm_at: millis(2_500),

@@ -18,7 +18,7 @@ use crate::network::Network;
 use crate::nodes::{Nodes, Process};
 use crate::objects::Objects;
 use crate::scenario::Scenario;
-use crate::schedule::{Event, Life, Schedule, Step};
+use crate::schedule::{Event, Life, ProcessId, Schedule, Step};
 use crate::tally::{Group, Tally};
 use crate::witness::{Ballots, TrueLog, Witness, check_quota};
 
@@ -238,14 +238,16 @@ impl Simulation<'_> {
             let health = self.nodes.sequencers.iter().map(|it| it.health(&self.env));
             return Some(format!("a retired sequencer to be back: {:?}", Vec::from_iter(health)));
         }
-        (0..self.env.schedule.process_count()).find_map(|process| {
-            let node = self.nodes.get(process);
-            match node.health(&self.env) {
-                Ok(reached) if reached >= offset => None,
-                Ok(reached) => Some(format!("{}, which is stuck at {reached}", node.name())),
-                Err(what) => Some(format!("{}, which waits for {what}", node.name())),
-            }
-        })
+        (0..self.env.schedule.process_count()).find_map(|process| self.lag_of(process, offset))
+    }
+
+    fn lag_of(&mut self, process: ProcessId, offset: Timestamp) -> Option<String> {
+        let node = self.nodes.get(process);
+        match node.health(&self.env) {
+            Ok(reached) if reached >= offset => None,
+            Ok(reached) => Some(format!("{}, which is stuck at {reached}", node.name())),
+            Err(what) => Some(format!("{}, which waits for {what}", node.name())),
+        }
     }
 
     fn run_until(&mut self, time: Duration) -> Checked {

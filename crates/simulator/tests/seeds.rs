@@ -9,7 +9,7 @@ use harbourline_simulator::{
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
     FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS,
     MOVING_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
-    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
+    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
     TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
@@ -408,6 +408,13 @@ fn neither_a_deposed_leader_nor_an_order_that_was_cut_short_misleads_the_operato
 #[test]
 fn the_log_goes_on_after_a_leader_has_lost_entries_that_it_alone_had_synced() {
     exercising(LONE_LEADER_SEEDS, 30, &[(Group::Faults, Fault::LoneLeader.name())]);
+}
+
+#[test]
+fn the_log_goes_on_when_a_site_is_lost_and_each_survivor_then_fails_for_a_while() {
+    for first in [SITE_SEEDS.start, FIRST_EVEN_SEED + SITE_SEEDS.start] {
+        exercising(first..u64::MAX, 10, &[(Group::Faults, "mishaps after the loss of a site")]);
+    }
 }
 
 /// These two stand for the runs of bugs 551 and 552 only until the dice shift. The sequencer has directed tests.

@@ -13,6 +13,7 @@ use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::quorum::CrashVector;
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
@@ -30,6 +31,7 @@ pub struct PeerMessage {
     pub(super) shown: u64,
     /// The pass that the receiver must show from now on.
     pub(super) issued: u64,
+    pub(super) vector: Box<CrashVector>,
     pub(super) retirement: Retirement,
     pub(super) assurance: Assurance,
     /// See [`crate::consensus::rollback::contact`].
@@ -109,6 +111,7 @@ impl PeerMessage {
             replica_count: 3,
             shown: 0,
             issued: 0,
+            vector: Box::default(),
             retirement: Retirement::default(),
             assurance: Assurance::None,
             lapse: None,
@@ -149,8 +152,8 @@ pub(super) enum Body {
     },
     /// From the leader of that entry's term: see [`super::shortcut`].
     Synced(LogId),
-    Probe(Probe),
-    Marks(Marks),
+    Probe(Box<Probe>),
+    Marks(Box<Marks>),
     /// For the replica, and not for consensus.
     MembersSynced(Synced),
     /// For the replica too: the leader leaves the archive to it for a while.

@@ -4,6 +4,7 @@ pub(crate) mod contact;
 pub(crate) mod doubt;
 pub(crate) mod marks;
 pub(crate) mod prefix;
+pub(crate) mod quorum;
 pub(crate) mod recovery;
 pub(crate) mod restart;
 pub(crate) mod retirement;

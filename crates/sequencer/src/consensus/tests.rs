@@ -123,6 +123,7 @@ impl Subject {
             is_out_of_touch: false,
             shown,
             issued: 0,
+            vector: self.consensus.restart.vector_for(from).into(),
             retirement: Retirement::default(),
             wall_clock: NOW.wall,
             covered_through: NOW.wall,

@@ -21,20 +21,32 @@ const TIME_TO_SETTLE: Duration = millis(12_000);
 const PLAN_EVERY: Duration = millis(1_500);
 const PLAN_COUNT: u32 = 4;
 const TIME_TO_RETIRE: Duration = millis(3_000);
+/// How many of a lost site's survivors fail, one after another.
+const MISHAP_COUNT: u32 = 3;
+const LONGEST_MISHAP: Duration = millis(1_500);
+/// From the beginning of a mishap until every survivor is ready, and has a later commit.
+const TIME_TO_GO_ON: Duration = millis(8_000);
+const TIME_TO_MARK_OUT: Duration = millis(0);
 
 impl Simulation<'_> {
     pub(super) fn run_through_an_outage(&mut self, outage: Outage) -> Checked {
         self.env.witness.log.disaster_ended_at = Duration::MAX;
-        let until = self.env.now() + TIME_TO_RETIRE + PLAN_COUNT * PLAN_EVERY + TIME_TO_SETTLE;
+        let preamble = match outage {
+            Outage::Site => TIME_TO_MARK_OUT + (1 + MISHAP_COUNT) * TIME_TO_GO_ON,
+            _ => TIME_TO_RETIRE,
+        };
+        let until = self.env.now() + preamble + PLAN_COUNT * PLAN_EVERY + TIME_TO_SETTLE;
         let victim = match outage {
-            Outage::Member => {
+            Outage::Member | Outage::Site => {
                 let members = self.nodes.mediators.len() + self.nodes.participants.len();
                 self.nodes.sequencers.len() + self.env.dice.below(members)
             }
             _ => faults::pick_sequencer(&mut self.env, &self.nodes),
         };
         let absent = self.participant_that_needs(victim);
-        self.plan_around(absent);
+        if outage != Outage::Site {
+            self.plan_around(absent);
+        }
         let round_trip = self.env.scenario.network_delay + self.env.scenario.disk_delay;
         let span = self.env.dice.up_to(20 * round_trip);
         self.run_until(self.env.now() + span)?;
@@ -72,6 +84,11 @@ impl Simulation<'_> {
                 self.take_away(victim, until);
                 self.restart_the_rest(victim, until)?;
             }
+            Outage::Site => {
+                env.objects.away_until = until;
+                self.take_away(victim, until);
+                self.lose_a_site(until)?;
+            }
             Outage::Mute => processes.for_each(|other| env.network.cut(victim, other, until)),
             Outage::Deaf => processes.for_each(|other| env.network.cut(other, victim, until)),
             Outage::NarrowLink => {
@@ -97,6 +114,48 @@ impl Simulation<'_> {
                 env.network.cut(other, victim, until);
             }),
         }
+    }
+
+    /// The log must go on after each mishap, with no witness and no operator.
+    fn lose_a_site(&mut self, until: Duration) -> Checked {
+        let (count, first) =
+            (self.nodes.sequencers.len(), faults::pick_sequencer(&mut self.env, &self.nodes));
+        let mut lost = Vec::from_iter((0..count).map(|turn| (first + turn) % count));
+        let survivors = lost.split_off(count / 2 - 1);
+        self.nodes.sequencers.iter_mut().for_each(|it| it.copy_disk());
+        lost.into_iter().for_each(|replica| self.take_away(replica, until));
+        self.see_the_log_go_on(&survivors, Duration::ZERO)?;
+        self.run_until(self.env.now() + TIME_TO_MARK_OUT)?;
+        for _ in 0..MISHAP_COUNT {
+            self.clients.plan_something(&mut self.env);
+            let Self { env, nodes, .. } = self;
+            let (victim, lasts) = (env.dice.pick(&survivors), env.dice.up_to(LONGEST_MISHAP));
+            env.tally.count(Group::Faults, "mishaps after the loss of a site");
+            match env.dice.below(6) {
+                0 => crash(env, nodes, victim, Loss::Nothing, lasts),
+                1 => crash(env, nodes, victim, Loss::Unsynced, lasts),
+                kind @ (2 | 3) => {
+                    env.witness.log.damaged = Some(victim);
+                    crash(env, nodes, victim, [Loss::Everything, Loss::Recent][kind - 2], lasts);
+                }
+                4 => pause(env, victim, env.now() + lasts),
+                _ => {
+                    let error = env.dice.span(millis(10), millis(3_600_000));
+                    nodes.sequencers[victim].set_clock(env, error);
+                }
+            }
+            self.see_the_log_go_on(&survivors, lasts)?;
+        }
+        Ok(())
+    }
+
+    fn see_the_log_go_on(&mut self, survivors: &[ProcessId], after: Duration) -> Checked {
+        let deadline = self.env.now() + TIME_TO_GO_ON;
+        self.run_until(self.env.now() + after)?;
+        let later = self.env.witness.log.head().offset.plus(after + millis(500));
+        self.wait_until(deadline, |it| {
+            survivors.iter().find_map(|replica| it.lag_of(*replica, later))
+        })
     }
 
     /// Once the one that is `gone` has been retired, the other four must be able to restart without it.

@@ -66,6 +66,8 @@ pub struct Contact {
     complete_at: Option<Duration>,
     /// It has been paused, or its monotonic clock has missed some time, since it last had every commit.
     has_lost_time: bool,
+    /// By replica, whether that one's clock has shown this. It is its own after a pause.
+    shown_by: [bool; MAX_REPLICAS],
     /// When it found that out as the leader, until every follower has agreed with its log since.
     unconfirmed_since: Option<Duration>,
     /// A commit that it has yet to receive, and when it heard of that.
@@ -88,6 +90,7 @@ impl Contact {
     pub fn note_complete(&mut self, at: Duration) {
         if self.unconfirmed_since.is_none() {
             (self.complete_at, self.has_lost_time) = (Some(at), false);
+            self.shown_by = Default::default();
         }
     }
 
@@ -110,6 +113,10 @@ impl Contact {
 
     pub fn lose(&mut self, peer: u8) {
         self.unbroken_since[usize::from(peer)] = None;
+    }
+
+    pub fn forget_agreement(&mut self, peer: u8) {
+        self.agreed_at[usize::from(peer)] = None;
     }
 
     /// With the leader itself.
@@ -231,8 +238,9 @@ impl Consensus {
 
     /// Its clocks show that its machine may have been suspended or put back, so nothing that it has timed
     /// says how old its knowledge is.
-    pub fn note_lost_time(&mut self, now: Duration) {
+    pub fn note_lost_time(&mut self, now: Duration, shown_by: u8) {
         let contact = &mut self.contact;
+        contact.shown_by[usize::from(shown_by)] = true;
         (contact.complete_at, contact.target, contact.has_lost_time) = (None, None, true);
         contact.unbroken_since = Default::default();
         match self.node.raft.state {
@@ -252,6 +260,13 @@ impl Consensus {
     /// have gone on. All that it has timed has lapsed by itself.
     pub fn note_pause(&mut self) {
         self.contact.has_lost_time = true;
+        self.contact.shown_by[usize::from(self.seat.replica)] = true;
+    }
+
+    /// Whether the time that it has lost may be its own. To a machine that was put back, every peer's clock seems to step.
+    pub(crate) fn may_be_a_copy(&self) -> bool {
+        let shown_by = self.contact.shown_by;
+        shown_by[usize::from(self.seat.replica)] || shown_by.iter().filter(|it| **it).count() > 1
     }
 
     /// A peer's clock has jumped during the restart rule. Either the earlier messages were late, or the answers
@@ -291,7 +306,7 @@ impl Consensus {
 
     /// Whether its floor still covers all that it or `peer` has acknowledged and may have forgotten.
     pub fn is_floor_current(&self, now: Duration, peer: u8) -> bool {
-        self.have_heard_each_other(now, peer, self.restart.survey_began)
+        self.restart.survey_began.is_some_and(|since| self.have_heard_each_other(now, peer, since))
     }
 
     /// For every message of a run that is heard, before anything is done with it.

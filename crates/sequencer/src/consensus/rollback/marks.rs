@@ -69,7 +69,7 @@ impl Consensus {
             return;
         }
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
-        self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks)));
+        self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks.into())));
     }
 
     /// A replica that finds itself behind its mark as it runs is a snapshot of one that had gone further.

@@ -41,6 +41,12 @@ struct DivergingVote {
     call: Call,
 }
 
+impl PrefixRule {
+    pub fn forget(&mut self, peer: u8) {
+        self.diverging_vote.take_if(|vote| vote.voter == peer);
+    }
+}
+
 impl Consensus {
     /// Returns whether Raft may be given `message` now.
     pub(crate) fn check_prefix(&mut self, from: u8, message: &PeerMessage) -> bool {

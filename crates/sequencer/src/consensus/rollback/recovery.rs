@@ -53,12 +53,13 @@ impl Consensus {
             missed: Resumed::default(),
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
             is_confirmed: self.doubt.is_confirmed(),
+            vouches_as: self.vouches_as(),
             marks: self.marks,
             is_restarting,
             loss: self.loss,
             lease: self.lease.latest(now),
             is_settled: self.is_settled(),
-            is_retired: false,
+            is_absent: false,
             is_chosen: self.chosen().is_some_and(|entry| self.synced >= entry),
         }
     }
@@ -163,6 +164,9 @@ impl Consensus {
 
     /// Returns whether `message` may be read. If not, its sender is told what it lacks.
     pub(crate) fn admit_run(&mut self, now: Now, from: u8, message: &PeerMessage) -> bool {
+        if self.restart.seat_unasked(from, message.run, message.shown, *message.vector) {
+            self.forget_word_of(from);
+        }
         let hears = self.restart.hears(from, message.run);
         match message.body {
             Body::Question { claim, .. }
@@ -201,9 +205,6 @@ impl Consensus {
     pub(crate) fn on_question(&mut self, now: Now, from: u8, nonce: u64, resumed_at: Timestamp) {
         if self.restart.asked(from, nonce) {
             self.forget_progress(from);
-            self.shortcut.forget(from);
-            self.lease.forget(from);
-            self.doubt.asked_by(from);
         }
         // It must not begin to commit between its answer and the election of a log that it knows nothing of.
         if resumed_at > self.resumed_at().max(self.report(now.monotonic).end.offset)
@@ -474,7 +475,11 @@ impl Consensus {
         raft.become_follower(raft.term, INVALID_ID);
     }
 
-    fn forget_progress(&mut self, peer: u8) {
+    /// That peer may have started, and lost what it had acknowledged.
+    pub(crate) fn forget_progress(&mut self, peer: u8) {
+        self.shortcut.forget(peer);
+        self.lease.forget(peer);
+        self.doubt.asked_by(peer);
         let next_index = self.last_index() + 1;
         self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
         if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {

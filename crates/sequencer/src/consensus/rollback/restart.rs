@@ -16,6 +16,7 @@
 //!    floor, ignores Raft, and keeps asking. A round in which a replica answered before it had learned
 //!    that its disk is [old](crate::consensus::rollback::marks) is repeated.
 //!
+//! While enough of the others have kept running, [the quorum rule](crate::consensus::rollback::quorum) lets a round do without the rest.
 //! Of four or more replicas, one that an operator has [retired](crate::consensus::rollback::retirement) is not asked.
 //!
 //! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
@@ -46,11 +47,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Seat;
+use crate::consensus::rollback::quorum::{CrashVector, Incarnations};
 use crate::consensus::rollback::retirement::Retirement;
 use crate::consensus::rollback::survey::{Report, Runs, Survey};
 use crate::entry::LogId;
 
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
+/// A round waits this long for all answers before it makes do with a quorum, since any disk may show a disaster.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(150);
 /// Long enough for an election to finish, which new lines would interrupt.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_WHILE_HALTED: Duration = Duration::from_millis(100);
@@ -94,6 +98,8 @@ struct Line {
     met: Option<u64>,
     /// The order under which this run joined without claiming its seat there, until that peer hears it.
     skipped_under: Option<Retirement>,
+    /// This run joined without that peer's answer, and has yet to be heard by it.
+    is_skipped: bool,
 }
 
 /// A round is complete.
@@ -113,6 +119,9 @@ pub struct Restart {
     drawn: u64,
     /// Tells this process from any other that has had the seat.
     run: u64,
+    /// The one that it took after its last first round.
+    incarnation: u64,
+    known: Incarnations,
     /// Whether it has gone on from a round since it last claimed the seat.
     has_joined: bool,
     /// For its first round. Once it has joined, it may be the old process of a replica that was moved.
@@ -127,10 +136,10 @@ pub struct Restart {
     term: u64,
     /// Of the last round that was complete.
     survey: Option<Survey>,
-    /// How many were.
+    /// How many were answered by all.
     pub survey_count: u64,
-    /// No answer in the last one is older than this.
-    pub survey_began: Duration,
+    /// No answer in the last of those is older than this.
+    pub survey_began: Option<Duration>,
     /// See [`Self::confirmed_halt`].
     is_halt_confirmed: bool,
 }
@@ -145,6 +154,8 @@ impl Restart {
             seed,
             drawn: 0,
             run: 0,
+            incarnation: 0,
+            known: Incarnations::default(),
             has_joined: false,
             claim: Claim::Always,
             unheard: None,
@@ -155,7 +166,7 @@ impl Restart {
             term: 0,
             survey,
             survey_count: 0,
-            survey_began: Duration::ZERO,
+            survey_began: None,
             is_halt_confirmed: false,
         };
         restart.issue_passes();
@@ -166,6 +177,79 @@ impl Restart {
 
     pub fn run(&self) -> u64 {
         self.run
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    pub fn vector_for(&self, peer: u8) -> CrashVector {
+        let has_skipped_receiver = self.has_skipped(peer);
+        CrashVector { own: self.incarnation, known: self.known, has_skipped_receiver }
+    }
+
+    pub fn is_latest(&self, replica: u8, incarnation: u64) -> bool {
+        incarnation >= self.known[usize::from(replica)]
+    }
+
+    /// Whether the sender of `vector` had heard of this replica's incarnation. The first round does not need that.
+    pub fn is_known_to(&self, vector: CrashVector) -> bool {
+        self.is_in_first_round() || vector.known[usize::from(self.seat.replica)] >= self.incarnation
+    }
+
+    /// Returns whether that is news. If it is of this replica's own seat, nothing that it says counts any more, so it begins again.
+    pub fn learn(&mut self, replica: u8, incarnation: u64) -> bool {
+        let is_news = incarnation > self.known[usize::from(replica)];
+        if is_news {
+            self.known[usize::from(replica)] = incarnation;
+            if replica == self.seat.replica && !self.is_in_first_round() {
+                if self.has_joined {
+                    self.claim = Claim::Never;
+                }
+                self.begin(Purpose::DrawLines);
+            }
+        }
+        is_news
+    }
+
+    /// Gives a seat to a run that has not claimed it here, as one of the two joined without the other. Returns whether it did.
+    pub fn seat_unasked(&mut self, peer: u8, run: u64, shown: u64, vector: CrashVector) -> bool {
+        let is_due = match self.hears(peer, run) {
+            None => self.has_joined,
+            Some(is_heard) => !is_heard && vector.has_skipped_receiver,
+        };
+        let is_seated = is_due
+            && shown == self.passes(peer).1
+            && vector.own > 0
+            && self.is_latest(peer, vector.own);
+        if is_seated {
+            self.lines[usize::from(peer)].run = Some(run);
+        }
+        is_seated
+    }
+
+    pub fn has_skipped(&self, peer: u8) -> bool {
+        self.lines[usize::from(peer)].is_skipped
+    }
+
+    /// A peer that has yet to join may still take an earlier run's answer for this one's.
+    pub fn note_heard_by(&mut self, peer: u8, has_joined: bool) {
+        let line = &mut self.lines[usize::from(peer)];
+        line.skipped_under = None;
+        line.is_skipped &= line.run.is_none() || !has_joined;
+    }
+
+    fn is_in_first_round(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.purpose == Purpose::DrawLines)
+    }
+
+    /// Whether the open round may end without all answers. One that a replica has begun at its floor is meant to hear all.
+    fn may_do_with_quorum(&self, now: Duration) -> bool {
+        let has_waited = |round: &Round| round.began.is_some_and(|at| now >= at + WAIT_FOR_ALL);
+        self.round.as_ref().is_some_and(has_waited)
+            && (self.waiting_for().is_some() || self.floor.is_some())
+            && self.halt().is_none()
+            && self.seat.replica_count > 3
     }
 
     /// For an answer: the run that it knows of each replica, in their order.
@@ -252,9 +336,8 @@ impl Restart {
     fn begin(&mut self, purpose: Purpose) {
         let (nonce, retired) = (self.fresh(), self.retirement.retired());
         let unanswered = self.seat.others().filter(|peer| Some(*peer) != retired).collect();
-        let unheard =
-            |replica| Report { is_retired: Some(replica) == retired, ..Report::default() };
-        let survey = Survey((0..self.seat.replica_count).map(unheard).collect());
+        let survey =
+            Survey(vec![Report { is_absent: true, ..Report::default() }; self.lines.len()]);
         self.round = Some(Round { purpose, nonce, began: None, unanswered, survey });
         if purpose == Purpose::DrawLines {
             self.has_joined = false;
@@ -285,7 +368,7 @@ impl Restart {
 
     /// Ignores Raft from now on, until a round that begins after this finds that the log may go on.
     pub fn suspend(&mut self) {
-        if self.round.as_ref().is_none_or(|round| round.purpose != Purpose::DrawLines) {
+        if !self.is_in_first_round() {
             self.begin(Purpose::Rejoin);
         }
     }
@@ -343,10 +426,16 @@ impl Restart {
         if self.round.is_none() && self.floor.is_some() {
             self.begin(Purpose::ReplaceFloor);
         }
+        // Those who have answered may have come to vouch since.
+        let asks_all = self.may_do_with_quorum(now);
         let Some(round) = &mut self.round else { return Vec::new() };
         round.began.get_or_insert(now);
         self.ask_at = now + REPEAT_QUESTION;
-        round.unanswered.iter().map(|peer| (*peer, round.nonce)).collect()
+        let is_asked = |peer: &u8| {
+            round.unanswered.contains(peer)
+                || (asks_all && !round.survey.0[usize::from(*peer)].is_absent)
+        };
+        self.seat.others().filter(is_asked).map(|peer| (peer, round.nonce)).collect()
     }
 
     /// Returns whether a new line was drawn, in which case a leader must forget how far `peer` had
@@ -368,19 +457,27 @@ impl Restart {
         report: Report,
         own: Report,
     ) -> Option<Answered> {
+        let may_do_with_quorum = self.may_do_with_quorum(now);
         let round = self.round.as_mut().filter(|round| round.nonce == nonce)?;
         round.unanswered.retain(|unanswered| *unanswered != peer);
         self.term = self.term.max(report.term);
         round.survey.0[usize::from(peer)] = report;
         round.survey.0[usize::from(self.seat.replica)] = own;
-        let round = self.round.take_if(|round| round.unanswered.is_empty())?;
+        let round = self.round.take_if(|round| {
+            round.unanswered.is_empty()
+                || (may_do_with_quorum && round.survey.has_quorum(&self.known))
+        })?;
         if round.purpose == Purpose::DrawLines {
             for (replica, line) in self.lines.iter_mut().enumerate() {
                 line.met = round.survey.0[replica].runs[replica];
             }
+            let own = &mut self.known[usize::from(self.seat.replica)];
+            *own = own.saturating_add(1);
+            self.incarnation = *own;
             self.begin(Purpose::Rejoin);
             return None;
         }
+        round.unanswered.iter().for_each(|peer| self.lines[usize::from(*peer)].met = None);
         if !round.survey.agrees_on_runs() {
             self.begin(if self.has_joined { round.purpose } else { Purpose::DrawLines });
             self.ask_at = now + REPEAT_QUESTION;
@@ -392,8 +489,10 @@ impl Restart {
             return None;
         }
         let is_repeat = self.halt().is_some_and(|it| it.suspects() == round.survey.suspects());
-        self.survey_count += 1;
-        self.survey_began = round.began.unwrap_or_default();
+        if round.unanswered.is_empty() {
+            self.survey_count += 1;
+            self.survey_began = round.began;
+        }
         let survey = self.survey.insert(round.survey);
         self.is_halt_confirmed =
             survey.must_halt() && (self.is_halt_confirmed || is_repeat || survey.loss().is_some());
@@ -407,6 +506,10 @@ impl Restart {
         self.issue_passes();
         if let Some(retired) = self.retirement.retired().filter(|_| self.claim == Claim::Always) {
             self.lines[usize::from(retired)].skipped_under = Some(self.retirement);
+        }
+        for peer in self.seat.others().filter(|it| Some(*it) != self.retirement.retired()) {
+            let line = &mut self.lines[usize::from(peer)];
+            line.is_skipped |= !self.has_joined && line.met.is_none();
         }
         (self.has_joined, self.claim) = (true, self.claim.min(Claim::IfVacant));
         Some(Answered::GoOn { adopt })

@@ -15,6 +15,7 @@ use stream::{Position, Timestamp};
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::quorum::Incarnations;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -72,6 +73,8 @@ pub struct Report {
     pub is_suspect: bool,
     /// See [`crate::consensus::rollback::doubt`].
     pub is_confirmed: bool,
+    /// The incarnation in which it [vouches](crate::consensus::rollback::quorum), if it does.
+    pub vouches_as: Option<u64>,
     pub marks: Marks,
     pub loss: Option<Loss>,
     /// The latest [lease](crate::consensus::lease) that it knows of.
@@ -82,8 +85,8 @@ pub struct Report {
     pub is_settled: bool,
     /// An operator has chosen its log to go on from, and it has yet to campaign.
     pub is_chosen: bool,
-    /// It was not asked. It counts as an empty disk, and as stopped.
-    pub is_retired: bool,
+    /// It is retired, or has not answered. It counts as an empty disk, and as stopped.
+    pub is_absent: bool,
 }
 
 impl Report {
@@ -179,7 +182,7 @@ impl Survey {
     /// is committed, so that log has every commit that any of the others has.
     pub fn best(&self) -> u8 {
         let kept = self.split().map(|split| split.rival.resumed);
-        let rank = |it: &Report| (!it.is_retired, kept == Some(it.resumed), it.stamped);
+        let rank = |it: &Report| (!it.is_absent, kept == Some(it.resumed), it.stamped);
         let best = self.greatest(rank);
         self.0.iter().position(|it| rank(it) == best).unwrap_or_default() as u8
     }
@@ -210,7 +213,7 @@ impl Survey {
         let is_branch =
             |it: &Report| self.0.len().is_multiple_of(2) && it.end.epoch == floor.end.epoch;
         let is_willing = |it: &Report| it.end.offset <= floor.end.offset || is_branch(it);
-        let willing = self.0.iter().filter(|it| !it.is_retired && is_willing(it));
+        let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
         let is_outvoted = self.is_doubtful() && 2 * willing.count() <= self.0.len();
         let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
         (floor.stamped < committed || is_outvoted).then_some(loss)
@@ -219,7 +222,7 @@ impl Survey {
     pub fn suspects(&self) -> Vec<u8> {
         (0..)
             .zip(&self.0)
-            .filter(|(_, it)| it.is_suspect || it.is_retired)
+            .filter(|(_, it)| it.is_suspect || it.is_absent)
             .map(|(it, _)| it)
             .collect()
     }
@@ -231,7 +234,7 @@ impl Survey {
 
     /// Whether no replica hears another run of a peer than the one that has answered.
     pub fn agrees_on_runs(&self) -> bool {
-        self.0.iter().enumerate().filter(|(_, own)| !own.is_retired).all(|(replica, own)| {
+        self.0.iter().enumerate().filter(|(_, own)| !own.is_absent).all(|(replica, own)| {
             self.0
                 .iter()
                 .all(|it| it.runs[replica].is_none_or(|run| Some(run) == own.runs[replica]))
@@ -265,11 +268,18 @@ impl Survey {
             || (self.is_majority_suspect() && !self.has_chosen())
     }
 
+    /// Whether [the quorum rule](crate::consensus::rollback::quorum) lets the asker do without the absent replicas.
+    /// Any sign of a disaster needs the answers of all.
+    pub fn has_quorum(&self, known: &Incarnations) -> bool {
+        let others = self.0.iter().zip(known).filter(|(it, known)| it.vouches_as != Some(**known));
+        2 * others.count() <= self.0.len() && !self.must_halt() && !self.has_chosen()
+    }
+
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.
     pub fn is_frozen(&self) -> bool {
         let is_held = |loss: Loss| loss.through >= self.resumed_at();
         self.0.iter().all(|it| {
-            it.is_retired || (it.is_restarting && it.is_settled && it.loss.is_some_and(is_held))
+            it.is_absent || (it.is_restarting && it.is_settled && it.loss.is_some_and(is_held))
         })
     }
 
@@ -289,7 +299,7 @@ impl Survey {
             None => format!(
                 "the disks of {} are old, empty or damaged{}, and may have held commits that no other has",
                 names(&self.suspects()),
-                if self.0.iter().any(|it| it.is_retired) { " or retired" } else { "" }
+                if self.0.iter().any(|it| it.is_absent) { " or retired" } else { "" }
             ),
         }
     }

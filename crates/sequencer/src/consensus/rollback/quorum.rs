@@ -1,0 +1,66 @@
+//! The quorum rule, by which a replica goes through [the restart rule](super::restart) while others are away.
+//! It is diskless crash recovery with crash vectors, after Michael, Ports, Sharma and Szekeres.
+//!
+//! A replica *vouches* while it runs, has reached its floor under a leader that has no doubt, and has lost no time since.
+//! **A round needs no more answers once those that do not vouch are fewer than a majority.** The asker is one of those.
+//!
+//! **Invariant.** Whatever a majority has decided on the asker's forgotten word shows in some answer. That majority includes a
+//! replica which vouches. If that one gave its word before it answered, the answer shows it. Otherwise its word names the
+//! asker's new *incarnation*, and whoever hears of that stops counting the old one before it counts anything else.
+//!
+//! A replica takes its incarnation between its two rounds, above any that the first has shown. The numbers are kept in memory
+//! alone. Each replica that starts learns them from the answers, and once most have forgotten them, all must answer.
+
+use raft::StateRole;
+use serde::{Deserialize, Serialize};
+
+use crate::config::MAX_REPLICAS;
+use crate::consensus::{Consensus, PeerMessage, raft_id};
+
+/// The latest incarnation that is known of each replica, in their order.
+pub type Incarnations = [u64; MAX_REPLICAS];
+
+/// What every message says of incarnations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrashVector {
+    /// The sender's, when it made the message.
+    pub own: u64,
+    /// What the sender knew when the message left, which may be after a wait for the disk.
+    pub known: Incarnations,
+    /// The sender joined without the receiver's answer, so the receiver may still hear an earlier run.
+    pub has_skipped_receiver: bool,
+}
+
+impl Consensus {
+    /// The incarnation in which this replica vouches, if it does.
+    pub(crate) fn vouches_as(&self) -> Option<u64> {
+        let has_caught_up = self.doubt.is_confirmed() && self.restart.is_electable(self.synced);
+        let is_sound = !self.is_suspect && !self.may_be_a_copy() && !self.doubt.is_raised();
+        (has_caught_up && is_sound).then(|| self.restart.incarnation())
+    }
+
+    /// Must come before anything in `message` is counted.
+    pub(crate) fn learn_incarnations(&mut self, message: &PeerMessage) {
+        for (replica, incarnation) in (0..self.seat.replica_count).zip(message.vector.known) {
+            if !self.restart.learn(replica, incarnation) {
+                continue;
+            }
+            match replica == self.seat.replica {
+                true => self.step_down(),
+                false => self.forget_word_of(replica),
+            }
+        }
+    }
+
+    /// Nothing counts any more that `peer` has said so far.
+    pub(crate) fn forget_word_of(&mut self, peer: u8) {
+        self.forget_progress(peer);
+        self.contact.forget_agreement(peer);
+        self.prefix_rule.forget(peer);
+        let (raft, id) = (&mut self.node.raft, raft_id(peer));
+        raft.read_only.pending_read_index.values_mut().for_each(|read| _ = read.acks.remove(&id));
+        if raft.state == StateRole::Candidate && raft.prs().votes().contains_key(&id) {
+            self.step_down();
+        }
+    }
+}

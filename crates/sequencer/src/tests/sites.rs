@@ -1,0 +1,182 @@
+//! A site is lost with the object store, a participant is away, and then something befalls one more replica.
+
+use std::time::Duration;
+
+use stream::{Class, Policy};
+
+use super::disk::FakeDisk;
+use super::lost_disks::running;
+use super::old_disks::admit;
+use super::submission;
+use super::world::World;
+use crate::Retention;
+
+#[derive(Clone, Copy, Debug)]
+enum Mishap {
+    Restart,
+    EmptyDisk,
+    OldDisk,
+    Pause { ms: u64 },
+    ClockStep,
+}
+
+/// A world in which the leader's site has been lost.
+struct Survivors {
+    world: World,
+    member: usize,
+    lost: Vec<usize>,
+    /// Of every disk, from before the loss.
+    copies: Vec<FakeDisk>,
+}
+
+impl Survivors {
+    /// The site has as many replicas as can be spared. It either falls silent, or its processes end.
+    fn of(count: usize, is_silent: bool) -> Self {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        let copies = world.machines.iter().map(|it| it.disk.copy()).collect();
+        let leader = world.leader();
+        let lost = Vec::from_iter((0..(count - 1) / 2).map(|turn| (leader + turn) % count));
+        world.store_is_away = true;
+        for &replica in &lost {
+            world.machines[replica].is_frozen = is_silent;
+            world.machines[replica].is_cut_off = is_silent;
+            if !is_silent {
+                world.lose_power(replica);
+                world.close_connections_of(replica);
+            }
+        }
+        world.say(member, "paid");
+        world.run_ms(5000);
+        Self { world, member, lost, copies }
+    }
+
+    /// The leader is first.
+    fn seats(&mut self) -> Vec<usize> {
+        let (leader, count) = (self.world.leader(), self.world.machines.len());
+        (0..count)
+            .map(|turn| (leader + turn) % count)
+            .filter(|it| !self.lost.contains(it))
+            .collect()
+    }
+
+    fn suffer(&mut self, victim: usize, mishap: Mishap) {
+        let world = &mut self.world;
+        match mishap {
+            Mishap::Restart => world.restart(victim, |_, _| {}),
+            Mishap::EmptyDisk => world.restart(victim, |disk, _| *disk = FakeDisk::default()),
+            Mishap::OldDisk => world.restart(victim, |disk, _| *disk = self.copies[victim].copy()),
+            Mishap::Pause { ms } => {
+                world.machines[victim].is_frozen = true;
+                world.run_ms(ms);
+                world.machines[victim].is_frozen = false;
+            }
+            Mishap::ClockStep => world.machines[victim].clock_error_s += 1,
+        }
+    }
+
+    fn take_the_site_back(&mut self) {
+        self.world.store_is_away = false;
+        for &replica in &self.lost {
+            let machine = &mut self.world.machines[replica];
+            (machine.is_frozen, machine.is_cut_off) = (false, false);
+            if !self.world.is_up(replica) {
+                self.world.start(replica);
+            }
+        }
+        self.world.all_ready();
+        let read = self.world.members[self.member].texts();
+        assert!(self.world.whole_log().starts_with(&read));
+    }
+}
+
+/// Whether some replica commits an entry within `limit` that was stamped from now on.
+fn commits_within(world: &mut World, limit: Duration) -> bool {
+    let (began, since) = (world.now, world.true_time().plus(Duration::from_millis(100)));
+    let has_committed = |world: &World| {
+        let mut replicas = (0..world.machines.len()).filter_map(|it| world.replica(it));
+        replicas.any(|it| it.position().offset > since)
+    };
+    world.until("the limit", |world| has_committed(world) || world.now > began + limit);
+    has_committed(world)
+}
+
+/// The mishap befalls every survivor in turn. `issue` begins the message of a halt.
+fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
+    for is_silent in [false, true] {
+        let mut survivors = Survivors::of(count, is_silent);
+        for victim in survivors.seats() {
+            survivors.suffer(victim, mishap);
+            let Survivors { world, member, .. } = &mut survivors;
+            let has_resumed = commits_within(world, Duration::from_secs(2));
+            assert!(has_resumed, "{issue}: {mishap:?} of {victim} halts {count}, {is_silent}");
+            world.say(*member, &format!("after {victim}"));
+            world.machines[victim].clock_error_s = 0;
+            world.run_ms(700);
+            assert!(world.health(victim).ready, "{:?}", world.health(victim));
+        }
+        survivors.take_the_site_back();
+    }
+}
+
+#[test]
+fn the_survivors_of_a_site_go_on_when_one_restarts_on_any_disk() {
+    for mishap in [Mishap::Restart, Mishap::EmptyDisk, Mishap::OldDisk] {
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+    }
+}
+
+#[test]
+fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
+    for mishap in [Mishap::Pause { ms: 750 }, Mishap::Pause { ms: 1500 }, Mishap::ClockStep] {
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+    }
+}
+
+#[test]
+fn the_replicas_can_be_patched_in_turn_while_one_is_dead() {
+    for count in 4..=6 {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        world.lose_power(0);
+        for replica in 1..count {
+            world.restart(replica, |_, _| {});
+            world.until("it is ready", |world| world.health(replica).ready);
+            world.say(member, &format!("after {replica}"));
+        }
+    }
+}
+
+#[test]
+fn two_empty_disks_wait_for_a_lost_site_that_may_have_their_commits() {
+    let mut survivors = Survivors::of(6, false);
+    let seats = survivors.seats();
+    seats[..2].iter().for_each(|victim| survivors.suffer(*victim, Mishap::EmptyDisk));
+    assert!(!commits_within(&mut survivors.world, Duration::from_secs(5)));
+    assert!(seats[..2].iter().all(|it| survivors.world.is_waiting_for(*it, "sequencer-")));
+    let other = survivors.world.join_from_the_beginning(3, 0);
+    survivors.world.members[other].position = survivors.world.members[survivors.member].position;
+    survivors.take_the_site_back();
+}
+
+/// The leader is the one replica that the wiped one does not ask.
+#[test]
+fn what_a_wiped_disk_has_acknowledged_makes_no_majority_once_it_has_rejoined() {
+    let (mut world, _) = running(5, Retention::default());
+    let leader = world.leader();
+    let member = world.join_from_the_beginning(2, leader);
+    world.say(member, "before");
+    let [wiped, slow, slower @ ..] = [1, 2, 3, 4].map(|turn| (leader + turn) % 5);
+    let idle = world.replica(leader).unwrap().position();
+    world.until("no write is open", |world| world.replica(leader).unwrap().position() != idle);
+    world.run_ms(5);
+    world.machines[slow].sync_ms = 1000;
+    slower.iter().for_each(|it| world.machines[*it].sync_ms = 10_000);
+    world.send(member, submission(Class::NewWork, "on two disks", &[2]));
+    world.run_ms(20);
+    world.cuts.extend([(leader, wiped), (wiped, leader)]);
+    world.restart(wiped, |disk, _| *disk = FakeDisk::default());
+    world.run_ms(2000);
+    assert!(!world.is_waiting_for(wiped, "sequencer-"), "it has not rejoined");
+    assert!(!world.members[member].has_read("on two disks"));
+}
