@@ -589,6 +589,12 @@ fn outcome_in_words(change: &Change) -> String {
         Change::SetGovernors { threshold, .. } => {
             format!("A change takes {threshold} of the governors")
         }
+        Change::SetCalendar(calendar) => match calendar.days().last() {
+            Some(last) => {
+                format!("The calendar is set, and its last business day is {}", last.date)
+            }
+            None => "The calendar is empty, so the ledger is always open".to_owned(),
+        },
         Change::Upgrade(protocol) => format!("Format version {} is in force", protocol.version()),
     }
 }

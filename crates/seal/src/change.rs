@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use base::Fingerprint;
-use base::version::Protocol;
+use base::version::{Feature, Protocol};
 use commit::{Announcement, Lost, Member, Roster};
 use envelope::PublicKeys;
-use ledger::{Code, Instrument, Party, Problem};
+use ledger::{Calendar, Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::{Council, GovernorKeys, MemberId, MemberPolicy, Quota, Timestamp};
 
@@ -73,6 +73,8 @@ pub enum Change {
     },
     /// Puts a later protocol in force. No change ever brings an earlier one back.
     Upgrade(Protocol),
+    /// Replaces the whole calendar.
+    SetCalendar(Calendar),
 }
 
 /// What can be suspended.
@@ -164,6 +166,10 @@ impl Change {
                 let council = roster.charter.council.take();
                 roster.charter.council = Some(seat(council, add, remove, *threshold)?);
             }
+            Self::SetCalendar(_) if !roster.protocol().allows(Feature::Controls) => {
+                return Err(refused("A ledger can have a calendar only after `govern upgrade`"));
+            }
+            Self::SetCalendar(calendar) => directory.calendar = calendar.clone().into(),
             Self::Upgrade(protocol) => {
                 protocol.version().check("The upgrade").map_err(crate::version_problem)?;
                 roster.charter.protocol = roster.protocol().max(*protocol);

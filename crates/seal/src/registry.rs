@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use commit::codec::{Malformed, require};
 use commit::{Confirmers, Roster, changed};
-use ledger::{Code, Instrument, InstrumentKind, Leg, NameWidths, Party, Problem};
+use ledger::{Calendar, Code, Instrument, InstrumentKind, Leg, NameWidths, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
@@ -35,6 +35,7 @@ pub struct Directory {
     /// Whether each is suspended now. Those that never were are not listed.
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
+    pub calendar: Arc<Calendar>,
 }
 
 /// All of a [`Directory`] but its names. It is small, and a node stores it as one row.
@@ -44,6 +45,7 @@ pub struct Summary {
     pub instruments: Extent,
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
+    pub calendar: Arc<Calendar>,
 }
 
 /// What one entry of the log changes in the directory. New names are numbered in the order given.
@@ -53,6 +55,8 @@ pub struct Delta {
     pub instruments: Vec<(Instrument, Listing)>,
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
+    /// It replaces the whole calendar.
+    pub calendar: Option<Arc<Calendar>>,
     /// Whether it is from before format 5. Its names then get their shared numbers at the upgrade.
     #[serde(skip)]
     pub is_unnumbered: bool,
@@ -82,6 +86,7 @@ impl Directory {
             instruments: Section::new(summary.instruments, instruments),
             suspended_parties: summary.suspended_parties,
             suspended_instruments: summary.suspended_instruments,
+            calendar: summary.calendar,
         }
     }
 
@@ -116,6 +121,7 @@ impl Directory {
             instruments: self.instruments.extent(),
             suspended_parties: self.suspended_parties.clone(),
             suspended_instruments: self.suspended_instruments.clone(),
+            calendar: self.calendar.clone(),
         }
     }
 
@@ -129,6 +135,7 @@ impl Directory {
                 &self.suspended_instruments,
                 &earlier.suspended_instruments,
             ),
+            calendar: (self.calendar != earlier.calendar).then(|| self.calendar.clone()),
             is_unnumbered: false,
         }
     }
@@ -170,6 +177,7 @@ impl Directory {
         instruments.into_iter().for_each(|(name, listing)| self.instruments.push(name, listing));
         self.suspended_parties.extend(delta.suspended_parties);
         self.suspended_instruments.extend(delta.suspended_instruments);
+        delta.calendar.into_iter().for_each(|calendar| self.calendar = calendar);
         Ok(())
     }
 

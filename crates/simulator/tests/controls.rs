@@ -10,6 +10,7 @@ use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
 use ledger::{Amendment, Code, Controls, Instruction, Obstacle, Offset, Problem, Term, TradeState};
 use participant::{Amend, PendingCommand, Poll};
+use seal::{Change, Listing};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -299,4 +300,62 @@ fn a_high_priority_holds_up_nothing_while_it_is_unmatched_or_before_its_date() {
     agree(&mut stage, "c/after", PAYMENT, NONE);
     pass(&mut stage, SECOND);
     assert_eq!(settled(&stage), ["before"]);
+}
+
+/// Two days open after 10 and 40 minutes. Each takes cash for 10 minutes, and closes after 20.
+fn two_days(stage: &mut Stage) -> impl Fn(u32) -> Offset + use<> {
+    let began = stage.now();
+    let minute = move |count| began.plus(60 * count * SECOND);
+    stage.set_calendar(&[[10, 20, 30].map(minute), [40, 50, 60].map(minute)]).unwrap();
+    minute
+}
+
+#[test]
+fn a_fail_rolls_over_without_a_message_and_settles_at_the_next_opening() {
+    let mut stage = Stage::default();
+    let listing = Listing { kind: ledger::InstrumentKind::Bond, issuer: party("registrar") };
+    stage.govern(&Change::AddInstrument { instrument: "GILT".parse().unwrap(), listing }).unwrap();
+    let minute = two_days(&mut stage);
+    let dated = Controls { settle_from: Some(minute(0)), priority: High, ..NONE };
+    agree(&mut stage, "c/cash", PAYMENT, dated);
+    agree(&mut stage, "c/free", "a pays b 1 GILT", dated);
+    agree(&mut stage, "c/undated", PAYMENT, NONE);
+    pass(&mut stage, 3 * SECOND);
+    let failing = |stage: &Stage| {
+        ["c/cash", "c/free", "c/undated"].map(|it| stage.instruction("b", it).unwrap().is_failing)
+    };
+    let length = stage.log.len();
+    stage.pass_to(minute(19));
+    assert_eq!(failing(&stage), [false; 3]);
+    stage.pass_to(minute(20));
+    assert_eq!((failing(&stage), stage.log.len()), ([true, false, false], length));
+
+    ["1 GILT", "10 EUR"].into_iter().for_each(|what| stage.fund("a", what));
+    assert_eq!(settled(&stage), ["free", "undated"]);
+    stage.fund("a", "10 EUR");
+    stage.restart("a", stage.disk("a"));
+    stage.pass_to(minute(39));
+    assert_eq!(obstacles(&stage, "a", "c/cash"), [Obstacle::Closed]);
+    stage.pass_to(minute(40));
+    assert_eq!((states(&stage, "c/cash"), failing(&stage)), ([Settled; 3], [false; 3]));
+}
+
+#[test]
+fn an_attempt_that_was_released_in_time_is_voted_down_at_the_cut_off_and_a_new_calendar_revives_it()
+{
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    let minute = two_days(&mut stage);
+    agree(&mut stage, "c/t", PAYMENT, Controls { settle_from: Some(minute(10)), ..NONE });
+    pass(&mut stage, 3 * SECOND);
+    stage.delay("c");
+    stage.pass_to(minute(20).minus(SECOND));
+    stage.pass_to(minute(20));
+    stage.let_through("c");
+    pass(&mut stage, 5 * SECOND);
+    let attempts = stage.instruction("a", "c/t").unwrap().attempts;
+    let outcomes = Vec::from_iter(attempts.iter().map(|it| it.outcome.unwrap().0));
+    assert_eq!(outcomes, [ledger::Outcome::Aborted(Code::Postponed)]);
+    stage.set_calendar(&[[10, 25, 30].map(minute)]).unwrap();
+    assert_eq!(states(&stage, "c/t"), [Settled; 3]);
 }

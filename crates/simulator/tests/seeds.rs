@@ -47,6 +47,7 @@ fn nothing_settles_early_or_on_hold_and_nothing_funded_and_due_is_left_waiting()
         CONTROL_SEEDS,
         100,
         &[
+            (Group::Calls, "calendars set"),
             (Group::Instructions, "settled on a date"),
             (Group::Instructions, "settled after a hold"),
             (Group::Instructions, "new deadlines confirmed"),

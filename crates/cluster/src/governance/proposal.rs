@@ -397,6 +397,18 @@ fn motion_in_words(
                 format!("From then on a change takes {threshold} of these governors: {names}.");
             removed.chain(added).chain([quorum]).collect()
         }
+        Change::SetCalendar(calendar) => {
+            let days = calendar.days().iter().map(|day| {
+                let [opens, cut_off, closes] =
+                    [day.opens_at, day.cash_cut_off, day.closes_at].map(in_utc);
+                format!(
+                    "{} opens at {opens}, takes cash until {cut_off}, and closes at {closes}.",
+                    day.date
+                )
+            });
+            let whole = format!("Replace the calendar with one of {} business days.", days.len());
+            std::iter::once(whole).chain(days).collect()
+        }
         Change::Upgrade(protocol) => vec![
             format!("Put format version {} in force for good.", protocol.version()),
             "A node whose build lacks it stops there, and no such build can be put back."

@@ -1,6 +1,7 @@
 //! Changing the consortium while trades flow: governance's half of a change, and a member's.
 
 mod apply;
+mod calendar_file;
 mod govern;
 mod new_governor;
 mod new_keys;

@@ -79,6 +79,9 @@ impl Step<'_> {
                 false => deltas.clear(),
             }
         }
+        if deltas.iter().any(|it| it.calendar.is_some()) {
+            self.scheduler.waitlists.on_new_calendar();
+        }
         deltas.into_iter().for_each(|delta| stored.amend(delta, &mut self.db, me));
         self.context.set_directory(stored);
         Ok(())

@@ -111,6 +111,10 @@ impl Waitlists {
             .or_insert_with(|| List { overbooking: 1, ..List::default() })
     }
 
+    pub fn on_new_calendar(&mut self) {
+        self.calendar_changes_at = Some(Offset::ZERO);
+    }
+
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
     pub fn join(&mut self, resource: Resource, place: WaitKey) {
         self.list(&resource).waiting.insert(place);

@@ -118,8 +118,7 @@ impl Context {
     }
 
     pub fn calendar(&self) -> &Calendar {
-        static EMPTY: std::sync::LazyLock<Calendar> = std::sync::LazyLock::new(Calendar::default);
-        &EMPTY
+        &self.directory.calendar
     }
 
     pub fn is_cash(&self, instrument: &Instrument) -> bool {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use base::version::Protocol;
 use commit::Announcement;
 use envelope::{SecretKeys, Seed};
+use ledger::{BusinessDay, Calendar};
 use seal::{Change, Governor, Standing, Subject};
 use stream::{Event, MemberId, StreamError, Timestamp};
 
@@ -44,6 +45,9 @@ impl GovernanceNode {
         }
         if scenario.is_upgraded {
             plan(env.dice.up_to(scenario.calm_at), Change::Upgrade(Protocol::default()));
+        }
+        if scenario.has_controls && env.dice.chance(60) {
+            plan(env.dice.up_to(scenario.calm_at / 2), Change::SetCalendar(short_days(env)));
         }
         if scenario.holds_the_archive {
             let name = HostileNode::MEMBER.to_string();
@@ -137,7 +141,16 @@ impl GovernanceNode {
                         .advance_with(change, &env.consortium.signers)
                         .map_err(|it| halt(&it))?
                     {
-                        Standing::Done(at) => narrate!(env, "as of {at}: {change:?}"),
+                        Standing::Done(at) => {
+                            narrate!(env, "as of {at}: {change:?}");
+                            if let Change::SetCalendar(calendar) = &**change {
+                                let nights = calendar
+                                    .days()
+                                    .windows(2)
+                                    .map(|it| it[0].cash_cut_off.max(at)..it[1].opens_at);
+                                env.witness.closures = nights.collect();
+                            }
+                        }
                         Standing::Waiting => break,
                         Standing::Send(submission) => {
                             if let Change::Suspend { subject, is_suspended } = &**change {
@@ -159,6 +172,25 @@ impl GovernanceNode {
         }
         Ok(())
     }
+}
+
+/// Days and nights last up to a second or so. The first day has no beginning to speak of, and the last no end.
+fn short_days(env: &mut Environment) -> Calendar {
+    let (mut days, mut opens_at) = (Vec::new(), Timestamp::ZERO);
+    for number in 1..=12 {
+        let length =
+            if number < 12 { env.dice.span(millis(20), millis(1_500)) } else { millis(1 << 40) };
+        let cash_cut_off = opens_at.max(super::EPOCH).plus(length);
+        let closes_at = cash_cut_off.plus(env.dice.up_to(millis(300)));
+        days.push(BusinessDay {
+            date: format!("2031-03-{number:02}"),
+            opens_at,
+            cash_cut_off,
+            closes_at,
+        });
+        opens_at = closes_at.plus(env.dice.up_to(env.scenario.calm_at / 10));
+    }
+    days.try_into().expect("they are in order")
 }
 
 fn any_subject(env: &mut Environment) -> Subject {
@@ -195,6 +227,7 @@ fn describe(change: &Change) -> &'static str {
         Change::ReleaseArchive { .. } => "releases of the archive",
         Change::WaiveLegs { .. } => "waivers of legs",
         Change::Upgrade(_) => "upgrades",
+        Change::SetCalendar(_) => "calendars set",
         Change::Suspend { is_suspended: false, .. } => "suspensions ended",
         Change::Suspend { subject: Subject::Member(_), .. } => "members suspended",
         Change::Suspend { subject: Subject::Party(_), .. } => "parties suspended",

@@ -191,6 +191,19 @@ impl Stage {
         Ok(TradeState::Pending)
     }
 
+    /// Lists days, each with its opening, its cut-off for cash and its close.
+    pub fn set_calendar(&mut self, days: &[[Offset; 3]]) -> Result<(), Problem> {
+        let days = (10..).zip(days).map(|(day, &[opens_at, cash_cut_off, closes_at])| {
+            ledger::BusinessDay {
+                date: format!("2031-03-{day}"),
+                opens_at,
+                cash_cut_off,
+                closes_at,
+            }
+        });
+        self.govern(&seal::Change::SetCalendar(Vec::from_iter(days).try_into()?))
+    }
+
     /// For every instrument, up to `limit` a trade, for ever.
     pub fn trust(&mut self, grantor: &str, grantee: &str, limit: Amount) {
         self.grant(grantor, grantee, MandateTerms::new(Rights::TRANSFER, limit, Offset::MAX));

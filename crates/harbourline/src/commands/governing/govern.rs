@@ -12,7 +12,7 @@ use cluster::{
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Listing, Subject};
 
-use super::report;
+use super::{calendar_file, report};
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
@@ -29,6 +29,7 @@ Examples:
   harbourline govern rotate-keys bank-a
   harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
   harbourline govern set-timeout 5s
+  harbourline govern set-calendar calendar.json
   harbourline govern set-quota bank-a --bytes-per-s 1000000 --burst-bytes 1000000000
   harbourline govern release-archive bank-c
   harbourline govern suspend --instrument USD
@@ -135,6 +136,13 @@ enum Action {
         /// From 500ms to 60s
         #[arg(value_parser = humantime::parse_duration, value_name = "SPAN")]
         timeout: Duration,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Replace the business days, to which instructions with a settlement date keep
+    SetCalendar {
+        /// The days, as `harbourline calendar --json` prints them
+        file: PathBuf,
         #[command(flatten)]
         governed: Governed,
     },
@@ -337,6 +345,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         }
         Action::SetTimeout { timeout, governed } => {
             governed.change(output, |it| it.set_decision_timeout(timeout))
+        }
+        Action::SetCalendar { file, governed } => {
+            let calendar = calendar_file::read(&file)?;
+            governed.change(output, |_| Ok(Change::SetCalendar(calendar).into()))
         }
         Action::SetQuota { member, bytes_per_s, burst_bytes, governed } => {
             governed.change(output, |it| it.set_quota(&member, bytes_per_s, burst_bytes))
