@@ -3,18 +3,18 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use backup::Need;
 use ledger::Offset;
 use link::Driver;
-use participant::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
+use participant::{CommitOffsets, Fault, OwnVotes, Participant, Theft, VotesUnread};
 use shell::Alarm;
 use store::Store;
-use stream::{AdmissionError, Batch, Delivery, Event, Start, StreamError};
+use stream::{AdmissionError, Batch, Delivery, Event, Start, StreamError, Submission, Work};
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
 
 use crate::Config;
 use crate::metrics::{METRICS, Vitals};
@@ -25,9 +25,12 @@ use crate::saturation::Saturation;
 use crate::shared::{Serving, Shared};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
-const MAX_MERGED_DELIVERIES: usize = 64;
-/// A busy node has a batch of this many opened on another thread. A smaller one is done before that wakes.
+const MAX_MERGED_DELIVERIES: usize = 256;
+/// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
 const WORTH_LOOKING_AHEAD: usize = 24;
+/// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
+const DELIVERIES_PER_OPENER: usize = 48;
+const MAX_OPENERS: usize = 3;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node
@@ -41,7 +44,9 @@ pub struct Feed {
     /// The core has yet to be given the retractions of the abandoned histories.
     awaits_mirror: bool,
     driver: Driver,
-    opener: SyncSender<LookAhead>,
+    helpers: Handle,
+    /// It bounds the batches that wait for a helper, since each holds a snapshot.
+    openers: Arc<Semaphore>,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
     place: Place,
@@ -90,7 +95,7 @@ impl Feed {
         config: Config,
         core: Participant,
         driver: Driver,
-        opener: SyncSender<LookAhead>,
+        helpers: Handle,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
         api: Handle,
@@ -102,10 +107,11 @@ impl Feed {
         Self {
             journal: Journal::new(&config.data_dir),
             awaits_mirror: false,
+            openers: Semaphore::new(2 * MAX_OPENERS).into(),
             config,
             core,
             driver,
-            opener,
+            helpers,
             serving,
             shared,
             place,
@@ -175,11 +181,23 @@ impl Feed {
         if is_governed && let Some(keys) = link::reread_keys(&self.config.seed) {
             core.on_keys(keys)?;
         }
-        if *place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD {
-            let _ = self.opener.try_send(core.look_ahead(batch));
+        let is_busy = *place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
+        let helpers = is_busy.then_some(&self.helpers);
+        if let Some(helpers) = helpers {
+            let work = core.look_ahead(batch);
+            let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
+            for _ in 0..wanted {
+                let Ok(permit) = self.openers.clone().try_acquire_owned() else { break };
+                let work = work.clone();
+                helpers.spawn_blocking(move || {
+                    work.run();
+                    drop(permit);
+                });
+            }
         }
         let own_votes = |after, through| read_own_votes(after, through, serving, *place);
-        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared)?;
+        let rewinds =
+            apply(core, batch, &own_votes, &self.journal, serving, &self.shared, helpers)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -255,6 +273,7 @@ fn apply(
     journal: &Journal,
     serving: &Arc<Serving>,
     shared: &Shared,
+    helpers: Option<&Handle>,
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
     if !core.is_pruning()
@@ -294,10 +313,13 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.on_congestion(serving.link.congestion());
-    core.follow_up(&mut rand::rng(), |submission, work| {
-        serving.link.admit(&submission, work)?;
-        serving.send(submission).map_err(|busy| AdmissionError::Overloaded(busy.retry_after))
-    })?;
+    if let Some(helpers) = helpers {
+        for follow_ups in core.hand_out_follow_ups()? {
+            let serving = serving.clone();
+            helpers.spawn_blocking(move || follow_ups.run(&mut rand::rng(), offer_to(&serving)));
+        }
+    }
+    core.follow_up(&mut rand::rng(), offer_to(serving))?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);
     }
@@ -316,4 +338,11 @@ fn apply(
     }
     serving.flusher.keep_up(&serving.state, &serving.link)?;
     Ok(false)
+}
+
+fn offer_to(serving: &Serving) -> impl Fn(Submission, Work) -> Result<(), AdmissionError> {
+    |submission, work| {
+        serving.link.admit(&submission, work)?;
+        serving.send(submission).map_err(|busy| AdmissionError::Overloaded(busy.retry_after))
+    }
 }

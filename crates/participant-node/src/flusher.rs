@@ -16,10 +16,13 @@ use crate::shared::Shared;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// While the disk has every change. The position still moves, and the merger may have files to remove.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-/// A busy node flushes sooner, so that what it has staged stays within a processor's cache.
-const DUE_BYTES: usize = 1 << 20;
+/// A busy node flushes sooner. Most trades must begin and end between two flushes, since the rows that
+/// they have only while they are open are then never written.
+const DUE_BYTES: usize = 12 << 20;
 /// Beyond this the core does the flushing itself, and so goes no faster than its disk.
-const MAX_BYTES: usize = 8 << 20;
+const MAX_BYTES: usize = 32 << 20;
+/// The same holds for the layers that are due to be merged, each of which makes lookups longer.
+const MAX_LAYERS_DUE: usize = 256;
 
 pub struct Flusher {
     due: Notify,
@@ -41,9 +44,11 @@ impl Flusher {
         loop {
             self.due.notified().await;
             let is_asked = std::mem::take(&mut self.asked.lock().1);
-            if (is_asked || state.unflushed_bytes() >= DUE_BYTES)
-                && let Err(error) = state.flush()
-            {
+            if !is_asked && state.unflushed_bytes() < DUE_BYTES {
+                state.merge_layers();
+                continue;
+            }
+            if let Err(error) = state.flush() {
                 return error;
             }
             self.has_flushed.notify_one();
@@ -77,10 +82,10 @@ impl Flusher {
 
     /// For the core's thread, after each batch.
     pub fn keep_up(&self, state: &State, link: &link::Sender) -> Result<(), StoreError> {
-        match state.unflushed_bytes() {
-            ..DUE_BYTES => {}
-            DUE_BYTES..MAX_BYTES => self.due.notify_one(),
-            MAX_BYTES.. => {
+        match (state.unflushed_bytes(), state.layers_due()) {
+            (..DUE_BYTES, 0) => {}
+            (..MAX_BYTES, ..MAX_LAYERS_DUE) => self.due.notify_one(),
+            _ => {
                 let began = Instant::now();
                 state.flush()?;
                 link.waited_for_disk(began.elapsed());

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
 //! | the API's | takes clients' calls to the ledger snapshot, waits for the log, and copies retractions to the object store | `server.rs`, `service.rs`, `calls.rs`, `mirror.rs` |
-//! | `opener` | opens the envelopes of a large batch ahead of the core | `participant/src/core/trade/look_ahead.rs` |
+//! | `helper`, several | on a busy node, open the envelopes of a batch ahead of the core, and assemble attempts after it | `helpers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
 //! | `backups` | syncs the store, and takes its files to the object store or back | `backups.rs` |
@@ -22,6 +22,7 @@ mod exchange;
 mod feed;
 mod fetcher;
 mod flusher;
+mod helpers;
 mod inspect;
 mod merger;
 mod metrics;

@@ -1,7 +1,6 @@
 //! The core's thread: it opens the store, starts the threads that work beside it, runs the [`Feed`] or
 //! lends it to the API's thread, and begins again if the store fails.
 
-use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -10,7 +9,7 @@ use base::version::Mismatch;
 use commit::MissingKey;
 use envelope::Keychain;
 use ledger::Offset;
-use participant::{Fault, LookAhead, Participant, VotesUnread};
+use participant::{Fault, Participant, VotesUnread};
 use store::{LsmStore, Store, StoreError};
 use stream::{Abandoned, Start};
 use tokio::runtime::{Builder, Handle};
@@ -26,7 +25,7 @@ use crate::recovery::{self, Finding, Findings};
 use crate::shared::{Serving, Shared};
 use crate::sweeper::Sweeper;
 use crate::threads::{block_until, named};
-use crate::{Config, placement};
+use crate::{Config, helpers, placement};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Another sequencer may have uploaded the missing segments, or an operator put them back.
@@ -178,9 +177,10 @@ fn run_threads(
     let start = Start::After(core.position());
     // The last run's marks are gone, and may have been anywhere before its position.
     shared.cursors.hold(Offset::ZERO);
-    let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
-        Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
-    })?;
+    let lacks_files =
+        |error| Stop::Wait(format!("the process's limit on open files to be raised ({error})"));
+    let this_thread = Builder::new_current_thread().enable_all().build().map_err(lacks_files)?;
+    let helpers = helpers::pool().map_err(lacks_files)?;
     let (link, mut driver) = link::open(
         config.sequencers.clone(),
         config.nearest_sequencer,
@@ -235,15 +235,11 @@ fn run_threads(
                 });
             })
             .expect("a node can have a few threads");
-        let (opener, batches) = sync_channel(1);
-        named("opener")
-            .spawn_scoped(threads, || batches.into_iter().for_each(LookAhead::run))
-            .expect("a node can have a few threads");
         let feed = Feed::new(
             config.clone(),
             core,
             driver,
-            opener,
+            helpers.handle().clone(),
             serving.clone(),
             shared.clone(),
             runtime.clone(),

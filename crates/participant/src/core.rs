@@ -57,7 +57,7 @@ pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
 use self::trade::pending_requests::PendingRequests;
 use self::trade::queues::Queues;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{FollowUps, Scheduler};
 use crate::state::cache::Cache;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{
@@ -134,6 +134,8 @@ pub struct Participant {
     pruning: Option<Pruning>,
     /// For the next batch.
     ahead: Option<Arc<Results>>,
+    /// What is left of those of the last batch.
+    spent: Option<Arc<Results>>,
     /// While there is one, batches are only searched, and the position stays.
     hold: Option<LegRecovery>,
     /// What holds have found, by the offset of the commit, until that has been applied.
@@ -218,6 +220,7 @@ impl Participant {
             has_caught_up: false,
             pruning: None,
             ahead: None,
+            spent: None,
             hold: None,
             recovered: BTreeMap::new(),
             given_up: Vec::new(),
@@ -363,9 +366,10 @@ impl Participant {
         assert!(self.pruning.replace(pruning).is_none(), "a sweep's steps go one at a time");
     }
 
-    /// Call it just before [`Self::on_batch`], to have another thread spare that some of its work.
+    /// Call it just before [`Self::on_batch`], to have other threads spare that some of its work.
     pub fn look_ahead(&mut self, batch: &Batch) -> LookAhead {
-        let (work, results) = LookAhead::new(batch, self.state.snapshot(), self.context.clone());
+        let (db, context) = (self.state.snapshot(), self.context.clone());
+        let (work, results) = LookAhead::new(batch, db, context, self.spent.take());
         self.ahead = Some(results);
         work
     }
@@ -383,6 +387,7 @@ impl Participant {
     ) -> Result<Effects, Fault> {
         let (mut effects, mut questions) = (Effects::default(), Vec::new());
         let ahead = self.ahead.take();
+        self.spent = ahead.clone();
         if self.hold.is_none() {
             if let Some(effects) = self.search_for_key_fate(batch)? {
                 return Ok(effects);
@@ -458,6 +463,7 @@ impl Participant {
             scheduler: &mut self.scheduler,
             reminders: &mut self.reminders,
             ahead,
+            opened: None,
             own_votes,
             last_theft: &mut self.last_theft,
             recovered: &self.recovered,
@@ -545,6 +551,19 @@ impl Participant {
         self.scheduler.on_congestion(congestion, &self.context, self.position.offset);
     }
 
+    /// Call it just before [`Self::follow_up`], to have other threads spare that most of its work.
+    pub fn hand_out_follow_ups(&mut self) -> Result<Vec<FollowUps>, Fault> {
+        let now = self.position.offset;
+        if !(self.is_current() && self.scheduler.is_due(now)) {
+            return Ok(Vec::new());
+        }
+        Ok(self.scheduler.hand_out(&self.state, &self.context, now)?)
+    }
+
+    fn is_current(&self) -> bool {
+        !self.is_reading_ahead() && self.head.is_some_and(|head| head <= self.position.offset)
+    }
+
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
     /// offers it again later if it is turned away. It changes no state: that is left to the log.
     pub fn follow_up<R: CryptoRng>(
@@ -559,7 +578,7 @@ impl Participant {
         if self.has_caught_up && self.scheduler.reporter.is_due() {
             self.scheduler.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
         }
-        let is_current = !self.is_reading_ahead() && self.head.is_some_and(|head| head <= now);
+        let is_current = self.is_current();
         if is_current && self.reminders.is_due(now) {
             let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));

@@ -36,6 +36,7 @@ pub use notice::{CommitOffsets, CoordinatorSignal, Notice, SharedLegs, SurveyId}
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
+pub use scheduler::FollowUps;
 pub use snapshot::submissions::admission;
 pub use snapshot::{
     CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream,

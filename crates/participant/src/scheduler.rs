@@ -13,32 +13,39 @@
 //! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
 
 mod line;
+mod look;
 mod parking;
 mod waitlist;
 mod waitlists;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use base::version::Feature;
-use ledger::{Obstacle, Offset};
+use hashbrown::HashMap;
+use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
-use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
+use stream::{AdmissionError, Congestion, Submission, Work};
 
 use self::line::{Line, Ticket};
+pub use self::look::FollowUps;
+use self::look::{Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
-use crate::matching::{FollowUp, MatchState};
+use crate::matching::MatchState;
 use crate::overload::Reporter;
 use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
-use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot};
+use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
 
 const MAX_APPOINTMENTS: usize = 16_384;
-/// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
+/// A quiet node takes its looks on the thread that votes, so one batch is followed by only so many of them, and
 /// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
 const LOOKS_PER_BATCH: usize = 1024;
 const SENDS_PER_BATCH: usize = 64;
+/// Other threads are given looks in sets of this many, and so many sets at once.
+const LOOKS_PER_SET: usize = 16;
+const MAX_SETS_OUT: usize = 32;
 /// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many
 /// refusals. So do the looks at what the rescan has found, of which the first few go ahead of all others.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -46,10 +53,6 @@ const REFUSALS_PER_PERIOD: u32 = 16;
 const RESCAN_SHARE: u32 = 16;
 /// The most rows and tombstones that a rescan passes in one period.
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
-/// After a message could not be made.
-const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// A message that has not come back is repeated no sooner than this, however little time is left.
-const MIN_REPEAT_AFTER: Duration = Duration::from_millis(500);
 /// With this many attempts held back by overload, the node takes no new coordination at all.
 const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
@@ -57,7 +60,8 @@ const WARN_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Scheduler {
     pub waitlists: Waitlists,
-    appointments: BTreeMap<InstructionKey, (Offset, Kind)>,
+    /// It is never iterated.
+    appointments: HashMap<InstructionKey, (Offset, Kind)>,
     by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
     parking: Parking,
     line: Line,
@@ -72,7 +76,11 @@ pub struct Scheduler {
     /// What is left of the rescan's share of this period.
     rescan_share: u32,
     pub reporter: Reporter,
+    sets_out: usize,
+    reports: Channel<Vec<Result<Report, StoreError>>>,
 }
+
+type Channel<T> = (Sender<T>, Receiver<T>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -82,15 +90,6 @@ enum Kind {
     HeldBack(Offset),
     /// By a rescan.
     Found,
-}
-
-/// What a look at a case comes to.
-enum Finding {
-    Nothing,
-    /// With a ticket, it is an attempt. The offset is the trade's deadline.
-    Message(Submission, Work, Option<Ticket>, Offset),
-    /// An older attempt has just been turned away.
-    MustWait(Ticket),
 }
 
 const NEWS: usize = 0;
@@ -112,7 +111,7 @@ impl Scheduler {
     pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
         Ok(Self {
             waitlists: Waitlists::load(db)?,
-            appointments: BTreeMap::new(),
+            appointments: HashMap::new(),
             by_due: Default::default(),
             parking: Parking::default(),
             line: Line::default(),
@@ -123,6 +122,8 @@ impl Scheduler {
             refusals: [0; QUEUES],
             rescan_share: 0,
             reporter: Reporter::default(),
+            sets_out: 0,
+            reports: channel(),
         })
     }
 
@@ -161,6 +162,7 @@ impl Scheduler {
 
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
+            || self.sets_out > 0
             || self.waitlists.is_due(now)
             || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
                 && self.period_ends <= now
@@ -183,6 +185,40 @@ impl Scheduler {
         Ok(())
     }
 
+    /// Takes the looks that are due, for other threads. Each case keeps an appointment meanwhile.
+    pub fn hand_out(
+        &mut self,
+        state: &State,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Vec<FollowUps>, StoreError> {
+        let mut sets = Vec::new();
+        while self.sets_out < MAX_SETS_OUT {
+            let (db, mut looks) = (state.snapshot(), Vec::new());
+            self.begin_period_if_due(&*db, now)?;
+            while looks.len() < LOOKS_PER_SET
+                && let Some(look) = self.begin_look(&*db, context, now)?
+            {
+                let kind = look.held_back_since.map_or(Kind::Repeat, Kind::HeldBack);
+                self.put(look.case.clone(), look.overdue_at, kind);
+                looks.push(look);
+            }
+            if looks.is_empty() {
+                break;
+            }
+            self.sets_out += 1;
+            sets.push(FollowUps {
+                looks,
+                db,
+                context: context.clone(),
+                congestion: self.reporter.congestion.clone(),
+                refusals: self.line.refusals.clone(),
+                reports: Reports(Vec::new(), self.reports.0.clone()),
+            });
+        }
+        Ok(sets)
+    }
+
     pub fn follow_up(
         &mut self,
         db: &dyn Read,
@@ -196,58 +232,89 @@ impl Scheduler {
             Err(CallError::Store(error)) => return Err(error),
         };
         let (now, mut sends) = (snapshot.offset(), 0);
-        if self.period_ends <= now {
-            self.period_ends = now.plus(PERIOD);
-            (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
-            self.line.begin_period();
-            self.rescan(db, now)?;
-        }
-        for _ in 0..LOOKS_PER_BATCH {
-            let Some((case, has_turn)) = self.next_look(db, context, now)? else { break };
-            let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
-            let since = self.strike(&case).unwrap_or(now);
-            self.line.leave(&case);
-            let finding = self.look(db, &snapshot, &case, has_turn, rng);
-            let (submission, work, ticket, end) = match finding {
-                Ok(Finding::Message(message, work, ticket, end)) => (message, work, ticket, end),
-                Ok(Finding::MustWait(ticket)) => {
-                    sends += self.hold_back(db, &snapshot, case, (ticket, since), &mut send)?;
-                    if sends >= SENDS_PER_BATCH {
-                        break;
-                    }
-                    continue;
+        while let Ok(reports) = self.reports.1.try_recv() {
+            self.sets_out -= 1;
+            for report in reports {
+                let report = report?;
+                // A case that has changed since then has another appointment, or needs none.
+                let Look { case, overdue_at, .. } = &report.look;
+                let is_kept =
+                    |(due, kind): &(Offset, Kind)| due == overdue_at && *kind != Kind::News;
+                if self.appointments.get(case).is_some_and(is_kept) {
+                    self.strike(case);
+                    self.conclude(db, &snapshot, report, &mut send)?;
                 }
-                Ok(Finding::Nothing) => continue,
-                Err(CallError::Problem(_)) => {
-                    self.put(case, now.plus(TRY_AGAIN_AFTER), Kind::Repeat);
-                    continue;
-                }
-                Err(CallError::Store(error)) => return Err(error),
-            };
-            // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
-            // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
-            let sent_at = now.max(self.reporter.congestion.through);
-            let patience = MIN_REPEAT_AFTER.max(end.since(sent_at) / 2);
-            let lost_at = submission.expires_at.min(sent_at.plus(patience));
-            let is_attempt = ticket.is_some();
-            let sent =
-                send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
-            self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(sent.is_err());
-            match (sent, ticket) {
-                (Ok(()), _) => self.put(case, lost_at, Kind::Repeat),
-                // The time to retry is for those who bring new work, and this goes ahead of theirs.
-                (Err(AdmissionError::Overloaded(_)), Some(ticket)) => {
-                    self.line.note_refusal(&ticket, &self.reporter.congestion.paced);
-                    self.hold_back(db, &snapshot, case, (ticket, since), &mut send)?;
-                }
-                (Err(shut), _) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
             }
-            sends += 1;
+        }
+        self.begin_period_if_due(db, now)?;
+        for _ in 0..LOOKS_PER_BATCH {
+            let Some(look) = self.begin_look(db, context, now)? else { break };
+            let (congestion, refusals) = (&self.reporter.congestion, &self.line.refusals);
+            let scene = Scene { db, snapshot: &snapshot, congestion, refusals };
+            let report = look.take(&scene, rng, &mut send)?;
+            sends += self.conclude(db, &snapshot, report, &mut send)?;
             if sends >= SENDS_PER_BATCH {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn begin_period_if_due(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {
+        if now < self.period_ends {
+            return Ok(());
+        }
+        self.period_ends = now.plus(PERIOD);
+        (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
+        self.line.begin_period();
+        self.rescan(db, now)
+    }
+
+    fn begin_look(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Option<Look>, StoreError> {
+        let Some((case, has_turn)) = self.next_look(db, context, now)? else { return Ok(None) };
+        let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
+        let (held_back_since, overdue_at) = (self.strike(&case), now.plus(TRY_AGAIN_AFTER));
+        self.line.leave(&case);
+        Ok(Some(Look { case, has_turn, is_found, held_back_since, overdue_at }))
+    }
+
+    /// Gives the case its next appointment. It returns how many messages were offered for it.
+    fn conclude(
+        &mut self,
+        db: &dyn Read,
+        snapshot: &LedgerSnapshot,
+        Report { look, finding, waitlisted }: Report,
+        send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<usize, StoreError> {
+        let Look { case, is_found, held_back_since, .. } = look;
+        let since = held_back_since.unwrap_or(snapshot.offset());
+        if let Some((resource, place)) = waitlisted.and_then(|it| it.place(&case.1)) {
+            self.waitlists.join(resource, place);
+        }
+        let is_refused = matches!(finding, Finding::RefusedUntil(_) | Finding::Overloaded(_));
+        self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(is_refused);
+        let offers = usize::from(is_refused || matches!(finding, Finding::RepeatAt(_)));
+        match finding {
+            Finding::Nothing => {}
+            Finding::DueAt(due) => self.put(case, due, Kind::News),
+            Finding::RepeatAt(due) | Finding::RefusedUntil(due) => {
+                self.put(case, due, Kind::Repeat)
+            }
+            Finding::Silent(member, ticket) => self.parking.park(member, &case, ticket),
+            Finding::Overloaded(ticket) => {
+                self.line.refusals.note(&ticket, &self.reporter.congestion.paced);
+                self.hold_back(db, snapshot, case, (ticket, since), send)?;
+            }
+            Finding::MustWait(ticket) => {
+                return self.hold_back(db, snapshot, case, (ticket, since), send);
+            }
+        }
+        Ok(offers)
     }
 
     /// Puts an attempt in line. It warns the sides if time is short, and returns how many messages that took.
@@ -301,72 +368,6 @@ impl Scheduler {
         }
         let turn = self.waitlists.next_turn(db, context, now)?.map(|case| (case, true));
         Ok(turn.or_else(|| due(REPEATS)).or_else(|| due(FOUND)))
-    }
-
-    fn look(
-        &mut self,
-        db: &dyn Read,
-        snapshot: &LedgerSnapshot,
-        case: &InstructionKey,
-        has_turn: bool,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Finding, CallError> {
-        let now = snapshot.offset();
-        let match_state = MatchState::read(db, case)?.filter(|it| it.life.fate(now).is_none());
-        let Some(match_state) = match_state else { return Ok(Finding::Nothing) };
-        let recount = || {
-            Ok(Finding::Message(
-                snapshot.recount(&match_state)?,
-                Work::Unpaced,
-                None,
-                match_state.deadline(),
-            ))
-        };
-        // This one was left open under an earlier protocol.
-        if match_state.needs_expired_party(snapshot.context()) {
-            return recount();
-        }
-        let found = match_state.assess(db, snapshot.context(), has_turn, now)?;
-        if let Some((resource, place)) = match_state.life.place(&case.1).filter(|_| !has_turn) {
-            // Its last turn may have been lost.
-            self.waitlists.join(resource, place);
-        }
-        let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
-            filed_at: match_state.life.filed_at,
-            needed_members: found.needed_members.clone(),
-        });
-        if let Some(ticket) = &ticket {
-            let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
-            if let Some(silent) = needed.find(|it| self.reporter.congestion.is_silent(**it)) {
-                self.parking.park(*silent, case, ticket.clone());
-                return Ok(Finding::Nothing);
-            }
-            if self.line.must_wait(&ticket.needed_members) {
-                return Ok(Finding::MustWait(ticket.clone()));
-            }
-        }
-        let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
-        // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
-        let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
-        let has_other_suspensions =
-            snapshot.context().protocol().allows(Feature::SuspensionObstacles)
-                && (is_short || found.lack.is_none())
-                && told.ne(&found.suspensions);
-        match found.next {
-            Some((due, follow_up)) if due <= now => {
-                if let Some((submission, work)) = snapshot.do_chore(&match_state, follow_up, rng)? {
-                    return Ok(Finding::Message(submission, work, ticket, match_state.deadline()));
-                }
-            }
-            // The core has yet to hear that the funds have come, or that they have gone.
-            _ if has_turn || found.lack.is_some() && match_state.life.lack.is_none() => {
-                return recount();
-            }
-            _ if has_other_suspensions => return recount(),
-            Some((due, _)) => self.put(case.clone(), due, Kind::News),
-            None => {}
-        }
-        Ok(Finding::Nothing)
     }
 
     /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by

@@ -89,7 +89,7 @@ impl State {
     }
 
     /// As of the last whole batch.
-    pub fn snapshot(&self) -> Box<dyn Read + Send> {
+    pub fn snapshot(&self) -> Box<dyn Read + Send + Sync> {
         self.store.snapshot()
     }
 
@@ -125,6 +125,15 @@ impl State {
 
     pub fn unflushed_bytes(&self) -> usize {
         self.store.weight()
+    }
+
+    /// See [`StagedStore::layers_due`].
+    pub fn layers_due(&self) -> usize {
+        self.store.layers_due()
+    }
+
+    pub fn merge_layers(&self) {
+        self.store.merge_layers();
     }
 
     /// One write to the store, which notes for the backups how far it reaches.

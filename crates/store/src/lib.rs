@@ -8,6 +8,7 @@ mod disk;
 pub mod lsm;
 mod memory;
 mod overlay;
+mod prefetched;
 pub mod progress;
 mod staged;
 mod transaction;
@@ -20,6 +21,7 @@ pub use disk::{Disk, Folder, MemoryDisk};
 pub use lsm::LsmStore;
 pub use memory::MemoryStore;
 pub use overlay::Overlay;
+pub use prefetched::Prefetched;
 pub use staged::StagedStore;
 pub use transaction::Transaction;
 

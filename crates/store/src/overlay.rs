@@ -23,8 +23,34 @@ pub(crate) fn hash(key: &[u8]) -> u64 {
     HASHER.hash_one(key)
 }
 
+/// The first bytes of some keys. Most lookups are of tables that few writes touch, and this spares them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tags([u64; 4]);
+
+impl Tags {
+    pub fn add(&mut self, key: &[u8]) {
+        self.0[usize::from(tag(key) / 64)] |= 1 << (tag(key) % 64);
+    }
+
+    pub fn may_have(&self, key: &[u8]) -> bool {
+        self.0[usize::from(tag(key) / 64)] & 1 << (tag(key) % 64) != 0
+    }
+}
+
+fn tag(key: &[u8]) -> u8 {
+    key.first().copied().unwrap_or_default()
+}
+
+/// Keys that differ in this sort as it does, so most comparisons need not fetch their bytes.
+fn prefix(key: &[u8]) -> u128 {
+    let (mut bytes, length) = ([0; 16], key.len().min(16));
+    bytes[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(bytes)
+}
+
 #[derive(Default)]
 pub struct Overlay {
+    tags: Tags,
     /// Each change's key, and then its value.
     bytes: Vec<u8>,
     changes: HashTable<Change>,
@@ -36,8 +62,10 @@ struct Change {
     start: usize,
     key_bytes: u32,
     value_bytes: u32,
+    /// The first byte of its key, by which a scan passes over most changes.
+    tag: u8,
     is_deletion: bool,
-    /// There is no row beneath it. So if it ends as a deletion, nothing need be written.
+    /// There is no row beneath it. So a deletion only undoes it, and nothing need be written.
     is_new: bool,
 }
 
@@ -55,7 +83,38 @@ impl Change {
 impl Overlay {
     /// With room for what a few trades write.
     pub(crate) fn small() -> Self {
-        Self { bytes: Vec::with_capacity(4096), changes: HashTable::with_capacity(28) }
+        let mut small = Self::default();
+        small.reserve(28, 4096);
+        small
+    }
+
+    /// The net effect of some overlays, oldest first, without the space of the values that were replaced.
+    pub(crate) fn merged<'a>(layers: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let mut latest = HashTable::with_capacity(layers.clone().map(Self::count).sum());
+        for (layer, change) in layers.flat_map(|it| iter::repeat(it).zip(&it.changes)) {
+            let is_same = |(it, of, _): &(&Change, &Self, bool)| {
+                it.hash == change.hash && it.key(&of.bytes) == change.key(&layer.bytes)
+            };
+            let entry = latest.entry(change.hash, is_same, |it| it.0.hash);
+            entry.and_modify(|it| *it = (change, layer, it.2)).or_insert((
+                change,
+                layer,
+                change.is_new,
+            ));
+        }
+        latest.retain(|(change, _, is_new)| !(*is_new && change.is_deletion));
+        let bytes = latest.iter().map(|(it, ..)| it.key_bytes as usize + it.value_bytes as usize);
+        let mut merged = Self::default();
+        merged.reserve(latest.len(), bytes.sum());
+        for (change, Self { bytes, .. }, is_new) in latest {
+            merged.set_hashed(change.hash, change.key(bytes), change.value(bytes), is_new);
+        }
+        merged
+    }
+
+    pub(crate) fn reserve(&mut self, changes: usize, bytes: usize) {
+        self.changes.reserve(changes, |it| it.hash);
+        self.bytes.reserve(bytes);
     }
 
     /// About the memory that it takes.
@@ -79,18 +138,24 @@ impl Overlay {
             start: self.bytes.len(),
             key_bytes: length(key),
             value_bytes: value.map_or(0, length),
+            tag: tag(key),
             is_deletion: value.is_none(),
             is_new,
         };
-        self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(value.unwrap_or_default());
         let is_same = |it: &Change| it.hash == hash && it.key(&self.bytes) == key;
         match self.changes.entry(hash, is_same, |it| it.hash) {
+            Entry::Occupied(entry) if entry.get().is_new && value.is_none() => {
+                entry.remove();
+                return;
+            }
             Entry::Occupied(mut entry) => {
                 *entry.get_mut() = Change { is_new: entry.get().is_new, ..change };
             }
             Entry::Vacant(entry) => _ = entry.insert(change),
         }
+        self.tags.add(key);
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
     }
 
     /// Takes in changes that were made after its own.
@@ -103,15 +168,17 @@ impl Overlay {
 
     /// What must be written to the store beneath, in the order of the keys.
     pub(crate) fn sorted(&self) -> Vec<crate::Change<'_>> {
-        let needed = self.changes.iter().filter(|it| !(it.is_new && it.is_deletion));
-        let mut sorted = Vec::with_capacity(self.changes.len());
-        sorted.extend(needed.map(|it| (it.key(&self.bytes), it.value(&self.bytes))));
-        sorted.sort_unstable_by_key(|(key, _)| *key);
-        sorted
+        let changes = self.changes.iter().map(|it| (it.key(&self.bytes), it.value(&self.bytes)));
+        let mut sorted = Vec::from_iter(changes.map(|it| (prefix(it.0), it)));
+        sorted.sort_unstable_by_key(|(prefix, (key, _))| (*prefix, *key));
+        sorted.into_iter().map(|(_, change)| change).collect()
     }
 
     /// The value that it gives a key, if it changes it.
     pub(crate) fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
+        if !self.tags.may_have(key) {
+            return None;
+        }
         let change = self.changes.find(hash, |it| it.hash == hash && it.key(&self.bytes) == key)?;
         Some(change.value(&self.bytes))
     }
@@ -130,7 +197,12 @@ impl Overlay {
     /// `beneath` is the scan of the same keys without this overlay.
     pub(crate) fn scan<'a>(&'a self, beneath: Rows<'a>, keys: &Range<Vec<u8>>) -> Rows<'a> {
         let keys = &keys.start[..]..&keys.end[..];
-        let changed = self.changes.iter().filter(|it| keys.contains(&it.key(&self.bytes)));
+        let tags = tag(keys.start)..=tag(keys.end);
+        if !tags.clone().any(|it| self.tags.may_have(&[it])) {
+            return beneath;
+        }
+        let changed = self.changes.iter().filter(|it| tags.contains(&it.tag));
+        let changed = changed.filter(|it| keys.contains(&it.key(&self.bytes)));
         let mut changed = Vec::from_iter(changed.map(|it| (it.key(&self.bytes), it)));
         changed.sort_unstable_by_key(|(key, _)| *key);
         let (mut stored, mut changed) = (beneath.peekable(), changed.into_iter().peekable());

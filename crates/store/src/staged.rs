@@ -3,6 +3,9 @@
 //! **Invariant:** a snapshot shows every whole transaction staged before it and no other, and the
 //! disk holds some prefix of those. It holds because an overlay is never changed while a snapshot
 //! or a flush shares it, and is dropped only once the disk has all of it, in one write.
+//!
+//! A quiet node's transactions are absorbed into one overlay. A busy node's readers always share that, so
+//! each of its transactions stays a *layer* of its own, until another thread [merges](StagedStore::merge_layers) it.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -10,16 +13,21 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::{Change, Changes, Overlay, Read, Rows, ScanLimits, Store, StoreError};
 
+/// A transaction of this many changes is not absorbed, as its maker has no time for that.
+const LARGE_CHANGES: usize = 256;
+/// About this many layers of one size are merged into one.
+const FAN_IN: usize = 6;
+
 pub struct StagedStore {
     disk: Arc<dyn Store>,
     current: Mutex<Snapshot>,
-    /// Locked for the whole of a flush.
+    /// It is locked for the whole of a flush, or of a merge of layers.
     flushing: Mutex<()>,
 }
 
 #[derive(Clone)]
 struct Snapshot {
-    /// Oldest first. There is more than one only while a snapshot or a flush holds the older.
+    /// The oldest comes first.
     overlays: Vec<Arc<Overlay>>,
     flushed: Arc<Flushed>,
 }
@@ -49,7 +57,7 @@ impl StagedStore {
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
-    pub fn snapshot(&self) -> Box<dyn Read + Send> {
+    pub fn snapshot(&self) -> Box<dyn Read + Send + Sync> {
         Box::new(lock(&self.current).clone())
     }
 
@@ -61,12 +69,38 @@ impl StagedStore {
     pub fn stage(&self, changes: Overlay) {
         let overlays = &mut lock(&self.current).overlays;
         let mut newest = changes;
-        while let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some()) {
+        while newest.count() < LARGE_CHANGES
+            && let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some())
+        {
             let mut older = Arc::into_inner(unshared).expect("nobody else has it");
             older.absorb(&newest);
             newest = older;
         }
         overlays.push(Arc::new(newest));
+    }
+
+    /// How many of the newest layers are due to be merged.
+    pub fn layers_due(&self) -> usize {
+        let (mut newer_changes, mut alike) = (0, 0);
+        for (number, layer) in (1..).zip(lock(&self.current).overlays.iter().rev()) {
+            // A change is copied only into a layer that had three times as many, and so only a few times.
+            if 2 * layer.count() <= newer_changes {
+                alike = number;
+            }
+            newer_changes += layer.count();
+        }
+        if alike >= FAN_IN { alike } else { 0 }
+    }
+
+    /// Keeps lookups short. Staging and reading go on meanwhile.
+    pub fn merge_layers(&self) {
+        let _flushing = lock(&self.flushing);
+        let (count, layers) = (self.layers_due(), lock(&self.current).overlays.clone());
+        let due = layers.len().saturating_sub(count)..layers.len();
+        if due.len() > 1 {
+            let merged = Overlay::merged(layers[due.clone()].iter().map(Arc::as_ref));
+            lock(&self.current).overlays.splice(due, [merged.into()]);
+        }
     }
 
     /// About the memory that a flush would free.
@@ -79,12 +113,13 @@ impl StagedStore {
     pub fn flush(&self, amend: impl FnOnce(&[Change], &mut Changes)) -> Result<(), StoreError> {
         let _flushing = lock(&self.flushing);
         let due = lock(&self.current).overlays.clone();
-        let (mut all, mut added) = (Overlay::default(), Changes::new());
+        let all;
+        let mut added = Changes::new();
         let mut changes = match &due[..] {
             [] => return Ok(()),
             [only] => only.sorted(),
             several => {
-                several.iter().for_each(|overlay| all.absorb(overlay));
+                all = Overlay::merged(several.iter().map(Arc::as_ref));
                 all.sorted()
             }
         };
@@ -126,5 +161,26 @@ impl Read for Snapshot {
         limits: ScanLimits,
     ) -> Result<Option<Vec<u8>>, StoreError> {
         self.flushed.borrow_dependent().scan_limit(keys, limits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryStore, Transaction};
+
+    #[test]
+    fn layers_stay_few_and_rows_that_came_and_went_take_no_memory_while_readers_never_pause() {
+        let store = StagedStore::new(Arc::new(MemoryStore::default()));
+        for number in 0..3000u32 {
+            let (_reader, mut db) = (store.snapshot(), Transaction::new(store.snapshot()));
+            db.put(format!("history {number}").as_bytes(), &[]);
+            db.insert(format!("open {number}").as_bytes(), &[0; 1000]);
+            db.delete(format!("open {}", number.wrapping_sub(10)).as_bytes());
+            store.stage(db.into_changes());
+            store.merge_layers();
+            assert!(lock(&store.current).overlays.len() < 20);
+        }
+        assert!(store.weight() < 3000 * 150, "{}", store.weight());
     }
 }

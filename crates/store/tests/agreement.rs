@@ -67,6 +67,9 @@ enum Step {
     Stage(Changes),
     /// With what is staged while the flush is under way.
     Flush(Changes),
+    /// A snapshot is held after each, so that they stay apart until they are merged.
+    StageLayers(Vec<Changes>),
+    MergeLayers,
     HoldSnapshot,
     DropSnapshot,
     Sync,
@@ -77,6 +80,8 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         3 => changes().prop_map(Step::Stage),
         1 => changes().prop_map(Step::Flush),
+        1 => prop::collection::vec(changes(), 3..8).prop_map(Step::StageLayers),
+        2 => Just(Step::MergeLayers),
         1 => Just(Step::HoldSnapshot),
         1 => Just(Step::DropSnapshot),
         1 => Just(Step::Sync),
@@ -121,6 +126,11 @@ proptest! {
                     staged.flush(|_, _| stage(meanwhile)).unwrap();
                     prop_assert_eq!(see(&*disk.snapshot()), expected);
                 }
+                Step::StageLayers(layers) => layers.iter().for_each(|changes| {
+                    stage(changes);
+                    held.push((staged.snapshot(), see(&*model.snapshot())));
+                }),
+                Step::MergeLayers => staged.merge_layers(),
                 Step::HoldSnapshot => held.push((staged.snapshot(), see(&*model.snapshot()))),
                 Step::DropSnapshot => drop(held.pop()),
                 Step::Sync => disk.sync().unwrap(),

@@ -10,25 +10,45 @@ use super::{Step, Topic};
 use crate::core::recovery::retransmit::Question;
 use crate::core::trade::look_ahead::Opened;
 use crate::state::schema::{BARRIERS, Timing};
-use crate::{Notice, overload};
+use crate::{Context, Notice, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 pub(super) const MAX_NOTICES: usize = 2;
 /// A call whose barrier is forgotten before it looks sends another.
 const REMEMBERED_BARRIERS: usize = 256;
 
+/// The notices of one envelope that count. Each contribution among them has passed its [check](seal::Contribution::check).
+pub struct OpenedNotices(pub Vec<Notice>);
+
+impl OpenedNotices {
+    pub fn new(delivery: &Delivery, Context { keyring, directory, .. }: &Context) -> Self {
+        let mut notices = Notice::open(delivery, keyring).unwrap_or_default();
+        notices.truncate(MAX_NOTICES);
+        notices.retain(
+            |it| !matches!(it, Notice::Contribution(it) if it.check(keyring, directory).is_err()),
+        );
+        Self(notices)
+    }
+}
+
 impl Step<'_> {
     pub(super) fn on_notices(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
-        let notices = match self.opened_ahead(delivery) {
-            Some(Opened::Notices(notices)) => notices,
-            _ => Notice::open(delivery, &self.context.keyring).unwrap_or_default(),
+        let opened = match self.opened.take() {
+            Some(Opened::Notices(opened)) => opened,
+            _ => OpenedNotices::new(delivery, self.context),
         };
+        self.file_notices(&opened.0, delivery)?;
+        self.opened = Some(Opened::Notices(opened));
+        Ok(())
+    }
+
+    fn file_notices(&mut self, notices: &[Notice], delivery: &Delivery) -> Result<(), StoreError> {
         let (now, has_controls) =
             (delivery.timestamp, self.context.protocol().allows(Feature::Controls));
-        for notice in notices.into_iter().take(MAX_NOTICES) {
+        for notice in notices {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             let is_own = |party| speaks_for(party) && self.context.hosts(party);
-            match &notice {
+            match notice {
                 Notice::Instruction { instruction, term, release }
                     if is_own(&instruction.party) =>
                 {

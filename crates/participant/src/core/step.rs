@@ -26,13 +26,15 @@ use crate::core::instruction::reminders::Reminders;
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::retransmit::Question;
 use crate::core::recovery::waivers::GivenUp;
-use crate::core::trade::look_ahead::{Opened, Results};
+use crate::core::trade::look_ahead::{Opened, Prepared, Results};
 use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
 use crate::state::schema::{KeyFate, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
 use crate::{Context, overload};
+
+const CHANGES_PER_DELIVERY: usize = 6;
 
 pub struct Step<'a> {
     pub db: Transaction<'static>,
@@ -46,6 +48,8 @@ pub struct Step<'a> {
     pub scheduler: &'a mut Scheduler,
     pub reminders: &'a mut Reminders,
     pub ahead: Option<&'a Results>,
+    /// What a helper has made of the delivery that is being read.
+    pub opened: Option<Opened>,
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::state::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
@@ -63,7 +67,8 @@ pub struct Step<'a> {
 impl Step<'_> {
     pub fn read_batch(&mut self, batch: &Batch, governance: &PublicKeys) -> Result<(), Fault> {
         self.refile_key_fates()?;
-        for delivery in &batch.deliveries {
+        self.db.reserve(CHANGES_PER_DELIVERY * batch.deliveries.len());
+        for (index, delivery) in batch.deliveries.iter().enumerate() {
             // It speaks for the time since the entry before it, so it comes ahead of what ends in that time.
             if let Some(mark) = OverloadMark::of(delivery) {
                 self.pass_time(|alarm| alarm <= mark.after && alarm < delivery.timestamp)?;
@@ -71,7 +76,10 @@ impl Step<'_> {
             }
             // A verdict at the very deadline is in time.
             self.pass_time(|alarm| alarm < delivery.timestamp)?;
-            self.read(delivery, governance)?;
+            if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
+                self.context.keyring = keyring.into();
+            }
+            self.read_prepared(index, delivery, governance)?;
             if self.gap.is_some() {
                 return Ok(());
             }
@@ -89,16 +97,26 @@ impl Step<'_> {
         (self.db.into_changes(), self.effects)
     }
 
-    pub(super) fn opened_ahead(&self, delivery: &Delivery) -> Option<Opened> {
-        self.ahead?.take(delivery, self.context)
+    fn read_prepared(
+        &mut self,
+        index: usize,
+        delivery: &Delivery,
+        governance: &PublicKeys,
+    ) -> Result<(), Fault> {
+        self.opened = None;
+        let Some(ahead) = self.ahead else { return self.read(delivery, governance) };
+        let Prepared { opened, rows } = ahead.take(index, self.context);
+        let none = self.db.swap_prefetched(rows);
+        self.opened = opened;
+        self.read(delivery, governance)?;
+        let (opened, rows) = (self.opened.take(), self.db.swap_prefetched(none));
+        ahead.give_back(index, Prepared { opened, rows });
+        Ok(())
     }
 
     /// Any member can address anything to this node. What makes no sense is passed over, by every
     /// replica and every replay alike.
     fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
-        if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
-            self.context.keyring = keyring.into();
-        }
         if OverloadMark::of(delivery).is_some() {
             return Ok(());
         }

@@ -24,20 +24,35 @@ pub struct Ticket {
     pub needed_members: Vec<MemberId>,
 }
 
+/// For each attempt that was turned away in this period, the readers that may have been why.
+#[derive(Clone, Default)]
+pub struct Refusals(Vec<Vec<MemberId>>);
+
+impl Refusals {
+    pub fn note(&mut self, Ticket { needed_members, .. }: &Ticket, paced: &[MemberId]) {
+        let readers =
+            Vec::from_iter(needed_members.iter().copied().filter(|it| paced.contains(it)));
+        self.0.push(if readers.is_empty() { needed_members.clone() } else { readers });
+    }
+
+    pub fn must_wait(&self, needed_members: &[MemberId]) -> bool {
+        self.0.iter().any(|readers| readers.iter().all(|it| needed_members.contains(it)))
+    }
+}
+
 #[derive(Default)]
 pub struct Line {
     oldest_first: BTreeMap<(Offset, InstructionKey), Vec<MemberId>>,
     filed_at: BTreeMap<InstructionKey, Offset>,
     /// The last that this period has come to.
     reached: Option<(Offset, InstructionKey)>,
-    /// For each that was turned away in this period, the readers that may have been why.
-    shut: Vec<Vec<MemberId>>,
+    pub refusals: Refusals,
 }
 
 impl Line {
     pub fn begin_period(&mut self) {
         self.reached = None;
-        self.shut.clear();
+        self.refusals.0.clear();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,24 +73,15 @@ impl Line {
         }
     }
 
-    pub fn note_refusal(&mut self, Ticket { needed_members, .. }: &Ticket, paced: &[MemberId]) {
-        let readers =
-            Vec::from_iter(needed_members.iter().copied().filter(|it| paced.contains(it)));
-        self.shut.push(if readers.is_empty() { needed_members.clone() } else { readers });
-    }
-
-    pub fn must_wait(&self, needed_members: &[MemberId]) -> bool {
-        self.shut.iter().any(|readers| readers.iter().all(|it| needed_members.contains(it)))
-    }
-
     /// The oldest that this period has yet to come to, and that need not wait.
     pub fn next(&mut self) -> Option<InstructionKey> {
-        if self.shut.len() >= REFUSALS_PER_PERIOD {
+        if self.refusals.0.len() >= REFUSALS_PER_PERIOD {
             return None;
         }
         let from = self.reached.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
         let mut rest = self.oldest_first.range((from, Bound::Unbounded));
-        let next = rest.find(|(_, needed)| !self.must_wait(needed)).map(|(place, _)| place);
+        let next =
+            rest.find(|(_, needed)| !self.refusals.must_wait(needed)).map(|(place, _)| place);
         self.reached = next.or(self.oldest_first.keys().next_back()).cloned();
         next.map(|(_, case)| case.clone())
     }

@@ -1,5 +1,6 @@
 //! Typed tables over the key-value store. Keys are encoded so that bytes sort as values do.
 
+use std::cell::Cell;
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -7,7 +8,7 @@ use commit::codec::{decode, encode, with_encoded};
 use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use store::{Change, Read, StoreError, Transaction};
+use store::{Change, Prefetched, Read, StoreError, Transaction};
 use stream::{DedupKey, MemberId};
 
 use crate::state::schema::{Bottleneck, Resource};
@@ -33,21 +34,28 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     pub fn get(&self, db: &dyn Read, key: &K) -> Result<Option<V>, StoreError> {
-        let value = db.get(&self.encode(key))?;
+        let value = self.with_key(key, |key| db.get(key))?;
         value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
     }
 
-    pub fn is_changed(&self, transaction: &Transaction, key: &K) -> bool {
-        transaction.changes(&self.encode(key))
+    /// It returns a function that decodes the row, if that has been added just now.
+    pub fn prefetch<'a>(
+        &self,
+        db: &dyn Read,
+        key: &K,
+        into: &'a mut Prefetched,
+    ) -> Result<impl FnOnce() -> Option<V> + use<'a, K, V>, StoreError> {
+        let added = self.with_key(key, |key| into.fetch(db, key))?;
+        Ok(move || decode(added?).ok())
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {
-        with_encoded(value, |value| transaction.put(&self.encode(key), value));
+        self.with_key(key, |key| with_encoded(value, |value| transaction.put(key, value)));
     }
 
     /// See [`Transaction::insert`].
     pub fn insert(&self, transaction: &mut Transaction, key: &K, value: &V) {
-        with_encoded(value, |value| transaction.insert(&self.encode(key), value));
+        self.with_key(key, |key| with_encoded(value, |value| transaction.insert(key, value)));
     }
 
     /// The value that sorted `changes` give this key, if they give it one.
@@ -57,7 +65,7 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     pub fn delete(&self, transaction: &mut Transaction, key: &K) {
-        transaction.delete(&self.encode(key));
+        self.with_key(key, |key| transaction.delete(key));
     }
 
     /// The rows whose keys begin with `prefix`, which is some of the key's leading fields.
@@ -124,6 +132,18 @@ impl<K: Key, V: Row> Table<K, V> {
         bytes.push(self.tag);
         key.write(&mut bytes);
         bytes
+    }
+
+    /// Lends out the encoded key, which allocates nothing: each thread keeps a buffer for it.
+    fn with_key<T>(&self, key: &K, read: impl FnOnce(&[u8]) -> T) -> T {
+        thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+        let mut bytes = SCRATCH.take();
+        bytes.clear();
+        bytes.push(self.tag);
+        key.write(&mut bytes);
+        let result = read(&bytes);
+        SCRATCH.set(bytes);
+        result
     }
 
     fn damaged(&self) -> StoreError {

@@ -48,6 +48,8 @@ enum Phase {
 }
 
 struct Reading {
+    /// The core has handed these out, and no helper has run them yet.
+    follow_ups: Vec<participant::FollowUps>,
     core: Participant,
     link: Link,
     store: Arc<LsmStore>,
@@ -354,6 +356,7 @@ impl ParticipantNode {
         self.restored_at = self.restored_at.min(env.now());
         self.phase = Phase::Reading(
             Reading {
+                follow_ups: Vec::new(),
                 core,
                 link,
                 store,
@@ -650,13 +653,14 @@ impl ParticipantNode {
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
         let store = reading.store.clone();
-        let Reading { core, link, reconciler, .. } = &mut **reading;
+        let Reading { core, link, reconciler, follow_ups, .. } = &mut **reading;
         env.objects.set_time_for(self.process, env.now());
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
         let own_votes = own_votes(&env.witness.log.submissions, member_of(self.node.participant));
         // Twins then differ in which batches are opened ahead, and must still agree.
-        if (batch.through.offset.0 + u64::from(self.node.replica)).is_multiple_of(2) {
+        let is_busy = (batch.through.offset.0 + u64::from(self.node.replica)).is_multiple_of(2);
+        if is_busy {
             core.look_ahead(batch).run();
         }
         let (was_held, before) = (core.missing_legs().is_some(), core.position().offset);
@@ -705,11 +709,20 @@ impl ParticipantNode {
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
         core.on_congestion(link.congestion());
-        let followed = core.follow_up(&mut self.salts, |submission, work| {
+        let mut send = |submission, work| {
             env.tally.count(Group::Instructions, "sends by the nodes themselves");
             link.admit(now, &submission, work)?;
             link.send(env, submission)
                 .map_err(|busy| stream::AdmissionError::Overloaded(busy.retry_after))
+        };
+        let handed_out = if is_busy { core.hand_out_follow_ups() } else { Ok(Vec::new()) };
+        let followed = handed_out.and_then(|sets| {
+            // Now and then a helper is slow, and runs only after the core has applied its next batch.
+            let is_slow = (batch.through.offset.0 / 2).is_multiple_of(3);
+            let done = follow_ups.len() + if is_slow { 0 } else { sets.len() };
+            follow_ups.extend(sets);
+            follow_ups.drain(..done).for_each(|it| it.run(&mut self.salts, &mut send));
+            core.follow_up(&mut self.salts, send)
         });
         link.set_quiet(env, !core.waits_for_time());
         followed.or_else(|fault| self.recover_from(env, fault, store.is_whole()))

@@ -5,13 +5,14 @@ use std::cmp::Ordering;
 use hashbrown::HashTable;
 
 use crate::Change;
-use crate::overlay::hash;
+use crate::overlay::{Tags, hash};
 
 pub struct Buffer {
     /// Each change's key, and then its value.
     bytes: Vec<u8>,
     entries: Vec<Entry>,
     by_hash: HashTable<u32>,
+    tags: Tags,
 }
 
 #[derive(Clone, Copy)]
@@ -49,15 +50,16 @@ impl Buffer {
     fn collect<'a>(count: usize, bytes: usize, changes: impl Iterator<Item = Change<'a>>) -> Self {
         let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("no write comes near 4 GiB");
         let (mut bytes, mut entries) = (Vec::with_capacity(bytes), Vec::with_capacity(count));
-        let mut by_hash = HashTable::with_capacity(count);
+        let (mut by_hash, mut tags) = (HashTable::with_capacity(count), Tags::default());
         for (key, value) in changes {
+            tags.add(key);
             by_hash.insert_unique(hash(key), entries.len() as u32, |_| unreachable!("it has room"));
             let value_bytes = value.map_or(u32::MAX, length);
             entries.push(Entry { start: length(&bytes), key_bytes: length(key), value_bytes });
             bytes.extend_from_slice(key);
             bytes.extend_from_slice(value.unwrap_or_default());
         }
-        Self { bytes, entries, by_hash }
+        Self { bytes, entries, by_hash, tags }
     }
 
     /// About the memory that it takes.
@@ -67,6 +69,9 @@ impl Buffer {
 
     /// The outer `None` means that it says nothing of `key`.
     pub fn get(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
+        if !self.tags.may_have(key) {
+            return None;
+        }
         let mut candidates =
             self.by_hash.iter_hash(hash).filter_map(|it| self.change(*it as usize));
         candidates.find(|(it, _)| *it == key).map(|(_, value)| value)

@@ -44,10 +44,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
         let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
-        if side.expires_at < now
-            || TRADES.get(&self.db, &side.key)?.is_some_and(is_late)
-            || side.check(&self.context.keyring, &self.context.directory).is_err()
-        {
+        if side.expires_at < now || TRADES.get(&self.db, &side.key)?.is_some_and(is_late) {
             return Ok(());
         }
         let (case, row) =

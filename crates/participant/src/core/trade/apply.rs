@@ -11,6 +11,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use crate::core::trade::invariants::{NetChange, assert_sound};
+use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
@@ -46,19 +47,13 @@ impl Step<'_> {
         delivery: &Delivery,
         verdict: &SealedVerdict,
     ) -> Result<(), Fault> {
-        let Some(leaves) =
-            self.pending_requests.get(verdict.requested_at).map(PendingRequest::leaves)
-        else {
-            return Ok(());
+        let Some(pending) = self.pending_requests.get(verdict.requested_at) else { return Ok(()) };
+        let read = match self.opened {
+            Some(Opened::Verdict(tagged, decision)) => Some((tagged, decision)),
+            _ => pending.read_verdict(verdict, delivery, self.context),
         };
-        let Ok(tagged) = verdict.authenticate(delivery, leaves, &self.context.keyring) else {
-            return Ok(());
-        };
+        let Some((tagged, decision)) = read else { return Ok(()) };
         let pending = self.land(verdict.requested_at);
-        let decision = match &pending.tree {
-            Some((root, secret)) => verdict.decision_on(*root, secret),
-            None => Decision::Abort(Reason::Malformed),
-        };
         let (requested_at, at) = (pending.requested_at, delivery.timestamp);
         if let Some(gap) = self.check_own_approval(&pending, decision, tagged, verdict, delivery)? {
             self.commit_unseen(*pending, gap)?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use commit::{Reason, Root, TradeSecret, Vouched};
-use ledger::{Offset, Party, TradeKey};
+use ledger::{Offset, Party};
 use seal::SideTags;
 use store::StoreError;
 use stream::Delivery;
@@ -82,8 +82,8 @@ impl OpenedRequest {
         })
     }
 
-    pub fn key(&self) -> &TradeKey {
-        &self.trade.key
+    pub fn trade(&self) -> &LocalTrade {
+        &self.trade
     }
 
     fn check_is_new_trade(&self, earlier: Option<&TradeRecord>, at: Offset) -> Result<(), Reason> {
@@ -130,7 +130,11 @@ impl Step<'_> {
         request: &Delivery,
         pending: &mut PendingRequest,
     ) -> Result<LocalVerdict, CheckError> {
-        let (opened, earlier) = self.open(request)?;
+        let opened = match self.opened.take() {
+            Some(Opened::Request(opened)) => *opened,
+            _ => OpenedRequest::new(request, self.context)?,
+        };
+        let earlier = TRADES.get(&self.db, &opened.trade.key)?;
         pending.tree = Some(opened.tree);
         let is_new = opened.check_is_new_trade(earlier.as_ref(), request.timestamp);
         // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
@@ -153,21 +157,6 @@ impl Step<'_> {
         pending.draws = draws;
         pending.needs = opened.needs;
         Ok(local_verdict)
-    }
-
-    /// The request, and what this node has under its trade's id.
-    fn open(&self, request: &Delivery) -> Result<(OpenedRequest, Option<TradeRecord>), CheckError> {
-        let opened = match self.opened_ahead(request) {
-            Some(Opened::Request(opened, earlier))
-                if !TRADES.is_changed(&self.db, opened.key()) =>
-            {
-                return Ok((*opened, earlier));
-            }
-            Some(Opened::Request(opened, _)) => *opened,
-            _ => OpenedRequest::new(request, self.context)?,
-        };
-        let earlier = TRADES.get(&self.db, opened.key())?;
-        Ok((opened, earlier))
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use commit::{Ballot, LeafSet, Reason, Root, TradeSecret};
+use commit::{Ballot, Decision, LeafSet, Reason, Root, SealedVerdict, Tagged, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
 use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
 use serde::{Deserialize, Serialize};
+use stream::Delivery;
 
 use crate::Context;
 use crate::state::schema::{MandateKey, Needs};
@@ -99,6 +100,21 @@ impl PendingRequest {
                 Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })
             }
         }
+    }
+
+    /// It returns `None` unless the verdict is authentic.
+    pub(crate) fn read_verdict(
+        &self,
+        verdict: &SealedVerdict,
+        delivery: &Delivery,
+        context: &Context,
+    ) -> Option<(Tagged, Decision)> {
+        let tagged = verdict.authenticate(delivery, self.leaves(), &context.keyring).ok()?;
+        let decision = match &self.tree {
+            Some((root, secret)) => verdict.decision_on(*root, secret),
+            None => Decision::Abort(Reason::Malformed),
+        };
+        Some((tagged, decision))
     }
 
     /// Whether this node's view was of that tree.

@@ -1,0 +1,196 @@
+//! A look at an instruction: it works out from a snapshot what is to be sent, and offers that to the link.
+//!
+//! Assembling an attempt costs more than deciding a trade. A look therefore changes nothing in the
+//! scheduler, so that a busy node can take many on other threads, and hear later what they found.
+
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use base::version::Feature;
+use ledger::{Obstacle, Offset};
+use rand::CryptoRng;
+use store::{Read, StoreError};
+use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
+
+use crate::matching::{FollowUp, MatchState};
+use crate::scheduler::line::{Refusals, Ticket};
+use crate::state::schema::{InstructionKey, InstructionRecord};
+use crate::{CallError, Context, LedgerSnapshot};
+
+/// A message that could not be made is tried again after this long.
+pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A message that has not come back is repeated no sooner than this, however little time is left.
+const MIN_REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Look {
+    pub case: InstructionKey,
+    /// It is its turn at the funds that it has been waiting for.
+    pub has_turn: bool,
+    /// A rescan has found it.
+    pub is_found: bool,
+    pub held_back_since: Option<Offset>,
+    /// The case has another look at this offset, unless this one has been reported by then.
+    pub overdue_at: Offset,
+}
+
+pub struct Report {
+    pub look: Look,
+    pub finding: Finding,
+    /// The instruction stands in a waitlist, and its last turn may have been lost.
+    pub waitlisted: Option<Box<InstructionRecord>>,
+}
+
+pub enum Finding {
+    Nothing,
+    DueAt(Offset),
+    /// The message counts as lost at that offset, or could not be made.
+    RepeatAt(Offset),
+    /// The link has turned the message away until that offset.
+    RefusedUntil(Offset),
+    /// The attempt needs this member, which is silent.
+    Silent(MemberId, Ticket),
+    /// The link has turned the attempt away for overload.
+    Overloaded(Ticket),
+    /// An older attempt has just been turned away.
+    MustWait(Ticket),
+}
+
+/// All that a look reads.
+pub struct Scene<'a> {
+    pub db: &'a dyn Read,
+    pub snapshot: &'a LedgerSnapshot<'a>,
+    pub congestion: &'a Congestion,
+    pub refusals: &'a Refusals,
+}
+
+/// Follow-ups that any thread may carry out. If none does, they fall due again a second later.
+pub struct FollowUps {
+    pub(super) looks: Vec<Look>,
+    pub(super) db: Box<dyn Read + Send>,
+    pub(super) context: Context,
+    pub(super) congestion: Congestion,
+    pub(super) refusals: Refusals,
+    pub(super) reports: Reports,
+}
+
+/// They go to the scheduler when this is dropped, so it hears once of each set that it has handed out.
+pub struct Reports(
+    pub Vec<Result<Report, StoreError>>,
+    pub Sender<Vec<Result<Report, StoreError>>>,
+);
+
+impl Drop for Reports {
+    fn drop(&mut self) {
+        let _ = self.1.send(std::mem::take(&mut self.0));
+    }
+}
+
+impl FollowUps {
+    pub fn run(
+        self,
+        rng: &mut impl CryptoRng,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) {
+        let Self { looks, db, context, congestion, mut refusals, mut reports } = self;
+        let Ok(snapshot) = &LedgerSnapshot::new(&*db, &context) else { return };
+        // What rests on a failed look-up is dropped, and the core's next step then fails.
+        let mut send = |it, work| context.check_directory().map_or(Ok(()), |()| send(it, work));
+        for look in looks {
+            let scene = Scene { db: &*db, snapshot, congestion: &congestion, refusals: &refusals };
+            let report = look.take(&scene, rng, &mut send);
+            if let Ok(Report { finding: Finding::Overloaded(ticket), .. }) = &report {
+                refusals.note(ticket, &congestion.paced);
+            }
+            reports.0.push(report);
+        }
+    }
+}
+
+impl Look {
+    pub fn take(
+        self,
+        scene: &Scene,
+        rng: &mut impl CryptoRng,
+        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<Report, StoreError> {
+        let now = scene.snapshot.offset();
+        let open = MatchState::read(scene.db, &self.case)?.filter(|it| it.life.fate(now).is_none());
+        let finding = match open.as_ref().map(|it| self.act(it, scene, rng, send)) {
+            None => Finding::Nothing,
+            Some(Ok(finding)) => finding,
+            Some(Err(CallError::Problem(_))) => Finding::RepeatAt(now.plus(TRY_AGAIN_AFTER)),
+            Some(Err(CallError::Store(error))) => return Err(error),
+        };
+        let waitlisted = open.filter(|it| {
+            it.life.lack.is_some()
+                && !self.has_turn
+                && !it.needs_expired_party(scene.snapshot.context())
+        });
+        Ok(Report { look: self, finding, waitlisted: waitlisted.map(|it| it.life.into()) })
+    }
+
+    fn act(
+        &self,
+        match_state: &MatchState,
+        &Scene { db, snapshot, congestion, refusals }: &Scene,
+        rng: &mut impl CryptoRng,
+        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<Finding, CallError> {
+        let (now, context) = (snapshot.offset(), snapshot.context());
+        // With a ticket, the message is an attempt.
+        let offer = |submission: Submission, work, ticket: Option<Ticket>, rng| {
+            // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
+            // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
+            let sent_at = now.max(congestion.through);
+            let patience = MIN_REPEAT_AFTER.max(match_state.deadline().since(sent_at) / 2);
+            let lost_at = submission.expires_at.min(sent_at.plus(patience));
+            let promised = Work::Promised(now.since(self.held_back_since.unwrap_or(now)));
+            Ok(match (send(submission, if ticket.is_some() { promised } else { work }), ticket) {
+                (Ok(()), _) => Finding::RepeatAt(lost_at),
+                // The time to retry is for those who bring new work, and this goes ahead of theirs.
+                (Err(AdmissionError::Overloaded(_)), Some(ticket)) => Finding::Overloaded(ticket),
+                (Err(shut), _) => Finding::RefusedUntil(now.plus(shut.retry_after(rng))),
+            })
+        };
+        // This one was left open under an earlier protocol.
+        if match_state.needs_expired_party(context) {
+            return offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng);
+        }
+        let found = match_state.assess(db, context, self.has_turn, now)?;
+        let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
+            filed_at: match_state.life.filed_at,
+            needed_members: found.needed_members.clone(),
+        });
+        if let Some(ticket) = &ticket {
+            let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
+            if let Some(silent) = needed.find(|it| congestion.is_silent(**it)) {
+                return Ok(Finding::Silent(*silent, ticket.clone()));
+            }
+            if refusals.must_wait(&ticket.needed_members) {
+                return Ok(Finding::MustWait(ticket.clone()));
+            }
+        }
+        let told = match_state.life.waiting_for.iter().filter(|it| it.is_suspension());
+        // A recount would take one that is funded, and awaits its turn, past the others in its waitlist.
+        let is_short = found.waiting_for.iter().any(|it| matches!(it, Obstacle::Funds(_)));
+        let has_other_suspensions = context.protocol().allows(Feature::SuspensionObstacles)
+            && (is_short || found.lack.is_none())
+            && told.ne(&found.suspensions);
+        // The core has yet to hear that the funds have come, or that they have gone.
+        let has_other_funds =
+            self.has_turn || found.lack.is_some() && match_state.life.lack.is_none();
+        match found.next {
+            Some((due, follow_up)) if due <= now => {
+                match snapshot.do_chore(match_state, follow_up, rng)? {
+                    Some((submission, work)) => offer(submission, work, ticket, rng),
+                    None => Ok(Finding::Nothing),
+                }
+            }
+            _ if has_other_funds || has_other_suspensions => {
+                offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng)
+            }
+            Some((due, _)) => Ok(Finding::DueAt(due)),
+            None => Ok(Finding::Nothing),
+        }
+    }
+}
