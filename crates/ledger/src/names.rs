@@ -1,51 +1,72 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
+mod text;
+
 use std::cell::Cell;
 use std::fmt;
-use std::marker::PhantomData;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
-use smol_str::SmolStr;
 
+use self::text::Text;
 use crate::{Code, Problem};
 
 struct Spelling {
     max_length: usize,
-    allows: fn(u8) -> bool,
+    /// It has an entry for each byte.
+    allows: [bool; 256],
     rule: &'static str,
 }
 
 impl Spelling {
-    fn fits(&self, text: &str) -> bool {
-        (1..=self.max_length).contains(&text.len()) && text.bytes().all(self.allows)
+    const fn new(max_length: usize, mut letters: &[u8], rule: &'static str) -> Self {
+        let mut allows = [false; 256];
+        while let [letter, rest @ ..] = letters {
+            (allows[*letter as usize], letters) = (true, rest);
+        }
+        Self { max_length, allows, rule }
+    }
+
+    #[inline]
+    fn parse(&self, text: &[u8]) -> Option<Text> {
+        let fits = (1..=self.max_length).contains(&text.len())
+            && text.iter().all(|byte| self.allows[usize::from(*byte)]);
+        fits.then(|| Text::new(text))
+    }
+
+    /// The error does not echo the text, which could be anything, a memo included.
+    #[cold]
+    fn problem(&self, what: &str) -> Problem {
+        Problem::new(Code::InvalidName, format!("{what} is {}", self.rule))
     }
 }
 
-const LOWER_CASE: Spelling = Spelling {
-    max_length: 40,
-    allows: |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'),
-    rule: "1 to 40 of a-z, 0-9 and '-'",
-};
+static LOWER_CASE: Spelling =
+    Spelling::new(40, b"abcdefghijklmnopqrstuvwxyz0123456789-", "1 to 40 of a-z, 0-9 and '-'");
 
-const MIXED_CASE: Spelling = Spelling {
-    max_length: 64,
-    allows: |byte| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_' | b'-'),
-    rule: "1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'",
-};
+static MIXED_CASE: Spelling = Spelling::new(
+    64,
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._-",
+    "1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'",
+);
 
-/// Parses a name where it lies in the input, without copying it first.
-struct Parser<T>(PhantomData<T>);
+/// Parses a name where it lies in the input, without copying it first. It is told what the name is of.
+struct Parser(&'static Spelling, &'static str);
 
-impl<T: FromStr<Err = Problem>> de::Visitor<'_> for Parser<T> {
-    type Value = T;
+impl de::Visitor<'_> for Parser {
+    type Value = Text;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a string")
     }
 
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-        text.parse().map_err(E::custom)
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Text, E> {
+        self.visit_bytes(text.as_bytes())
+    }
+
+    #[inline]
+    fn visit_bytes<E: de::Error>(self, text: &[u8]) -> Result<Text, E> {
+        self.0.parse(text).ok_or_else(|| E::custom(self.0.problem(self.1)))
     }
 }
 
@@ -84,23 +105,24 @@ macro_rules! name {
     ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident, $width:ident) => {
         $(#[$doc])*
         #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        pub struct $type(SmolStr);
+        pub struct $type(Text);
 
         impl $type {
             pub fn as_str(&self) -> &str {
                 &self.0
+            }
+
+            #[inline]
+            pub fn append_to(&self, bytes: &mut Vec<u8>) {
+                self.0.append_to(bytes);
             }
         }
 
         impl FromStr for $type {
             type Err = Problem;
 
-            /// The error does not echo the text, which could be anything, a memo included.
             fn from_str(text: &str) -> Result<Self, Problem> {
-                if $spelling.fits(text) {
-                    return Ok(Self(text.into()));
-                }
-                Err(Problem::new(Code::InvalidName, format!("{} is {}", $what, $spelling.rule)))
+                $spelling.parse(text.as_bytes()).map(Self).ok_or_else(|| $spelling.problem($what))
             }
         }
 
@@ -130,16 +152,25 @@ macro_rules! name {
 
         impl Serialize for $type {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                let letters = self.0.as_bytes();
                 SHORTFALL.with(|it| {
-                    it.update(|(widths, sum)| (widths, sum + widths.$width.saturating_sub(self.0.len())));
+                    it.update(|(widths, sum)| (widths, sum + widths.$width.saturating_sub(letters.len())));
                 });
-                serializer.serialize_str(&self.0)
+                // Postcard encodes the two alike, and bytes need no second check.
+                match serializer.is_human_readable() {
+                    true => serializer.serialize_str(&self.0),
+                    false => serializer.serialize_bytes(letters),
+                }
             }
         }
 
         impl<'de> Deserialize<'de> for $type {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str(Parser(PhantomData))
+                let parser = Parser(&$spelling, $what);
+                match deserializer.is_human_readable() {
+                    true => deserializer.deserialize_str(parser).map(Self),
+                    false => deserializer.deserialize_bytes(parser).map(Self),
+                }
             }
         }
     };

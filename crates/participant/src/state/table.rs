@@ -200,7 +200,7 @@ macro_rules! name_keys {
     ($($type:ty),*) => {$(
         impl Key for $type {
             fn write(&self, bytes: &mut Vec<u8>) {
-                bytes.extend_from_slice(self.as_str().as_bytes());
+                self.append_to(bytes);
                 bytes.push(0);
             }
 
