@@ -107,15 +107,20 @@ impl Calls {
                 Ok(caller) => caller,
                 Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
             };
-        let service = service.clone();
-        let task = async move {
+        let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
+        // The future is large, and spawning would otherwise copy it several times.
+        let task = Box::pin(async move {
             let whole = answer(number, service.take(caller, request.call).await, brief);
             match admit_outcome(&unsent, &whole) {
                 Ok(()) => (whole, unsent),
                 Err(problem) => (answer(number, Err(problem), brief), unsent),
             }
+        });
+        let task = match pool {
+            Some(pool) => self.tasks.spawn_on(task, pool),
+            None => self.tasks.spawn(task),
         };
-        self.unanswered.insert(number, self.tasks.spawn(task));
+        self.unanswered.insert(number, task);
         Ok(None)
     }
 }

@@ -5,6 +5,7 @@
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
 //! | the API's | takes clients' calls to the ledger snapshot, waits for the log, and copies retractions to the object store | `server.rs`, `service.rs`, `calls.rs`, `mirror.rs` |
 //! | `helper`, several | on a busy node, open the envelopes of a batch ahead of the core, and assemble attempts after it | `helpers.rs` |
+//! | `api-worker` | these do the work of calls and streams while the API's thread is busy | `workers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
 //! | `backups` | syncs the store, and takes its files to the object store or back | `backups.rs` |
@@ -42,6 +43,7 @@ mod signals;
 pub(crate) mod store_version;
 mod sweeper;
 mod threads;
+mod workers;
 
 use std::num::NonZero;
 use std::path::PathBuf;

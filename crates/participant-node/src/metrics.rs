@@ -29,6 +29,7 @@ pub struct Metrics {
     pub backup: Histogram,
     pub quota_bytes: Counter,
     pub core_has_own_thread: Gauge,
+    pub api_uses_workers: Gauge,
 }
 
 impl Metrics {
@@ -41,6 +42,7 @@ impl Metrics {
             stopped: Labelled::new("admission_stops", "Calls held or refused, at each try", "code"),
             quota_bytes: metrics::counter("quota_bytes", "What it has sent against its quota"),
             backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
+            api_uses_workers: metrics::gauge("api_uses_workers", "1 while its API is busy"),
             core_has_own_thread: metrics::gauge("core_has_own_thread", "1 while it is busy"),
         };
         // A rate misses the first count of a series that was not there before.

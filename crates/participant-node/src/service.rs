@@ -38,7 +38,7 @@ type Taken = Result<TradeStatus, Problem>;
 
 #[derive(Clone)]
 pub struct Service {
-    shared: Arc<Shared>,
+    pub shared: Arc<Shared>,
     places: Arc<Places>,
 }
 

@@ -26,6 +26,7 @@ use crate::reconciliation::Reconciliation;
 use crate::signals::Signals;
 use crate::sweeper::Sweeper;
 use crate::threads::block_until;
+use crate::workers::Workers;
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
 
@@ -43,6 +44,7 @@ pub struct Shared {
     /// What the object store has told this run of the replicas' `history_seconds`, once it has.
     pub periods: watch::Sender<Option<Periods>>,
     pub signals: Arc<Signals>,
+    pub workers: Workers,
     pub cursors: Cursors,
     pub coordinations: OpenCoordinations,
     /// When the last read barrier that calls share was begun, and how it ended.
@@ -104,6 +106,7 @@ impl Shared {
             health,
             offset,
             signals,
+            workers: Workers::new(),
             cursors: Cursors::default(),
             coordinations: OpenCoordinations::default(),
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),

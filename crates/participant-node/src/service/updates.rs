@@ -114,10 +114,14 @@ impl Follower {
     }
 
     fn into_stream<M: Message + 'static>(self, frame: fn(Pages, Offset) -> M) -> UpdateStream<M> {
-        let batches = try_unfold(Box::new(self), move |mut follower| async move {
-            let batch = frame(follower.next().await.map_err(to_status)?, follower.merged.offset());
-            follower.caller.admit_read(batch.encoded_len()).await.map_err(to_status)?;
-            Ok(Some((batch, follower)))
+        let shared = self.shared.clone();
+        let batches = try_unfold(Box::new(self), move |mut follower| {
+            shared.workers.run(async move {
+                let pages = follower.next().await.map_err(to_status)?;
+                let batch = frame(pages, follower.merged.offset());
+                follower.caller.admit_read(batch.encoded_len()).await.map_err(to_status)?;
+                Ok(Some((batch, follower)))
+            })
         });
         batches.boxed()
     }
