@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::coalesced::Coalesced;
 use crate::secret::Secret;
 use crate::{Connection, Credentials, Reception, Validity};
 
@@ -113,12 +114,16 @@ impl ApiTls {
     pub fn connections(
         self,
         listener: TcpListener,
-    ) -> impl Stream<Item = Result<TlsStream<Connection>, Infallible>> {
+    ) -> impl Stream<Item = Result<Coalesced<TlsStream<Connection>>, Infallible>> {
         let reception = Reception::new(listener, MAX_STRANGERS).paced(HANDSHAKE_WORK);
         let sockets = stream::unfold(reception, async |mut it| Some((it.accept().await, it)));
         let shake_hands = move |socket| {
             let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-            async move { handshake.await.ok()?.ok() }
+            async move {
+                let stream = handshake.await.ok()?.ok()?;
+                let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+                Some(Coalesced::new(stream, is_http2))
+            }
         };
         // The reception bounds them, and must be asked for the next in order to make room for it.
         sockets.map(shake_hands).buffer_unordered(usize::MAX).filter_map(ready).map(Ok)

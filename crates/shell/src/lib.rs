@@ -4,6 +4,7 @@ mod addresses;
 mod alarm;
 mod api_tls;
 mod authority;
+mod coalesced;
 mod data_dir;
 pub mod frame;
 pub mod hardware;

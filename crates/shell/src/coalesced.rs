@@ -1,0 +1,115 @@
+//! Write coalescing for HTTP/2, whose library writes and flushes each large frame by itself.
+//!
+//! A trade's answer and its update are ready in the same turn. Sent together, they cost one record of TLS,
+//! one system call and one wake-up of the client.
+//!
+//! **Invariant:** bytes that were flushed leave before the connection's task next sleeps, unless the socket is
+//! full. It holds because a flush wakes the task again, and HTTP/2 reads in every turn.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tonic::transport::server::Connected;
+
+/// This fills one record of TLS.
+const MAX_BYTES: usize = 16 << 10;
+
+pub struct Coalesced<S> {
+    stream: S,
+    /// This is zero for HTTP/1.1, which need not read after it has written.
+    capacity: usize,
+    gathered: Vec<u8>,
+}
+
+impl<S: AsyncWrite + Unpin> Coalesced<S> {
+    pub fn new(stream: S, is_http2: bool) -> Self {
+        Self { stream, capacity: if is_http2 { MAX_BYTES } else { 0 }, gathered: Vec::new() }
+    }
+
+    fn poll_write_gathered(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.gathered.is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.gathered))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => drop(self.gathered.drain(..written)),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Coalesced<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.capacity > 0 && self.poll_write_gathered(context)?.is_ready() {
+            // A full socket wakes the task once it has room, and must not keep it from reading.
+            let _ = Pin::new(&mut self.stream).poll_flush(context)?;
+        }
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Coalesced<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if self.capacity == 0 {
+            return Pin::new(&mut self.stream).poll_write(context, bytes);
+        }
+        if self.gathered.len() == self.capacity {
+            ready!(self.poll_write_gathered(context))?;
+        }
+        let taken = bytes.len().min(self.capacity - self.gathered.len());
+        self.gathered.extend_from_slice(&bytes[..taken]);
+        Poll::Ready(Ok(taken))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.gathered.is_empty() {
+            return Pin::new(&mut self.stream).poll_flush(context);
+        }
+        context.waker().wake_by_ref();
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_write_gathered(context))?;
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+impl<S: Connected> Connected for Coalesced<S> {
+    type ConnectInfo = S::ConnectInfo;
+
+    fn connect_info(&self) -> S::ConnectInfo {
+        self.stream.connect_info()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_leave_together_at_the_next_read_even_if_the_socket_fills() {
+        let (near, mut far) = duplex(4);
+        let (mut near, mut received) = (Coalesced::new(near, true), [0; 6]);
+        for frame in [b"one", b"two"] {
+            near.write_all(frame).await.unwrap();
+            near.flush().await.unwrap();
+        }
+        assert!(far.read_u8().now_or_never().is_none());
+        tokio::spawn(async move { near.read_u8().await });
+        far.read_exact(&mut received).await.unwrap();
+        assert_eq!(&received, b"onetwo");
+    }
+}
