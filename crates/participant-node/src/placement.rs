@@ -15,9 +15,11 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::time::ClockId;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use self::watchdog::Watchdog;
+use crate::threads::cpu_time;
 
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// Longer than the loop ever sleeps, which is 215 ms, and `JUDGE_EVERY` together. And short enough for
@@ -126,26 +128,29 @@ impl<L: Loop> Placed<L> {
     }
 }
 
-/// How busy the two threads are. Time spent waiting for the disk counts.
+/// How busy the two threads are. Time in which they had work and did not run counts by half. They may
+/// have waited for the disk, where a second thread helps, or for a processor, where it does harm.
 struct Load {
     runtimes: [Handle; 2],
     measured_at: Instant,
     busy: Duration,
+    running: Duration,
     excess: Excess,
 }
 
 impl Load {
     fn new(runtimes: [Handle; 2]) -> Self {
-        let busy = busy_time(&runtimes);
-        Self { runtimes, measured_at: Instant::now(), busy, excess: Excess::default() }
+        let (busy, running) = (busy_time(&runtimes), cpu_time(ClockId::ProcessCPUTime));
+        Self { runtimes, measured_at: Instant::now(), busy, running, excess: Excess::default() }
     }
 
     fn measure_if_due(&mut self, now: Instant) -> bool {
         let elapsed = now - self.measured_at;
         if elapsed >= JUDGE_EVERY {
-            let busy = busy_time(&self.runtimes);
-            self.excess.add(busy - self.busy, elapsed);
-            (self.measured_at, self.busy) = (now, busy);
+            let (busy, running) = (busy_time(&self.runtimes), cpu_time(ClockId::ProcessCPUTime));
+            let (was_busy, ran) = (busy - self.busy, running.saturating_sub(self.running));
+            self.excess.add((was_busy + ran.min(was_busy)) / 2, elapsed);
+            (self.measured_at, self.busy, self.running) = (now, busy, running);
         }
         elapsed >= JUDGE_EVERY
     }
