@@ -47,7 +47,7 @@ pub async fn serve(
     let tokens = Secret::read(&config.token_key)?.text.parse::<TokenKey>();
     let tokens = tokens.map_err(|error| NodeError::bad_key_file(&config.token_key, error))?;
     let accounts = Arc::new(Accounts::new(config.quota, config.all_parties_quota));
-    let revocations = access::follow_revocations(&config.token_key, accounts.clone()).await?;
+    let revocations = access::follow_revocations(&config.token_key, &accounts)?;
     let tokens = tokens.heeding(revocations);
     let provider = config.identity_provider.clone().map(|config| Provider::new(*config));
     let provider = provider.transpose()?.map(Arc::new);

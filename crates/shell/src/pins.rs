@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use base::{Fingerprint, NodeError};
 use parking_lot::Mutex;
@@ -20,8 +19,6 @@ use tokio_rustls::TlsStream;
 
 use crate::Identity;
 use crate::tls::{identity_in, pin_in, unusable};
-
-const READ_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pinned {
     pub replica: Identity,
@@ -36,19 +33,11 @@ pub(crate) struct Pins {
 }
 
 impl Pins {
-    /// A thread of its own reads the file again, so that a slow disk holds up no open connection.
     pub(crate) fn watch(file: &Path, pinned: Vec<Pinned>) -> Result<Arc<Self>, NodeError> {
         let pins = Arc::new(Self { file: file.to_owned().into(), pinned: pinned.into() });
         let watched = Arc::downgrade(&pins);
-        let watch = move || {
-            std::thread::sleep(READ_EVERY);
-            while Weak::upgrade(&watched).inspect(|pins| pins.read_again()).is_some() {
-                std::thread::sleep(READ_EVERY);
-            }
-        };
-        std::thread::Builder::new().name("pins".into()).spawn(watch).map_err(|error| {
-            let message = format!("cannot start a thread ({error}); raise the process's limits");
-            NodeError::transient("OUT_OF_RESOURCES", message)
+        crate::keep_polling(move || {
+            Weak::upgrade(&watched).inspect(|it| it.read_again()).is_some()
         })?;
         Ok(pins)
     }
