@@ -180,7 +180,14 @@ async fn every_call_that_names_a_party_needs_the_right_to_read_it_or_to_act_for_
     open.sort_unstable();
     assert_eq!(
         open,
-        ["/v1/access", "/v1/all-updates/stream", "/v1/offset", "/v1/public-keys", "/v1/registry"]
+        [
+            "/v1/access",
+            "/v1/all-updates/stream",
+            "/v1/calendar",
+            "/v1/offset",
+            "/v1/public-keys",
+            "/v1/registry"
+        ]
     );
 }
 
