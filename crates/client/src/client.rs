@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     /// The profile names no party, so each submitter's key derives from that one.
     pub is_participants: bool,
     pub channels: Channels,
+    /// The periods of the channels count from here.
+    pub created_at: Instant,
     pub clock: Cached<Reading>,
     pub registry: Cached<(Arc<Registry>, Instant)>,
 }
@@ -106,6 +108,7 @@ impl Client {
             sealing_key: profile.sealing_key.clone(),
             is_participants: profile.party.is_none(),
             channels: Channels::default(),
+            created_at: Instant::now(),
             clock: Cached::default(),
             registry: Cached::default(),
         };

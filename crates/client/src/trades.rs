@@ -17,6 +17,8 @@ use crate::doubt::Doubt;
 use crate::retry::Backoff;
 use crate::span::{has_span, mark};
 use crate::{Client, DEFAULT_LIFETIME};
+/// For how long trades are sealed under one ephemeral key. It bounds what a look into the client's memory reveals.
+const KEY_PERIOD: Duration = Duration::from_secs(600);
 
 /// When a call that hands in a trade returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -264,6 +266,7 @@ impl Client {
             || crate::problems::bad_profile("it has no `sealing_key` to seal a trade with");
         let (own, channels) =
             (self.shared.sealing_key.as_ref().ok_or_else(keyless)?, &self.shared.channels);
+        channels.enter_period(self.shared.created_at.elapsed().as_secs() / KEY_PERIOD.as_secs());
         let derived = seal::sealing_key_of(&trade.key.submitter, own);
         let key = if self.shared.is_participants { &derived } else { own };
         let seal = |registry: &Registry| {

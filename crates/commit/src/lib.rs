@@ -11,6 +11,7 @@
 pub mod codec;
 mod keyring;
 mod keys;
+mod preamble;
 mod request;
 mod roster;
 mod verdict;
@@ -18,6 +19,7 @@ mod vote;
 
 pub use keyring::{Keyring, MissingKey};
 pub use keys::{Announcement, passes, with_stand_ins};
+pub use preamble::{Preamble, SealedPart};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret,
     Vouched,
@@ -31,7 +33,7 @@ pub use vote::{Ballot, Reason, Vote};
 /// how to read each recipient's own part.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// A trade. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
+    /// A trade, which a [`Preamble`] follows. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
     Request,
     /// The mediator's part is one or more [`Vote`]s.
     Vote,

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Tag};
-use rand::CryptoRng;
+use envelope::{Purpose, Tag};
 use serde::{Deserialize, Serialize};
-use stream::MemberId;
+use stream::{Delivery, MemberId};
 use tree::Hash;
 
-use crate::Keyring;
-use crate::codec::{Malformed, decode, encode, require, with_encoded};
+use crate::codec::{Malformed, decode, require, with_encoded};
+use crate::{Keyring, SealedPart};
 
 /// The header, and 64 legs.
 pub const MAX_LEAVES: usize = 65;
@@ -20,7 +19,6 @@ pub const MAX_SIDE_LEAVES: usize = 2 * (MAX_LEAVES - 1);
 const MAX_TREE_PART_BYTES: usize = 8192;
 
 const VOUCH: Purpose = "harbourline request";
-const BLIND_TREE: Purpose = "harbourline blind tree";
 
 /// The participants that host a leaf's stakeholders.
 pub type Confirmers = BTreeSet<MemberId>;
@@ -69,19 +67,20 @@ impl Root {
 /// A hostile host can vouch to some recipients and not to others, or for another root to each. But
 /// a commit needs every recipient's approval of the mediator's root, so that can only abort.
 pub struct Vouched<'a> {
-    pub sealed: &'a [u8],
+    pub sealed: SealedPart<'a>,
     tag: &'a Tag,
 }
 
 impl<'a> Vouched<'a> {
-    pub fn split(part: &'a [u8]) -> Result<Self, Malformed> {
-        let (sealed, tag) = part.split_last_chunk().ok_or(Malformed)?;
-        Ok(Self { sealed, tag })
+    pub fn of(request: &'a Delivery) -> Result<Self, Malformed> {
+        let (ciphertext, tag) = request.part.split_last_chunk().ok_or(Malformed)?;
+        let (_, preamble) = request.common.split_first().ok_or(Malformed)?;
+        Ok(Self { sealed: SealedPart { sender: request.sender, preamble, ciphertext }, tag })
     }
 
-    /// Whether `host` vouched to this reader for the root that the reader has rebuilt.
-    pub fn check(&self, root: Root, host: MemberId, reader: &Keyring) -> Result<(), Malformed> {
-        reader.check_tag(host, VOUCH, &root.0, self.tag)
+    /// Whether the sender vouched to this reader for the root that the reader has rebuilt.
+    pub fn check(&self, root: Root, reader: &Keyring) -> Result<(), Malformed> {
+        reader.check_tag(self.sealed.sender, VOUCH, &root.0, self.tag)
     }
 }
 
@@ -107,6 +106,8 @@ pub struct BlindTree {
 }
 
 impl BlindTree {
+    pub const PURPOSE: Purpose = "harbourline blind tree";
+
     pub fn hashes(&self) -> Vec<Hash> {
         self.leaves.iter().map(BlindLeaf::hash).collect()
     }
@@ -134,24 +135,15 @@ impl BlindTree {
         LeafSet::from_iter((0..self.leaves.len()).filter(is_shown)).with_own_sides(hosts_sides)
     }
 
-    pub fn seal(
-        &self,
-        mediator: &PublicKeys,
-        channels: &Channels,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Vec<u8>, CryptoError> {
-        channels.seal(mediator, BLIND_TREE, &encode(self), rng)
+    /// It leaves the part's tag for the caller to check.
+    pub fn decrypt(request: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {
+        Vouched::of(request)?.sealed.decrypt(Self::PURPOSE, mediator)
     }
 
-    /// Takes the whole part, and leaves its tag for the caller to check.
-    pub fn decrypt(part: &[u8], mediator: &SecretKeys) -> Result<Vec<u8>, Malformed> {
-        Ok(mediator.open(BLIND_TREE, Vouched::split(part)?.sealed)?)
-    }
-
-    pub fn open(part: &[u8], mediator: &SecretKeys) -> Result<Self, Malformed> {
+    pub fn open(request: &Delivery, mediator: &Keyring) -> Result<Self, Malformed> {
         // Every trade waits for the mediator, so a longer part is not even decrypted.
-        require(part.len() <= MAX_TREE_PART_BYTES)?;
-        let tree: Self = decode(&Self::decrypt(part, mediator)?)?;
+        require(request.part.len() <= MAX_TREE_PART_BYTES)?;
+        let tree: Self = decode(&Self::decrypt(request, mediator)?)?;
         require((2..=MAX_LEAVES).contains(&tree.leaves.len()))?;
         require(tree.sides.len() <= MAX_SIDE_LEAVES)?;
         Ok(tree)

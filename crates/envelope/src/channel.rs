@@ -4,15 +4,21 @@
 //! envelope under that key carries the same 32-byte encapsulation in front, so it stands alone: a
 //! reader that has never seen the channel, or has forgotten it, pays one decapsulation. Both ends
 //! only remember what they could work out again, and so neither keeps anything on disk.
+//!
+//! A [`Multicast`] uses one ephemeral key for all of its recipients (randomness reuse), so a message
+//! with a part for each carries the encapsulation once. Each recipient still has a key of its own,
+//! since HPKE derives it from the Diffie-Hellman secret and both public keys.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, HpkeError, OpModeR, OpModeS, Serializable};
 use parking_lot::Mutex;
-use rand::CryptoRng;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, RngExt, SeedableRng};
 
 use crate::{CryptoError, PublicKeys, Purpose, SymmetricKey};
 
@@ -22,12 +28,17 @@ const PERIOD: u32 = 1 << 16;
 /// A reader remembers at least this many of the channels in recent use, and at most twice as many.
 const REMEMBERED: usize = 4096;
 
-type Encapsulation = [u8; 32];
+/// The public half of a sealer's ephemeral key.
+pub type Encapsulation = [u8; 32];
 
 /// One process's channels, by recipient. Each starts from fresh randomness, so neither a restored
 /// disk nor a twin can share one.
 #[derive(Default)]
-pub struct Channels(Mutex<HashMap<[u8; 32], Channel>>);
+pub struct Channels {
+    single: Mutex<HashMap<[u8; 32], Channel>>,
+    /// The number of the current period, and its multicast if that has been used.
+    multicast: Mutex<(u64, Option<Arc<Multicast>>)>,
+}
 
 #[derive(Clone)]
 struct Channel {
@@ -50,7 +61,7 @@ impl Channels {
             None => {
                 let channel =
                     Channel::new(recipient, rng).map_err(|_| CryptoError::BadPublicKey)?;
-                self.0.lock().insert(recipient.sealing, channel.clone());
+                self.single.lock().insert(recipient.sealing, channel.clone());
                 channel
             }
         };
@@ -58,11 +69,54 @@ impl Channels {
             .concat())
     }
 
+    pub fn multicast(&self, rng: &mut impl CryptoRng) -> Arc<Multicast> {
+        let fresh = || Arc::new(Multicast { seed: rng.random(), channels: Mutex::default() });
+        self.multicast.lock().1.get_or_insert_with(fresh).clone()
+    }
+
+    /// Forgets the multicast of any other period. Periods must go by time, since every recipient sees
+    /// when one ends, and a count would tell each how much the process sends to the others.
+    pub fn enter_period(&self, number: u64) {
+        let mut multicast = self.multicast.lock();
+        if multicast.0 != number {
+            *multicast = (number, None);
+        }
+    }
+
     fn reuse(&self, recipient: &PublicKeys) -> Option<Channel> {
-        let mut channels = self.0.lock();
+        let mut channels = self.single.lock();
         let channel = channels.get_mut(&recipient.sealing).filter(|it| it.uses < PERIOD)?;
         channel.uses += 1;
         Some(channel.clone())
+    }
+}
+
+/// Channels that all have the same encapsulation.
+pub struct Multicast {
+    /// The ephemeral key derives from this.
+    seed: [u8; 32],
+    channels: Mutex<HashMap<[u8; 32], Channel>>,
+}
+
+impl Multicast {
+    /// Returns the encapsulation apart from the ciphertext. Each plaintext must hold something random.
+    pub fn seal(
+        &self,
+        recipient: &PublicKeys,
+        purpose: Purpose,
+        plaintext: &[u8],
+    ) -> Result<(Encapsulation, Vec<u8>), CryptoError> {
+        let known = self.channels.lock().get(&recipient.sealing).cloned();
+        let Channel { encapsulation, key, .. } = match known {
+            Some(channel) => channel,
+            None => {
+                let channel = Channel::new(recipient, &mut StdRng::from_seed(self.seed));
+                let channel = channel.map_err(|_| CryptoError::BadPublicKey)?;
+                self.channels.lock().insert(recipient.sealing, channel.clone());
+                channel
+            }
+        };
+        Ok((encapsulation, key.encrypt(purpose.as_bytes(), plaintext)))
     }
 }
 
@@ -107,9 +161,12 @@ impl Inbox {
         Self { secret, known: Mutex::default() }
     }
 
-    pub fn open(&self, purpose: Purpose, sealed: &[u8]) -> Result<Vec<u8>, CryptoError> {
-        let (encapsulation, ciphertext) =
-            sealed.split_first_chunk().ok_or(CryptoError::NotAuthentic)?;
+    pub fn open(
+        &self,
+        purpose: Purpose,
+        encapsulation: &Encapsulation,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, CryptoError> {
         let recalled = self.known.lock().recall(encapsulation);
         let key = match recalled {
             Some(key) => key,
@@ -193,6 +250,21 @@ mod tests {
             seen.extend((0..=PERIOD).map(|_| seal(&process, &recipient, b"")[..32].to_vec()));
         }
         assert_eq!(seen.len(), 4);
+    }
+
+    #[test]
+    fn a_multicast_has_one_encapsulation_in_a_period_and_a_key_for_each_recipient() {
+        let (first, second, channels) = (keys(), keys(), Channels::default());
+        let seal = |period, recipient: &SecretKeys| {
+            channels.enter_period(period);
+            channels.multicast(&mut rand::rng()).seal(&recipient.public(), "view", b"leg").unwrap()
+        };
+        let [(shared, for_first), (same, for_second)] = [seal(0, &first), seal(0, &second)];
+        assert_eq!(shared, same);
+        assert_eq!(first.open_multicast("view", &shared, &for_first).unwrap(), b"leg");
+        assert_eq!(second.open_multicast("view", &shared, &for_second).unwrap(), b"leg");
+        assert!(first.open_multicast("view", &shared, &for_second).is_err());
+        assert_ne!(seal(1, &first).0, shared);
     }
 
     #[test]

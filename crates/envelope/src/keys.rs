@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use signing::Signer;
 use x25519_dalek::StaticSecret;
 
-use crate::channel::Inbox;
+use crate::channel::{Encapsulation, Inbox};
 use crate::{CryptoError, Purpose, Signature, SymmetricKey, TagKey, Verifier};
 
 /// The one secret that a member must keep safe, and apart from its data disk.
@@ -92,7 +92,19 @@ impl SecretKeys {
 
     /// Opens what [`Channels::seal`](crate::Channels::seal) made. That proves nothing about who made it.
     pub fn open(&self, purpose: Purpose, sealed: &[u8]) -> Result<Vec<u8>, CryptoError> {
-        self.sealing.open(purpose, sealed)
+        let (encapsulation, ciphertext) =
+            sealed.split_first_chunk().ok_or(CryptoError::NotAuthentic)?;
+        self.sealing.open(purpose, encapsulation, ciphertext)
+    }
+
+    /// Opens what [`Multicast::seal`](crate::Multicast::seal) made.
+    pub fn open_multicast(
+        &self,
+        purpose: Purpose,
+        encapsulation: &Encapsulation,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, CryptoError> {
+        self.sealing.open(purpose, encapsulation, ciphertext)
     }
 
     /// The keys that this member shares with `other` and nobody else. Both derive the same ones.

@@ -16,7 +16,7 @@ mod keys;
 mod symmetric;
 mod tag;
 
-pub use channel::Channels;
+pub use channel::{Channels, Encapsulation, Multicast};
 pub use keychain::Keychain;
 pub use keys::{PairKeys, PublicKeys, SecretKeys, Seed};
 pub use signing::{BadSignature, Purpose, Signature, Verifier};

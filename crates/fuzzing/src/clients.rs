@@ -87,7 +87,7 @@ pub mod api_messages {
         let registry = v1::GetRegistryResponse::new(&stage.registry, stage.now(), member("a"));
         let draft = stage.hostile().draft(&simulator::stage::trade("a/t1", text), Offset::MAX);
         let sealed = draft
-            .encrypt(&stage.registry.roster, &Default::default(), &mut stage.rng)
+            .encrypt(&stage.registry, &Default::default(), &mut stage.rng)
             .expect("it has keys");
         vec![
             submit.encode_to_vec(),

@@ -1,14 +1,17 @@
 //! What one member can send another. The input is the plaintext, which `mallory` encrypts and tags.
 
 use commit::codec::{decode, encode};
-use commit::{Ballot, BlindTree, Decision, Message, Root, Verdict};
+use commit::{Ballot, BlindTree, Decision, Message, Preamble, Root, SealedPart, Verdict};
+use envelope::SymmetricKey;
 use ledger::{Amount, Offset};
-use seal::Draft;
+use seal::{Draft, Sealed};
 use simulator::stage::{NODES, Stage, keys, member, trade};
-use stream::{Class, MemberId, Submission};
+use stream::{Class, Delivery, MemberId, Submission};
 
 /// Spelt out again, as an attacker would. If one changes, its target's samples stop getting through.
-const VIEW: &str = "harbourline view";
+const VIEW: &str = "harbourline compact view";
+const OLD_VIEW: &str = "harbourline view";
+const HEADER_KEY: &str = "harbourline header key";
 const PARCEL: &str = "harbourline parcel";
 const BLIND_TREE: &str = "harbourline blind tree";
 const VOTE: &str = "harbourline vote";
@@ -75,16 +78,45 @@ fn assert_survived(mut stage: Stage) {
     stage.updates("a", Offset::ZERO);
 }
 
+/// A view begins with the salt of its header.
+fn header_key(view: &[u8]) -> SymmetricKey {
+    SymmetricKey::derive(HEADER_KEY, view.get(..16).unwrap_or_default())
+}
+
+/// The plaintexts of a header and of a view. In the form of format 4, the view has the header.
+type Plaintexts = (Option<Vec<u8>>, Vec<u8>);
+
+/// Returns what `mallory` has sealed for `a`.
+fn plaintexts(stage: &Stage, Sealed { parts, preamble, .. }: &Sealed) -> Plaintexts {
+    let reader = &stage.keyring(member("a"));
+    let part = SealedPart { sender: member("mallory"), preamble, ciphertext: &parts[&reader.me()] };
+    let view = part.decrypt(VIEW, reader).or(part.decrypt(OLD_VIEW, reader)).expect("it opens");
+    let header = part.preamble(reader).map(|it| header_key(&view).decrypt(&[], it.header));
+    (header.transpose().expect("it opens"), view)
+}
+
+fn encrypt(stage: &mut Stage, draft: &Draft) -> Sealed {
+    let sealed = draft.encrypt(&stage.registry, &Default::default(), &mut stage.rng);
+    sealed.expect("its views are for members")
+}
+
 /// Shows `a` the view under a good tag, and commits whatever it approves.
-fn show(mut stage: Stage, view: &[u8]) -> bool {
-    let victim = member("a");
-    let part = seal_for(&mut stage, victim, VIEW, view);
-    let Ok(opened) = seal::open(&part, &stage.keyring(victim), &stage.registry.directory) else {
+fn show(mut stage: Stage, (header, view): Plaintexts) -> bool {
+    let (sender, victim) = (member("mallory"), member("a"));
+    let (preamble, ciphertext) = &match header.map(|it| header_key(&view).encrypt(&[], &it)) {
+        Some(ref header) => (
+            encode(&Preamble { encapsulation: None, header }),
+            encrypt_for(&stage, victim, VIEW, &view),
+        ),
+        None => (Vec::new(), seal_for(&mut stage, victim, OLD_VIEW, &view)),
+    };
+    let part = SealedPart { sender, preamble, ciphertext };
+    let Ok(opened) = seal::open(part, &stage.keyring(victim), &stage.registry.directory) else {
         return false;
     };
-    let part = vouch(&stage, opened.root, victim, &part);
+    let part = vouch(&stage, opened.root, victim, ciphertext);
     let requested_at =
-        send(&mut stage, encode(&Message::Request), vec![(victim, part)]).expect("taken");
+        send(&mut stage, Preamble::common(preamble).into(), vec![(victim, part)]).expect("taken");
     if let [Ballot::Approve { root, .. }] = stage.ballots("a", requested_at)[..] {
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
         let verdict = verdict.seal(Some(&opened.secret), &keys(MemberId::MEDIATOR));
@@ -123,11 +155,19 @@ pub mod views {
     use super::*;
 
     pub fn run(input: &[u8]) -> bool {
-        decode::<seal::View>(input).is_ok() && show(stage(), input)
+        decode(input).is_ok_and(|plaintexts| show(stage(), plaintexts))
     }
 
     pub fn samples() -> Vec<Vec<u8>> {
-        drafts().map(|draft| encode(&draft.views[&member("a")])).collect()
+        let (stage, mut samples) = (&mut stage(), Vec::new());
+        for draft in drafts() {
+            let (seal::Registry { roster, directory }, rng) = (&stage.registry, &mut stage.rng);
+            let old =
+                seal::legacy::v4::encrypt(&draft, roster, directory, &Default::default(), rng);
+            let both = [old.expect("its views are for members"), encrypt(stage, &draft)];
+            samples.extend(both.map(|sealed| encode(&plaintexts(stage, &sealed))));
+        }
+        samples
     }
 }
 
@@ -158,7 +198,9 @@ pub mod parcels {
         let coordination = Coordination { key: side.key.clone(), sides: Default::default() };
         let directory = &stage.registry.directory;
         let draft = seal::assemble(&coordination, &[side], Offset::MAX, directory, &mut stage.rng);
-        show(stage, &encode(&draft.expect("the side is whole").views[&victim]))
+        let sealed = encrypt(&mut stage, &draft.expect("the side is whole"));
+        let plaintexts = plaintexts(&stage, &sealed);
+        show(stage, plaintexts)
     }
 
     pub fn samples() -> Vec<Vec<u8>> {
@@ -181,7 +223,16 @@ pub mod trees {
         let mut stage = stage();
         let sealed = seal_for(&mut stage, MemberId::MEDIATOR, BLIND_TREE, input);
         let part = vouch(&stage, Root::default(), MemberId::MEDIATOR, &sealed);
-        let Ok(tree) = BlindTree::open(&part, &keys(MemberId::MEDIATOR)) else { return false };
+        let request = Delivery {
+            timestamp: stage.now(),
+            sender: member("mallory"),
+            common: encode(&Message::Request).into(),
+            part: part.into(),
+            recipients: Vec::new(),
+        };
+        let Ok(tree) = BlindTree::open(&request, &stage.keyring(MemberId::MEDIATOR)) else {
+            return false;
+        };
         let part = vouch(&stage, tree.root(), MemberId::MEDIATOR, &sealed);
         let confirmers = tree.confirmers().into_iter().map(|confirmer| (confirmer, Vec::new()));
         let parts = confirmers.chain([(MemberId::MEDIATOR, part)]).collect();

@@ -37,7 +37,7 @@ impl Request {
         others().next()?;
         let recipients = Vec::from_iter(others().map(|member| (*member, LeafSet::default())));
         let mut request = Self { requested_at, deadline, recipients, tree: None };
-        let Ok(tree) = keyring.open(|keys| BlindTree::open(&delivery.part, keys)) else {
+        let Ok(tree) = BlindTree::open(delivery, keyring) else {
             return Some((request, Err(Reason::Malformed)));
         };
         let root = tree.root();
@@ -45,9 +45,7 @@ impl Request {
 
         let is_sound = tree.confirmers().iter().eq(others())
             && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
-            && Vouched::split(&delivery.part)
-                .and_then(|part| part.check(root, delivery.sender, keyring))
-                .is_ok();
+            && Vouched::of(delivery).and_then(|part| part.check(root, keyring)).is_ok();
         let tally = if !is_sound {
             Err(Reason::Malformed)
         } else if others().any(|member| keyring.roster().is_suspended(*member)) {

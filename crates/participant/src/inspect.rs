@@ -25,6 +25,10 @@ impl Inspection {
         Ok(position.map_or(Offset::ZERO, |(_, position)| position.offset))
     }
 
+    pub fn roster(&self) -> Result<commit::Roster, StoreError> {
+        Ok(crate::state::schema::read_roster(&self.0)?.unwrap_or_default())
+    }
+
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
         let store = self.0.clone();

@@ -144,10 +144,10 @@ impl World {
         let host = self.registry.directory.host(&trade.key.submitter).unwrap();
         let Node { keyring, directory } = &self.nodes[&host];
         let (common, parts) = self.meter.time("host vouches", || {
-            let root = open(&sealed.parts[&host], keyring, directory).unwrap().root;
+            let root = open(sealed.own_part(host).unwrap(), keyring, directory).unwrap().root;
             let vouch =
                 |(to, part): (&_, &bytes::Bytes)| (*to, root.vouch(part, *to, keyring).unwrap());
-            (encode(&Message::Request).into(), sealed.parts.iter().map(vouch).collect())
+            (sealed.common(), sealed.parts.iter().map(vouch).collect())
         });
         let (class, expires_at) = (Class::NewWork, Timestamp::MAX);
         self.sequence("request", host, Submission { class, expires_at, once: None, common, parts });
@@ -165,9 +165,9 @@ impl World {
     fn confirm(&mut self, member: MemberId, requests: &[Delivery]) -> Vec<Opened> {
         let Node { keyring, directory } = &self.nodes[&member];
         let check = |request: &Delivery| {
-            let part = Vouched::split(&request.part).unwrap();
+            let part = Vouched::of(request).unwrap();
             let view = open(part.sealed, keyring, directory).unwrap();
-            part.check(view.root, request.sender, keyring).unwrap();
+            part.check(view.root, keyring).unwrap();
             view
         };
         let views =

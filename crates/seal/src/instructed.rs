@@ -291,7 +291,7 @@ pub fn assemble_with(
     let header = Header { key, expires_at, authority: Authority::Instructions };
     Ok(Draft::new(
         header,
-        (host, directory.name_widths()),
+        host,
         leaves,
         sides,
         coordination_terms(coordination),

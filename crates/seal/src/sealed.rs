@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use base::version::Version;
+use base::version::{Feature, Frozen, Version};
 use bytes::Bytes;
-use commit::codec::{decode, encode};
-use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
-use envelope::{Channels, Seed};
-use ledger::{Code, NameWidths, Offset, Party, Problem, Trade};
+use commit::codec::encode;
+use commit::{BlindLeaf, BlindTree, Keyring, LeafSet, Preamble, Roster, SealedPart};
+use envelope::{Channels, Purpose, Seed};
+use ledger::{Code, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Blinding;
 
+use crate::legacy::v4;
 use crate::view::{self, Authority, CommandHash, Contents, Header, Salted, View};
 use crate::{Directory, Registry, SideLeaves};
 
@@ -36,8 +37,7 @@ pub fn seal(
     rng: &mut impl CryptoRng,
 ) -> Result<Sealed, Problem> {
     let draft = Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?;
-    let sealed = draft.encrypt(&registry.roster, channels, rng)?;
-    Ok(Sealed { directory_size: registry.directory.size(), ..sealed })
+    draft.encrypt(registry, channels, rng)
 }
 
 /// A request before encryption: what the mediator will see, and what each participant will.
@@ -45,7 +45,8 @@ pub fn seal(
 pub struct Draft {
     pub tree: BlindTree,
     pub views: BTreeMap<MemberId, View>,
-    widths: NameWidths,
+    /// Every view has this header.
+    pub header: Salted<Header>,
 }
 
 impl Draft {
@@ -73,25 +74,16 @@ impl Draft {
         });
 
         let header = Header { key: trade.key.clone(), expires_at, authority: Authority::Mandates };
-        Ok(Self::new(
-            header,
-            (host, directory.name_widths()),
-            leaves,
-            None,
-            terms,
-            rng,
-            |_, shown| {
-                let placed =
-                    (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
-                Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
-            },
-        ))
+        Ok(Self::new(header, host, leaves, None, terms, rng, |_, shown| {
+            let placed = (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
+            Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
+        }))
     }
 
     /// Puts the header in front of the legs' leaves, and gives each confirmer its view.
     pub(crate) fn new(
         header: Header,
-        (host, widths): (MemberId, NameWidths),
+        host: MemberId,
         mut leaves: Vec<BlindLeaf>,
         sides: Option<&SideLeaves>,
         terms: CommandHash,
@@ -114,49 +106,89 @@ impl Draft {
             }
         };
         let views = tree.confirmers().into_iter().map(|member| (member, view(member))).collect();
-        Self { tree, views, widths }
+        Self { tree, views, header }
     }
 
+    /// Encrypts as a client, which has no keys that the recipients know.
     pub fn encrypt(
         &self,
-        roster: &Roster,
+        Registry { roster, directory }: &Registry,
         channels: &Channels,
         rng: &mut impl CryptoRng,
     ) -> Result<Sealed, Problem> {
-        let no_key = |member| {
-            Problem::new(
-                Code::InvalidRequest,
-                format!("The registry has no usable key for {member}"),
-            )
+        let sealed = if roster.protocol().allows(Feature::CompactMessages) {
+            let (multicast, mut encapsulation) = (channels.multicast(rng), None);
+            let parts = self.compact_parts(directory, |member, purpose, plaintext| {
+                let (shared, part) =
+                    multicast.seal(roster.keys(member)?, purpose, plaintext).ok()?;
+                encapsulation = Some(shared);
+                Some(part)
+            })?;
+            let header = &self.header.encrypt(directory);
+            Sealed::new(Some(Preamble { encapsulation, header }), parts, roster)
+        } else {
+            v4::encrypt(self, roster, directory, channels, rng)?
         };
-        let mediator = roster.keys(MemberId::MEDIATOR);
-        let tree = mediator.and_then(|keys| self.tree.seal(keys, channels, rng).ok());
-        let tree = tree.ok_or_else(|| no_key(MemberId::MEDIATOR))?;
-        let mut parts = BTreeMap::from([(MemberId::MEDIATOR, tree.into())]);
-        for (member, view) in &self.views {
-            let (keys, padded) = (roster.keys(*member), self.widths.pad(|| encode(view)));
-            let part = keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &padded, rng).ok());
-            parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
+        Ok(Sealed { directory_size: directory.size(), ..sealed })
+    }
+
+    /// Encrypts as the node that will send the request, under the key that it shares with each recipient.
+    pub fn encrypt_as_host(
+        &self,
+        host: &Keyring,
+        directory: &Directory,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Sealed, Problem> {
+        if !host.protocol().allows(Feature::CompactMessages) {
+            return v4::encrypt(self, host.roster(), directory, host.channels(), rng);
         }
-        let key_ids = parts.keys().filter_map(|member| Some((*member, key_id(roster, *member)?)));
-        Ok(Sealed {
-            edition: roster.edition,
-            key_ids: KeyIds(key_ids.collect()),
-            directory_size: 0,
-            parts,
-        })
+        let parts = self.compact_parts(directory, |member, purpose, plaintext| {
+            host.encrypt_for(member, purpose, plaintext).ok()
+        })?;
+        let header = &self.header.encrypt(directory);
+        Ok(Sealed::new(Some(Preamble { encapsulation: None, header }), parts, host.roster()))
+    }
+
+    fn compact_parts(
+        &self,
+        directory: &Directory,
+        encrypt: impl FnMut(MemberId, Purpose, &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<Parts, Problem> {
+        self.parts(|view| (view::PURPOSE, view.encode(directory)), encrypt)
+    }
+
+    /// Returns the mediator's part and each view's. `encrypt` fails if it has no key for the member.
+    pub(crate) fn parts(
+        &self,
+        write: impl Fn(&View) -> (Purpose, Vec<u8>),
+        mut encrypt: impl FnMut(MemberId, Purpose, &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<Parts, Problem> {
+        let tree = (MemberId::MEDIATOR, (BlindTree::PURPOSE, encode(&self.tree)));
+        let views = self.views.iter().map(|(member, view)| (*member, write(view)));
+        let parts = [tree].into_iter().chain(views).map(|(member, (purpose, plaintext))| {
+            let part = encrypt(member, purpose, &plaintext).ok_or_else(|| {
+                let what = format!("The registry has no usable key for {member}");
+                Problem::new(Code::InvalidRequest, what)
+            });
+            Ok((member, part?.into()))
+        });
+        parts.collect()
     }
 }
 
+type Parts = BTreeMap<MemberId, Bytes>;
+
 /// A request that lacks only the tags of the submitter's host.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sealed {
     /// Of the roster whose keys it was sealed for.
     pub edition: u64,
     pub key_ids: KeyIds,
     /// The [size](Directory::size) of the directory, if a client sealed it.
     pub directory_size: usize,
-    pub parts: BTreeMap<MemberId, Bytes>,
+    pub parts: Parts,
+    /// The request's [`Preamble`], as it is encoded. It is empty in the form of format 4.
+    pub preamble: Bytes,
 }
 
 /// Which keys each part was sealed for. The edition cannot tell, since after the log has been resumed
@@ -175,8 +207,40 @@ fn key_id(roster: &Roster, member: MemberId) -> Option<[u8; 8]> {
 }
 
 impl Sealed {
+    pub(crate) fn new(preamble: Option<Preamble>, parts: Parts, roster: &Roster) -> Self {
+        let key_ids = parts.keys().filter_map(|member| Some((*member, key_id(roster, *member)?)));
+        Self {
+            edition: roster.edition,
+            key_ids: KeyIds(key_ids.collect()),
+            preamble: preamble.map(|it| encode(&it).into()).unwrap_or_default(),
+            parts,
+            ..Self::default()
+        }
+    }
+
+    /// The common bytes of its request.
+    pub fn common(&self) -> Bytes {
+        Preamble::common(&self.preamble)
+    }
+
+    /// The part of the node that is to send it.
+    pub fn own_part(&self, host: MemberId) -> Option<SealedPart<'_>> {
+        let ciphertext = self.parts.get(&host)?;
+        Some(SealedPart { sender: host, preamble: &self.preamble, ciphertext })
+    }
+
+    /// Whether a node with this registry knows all that the sealer knew, and has the same keys for everybody.
+    pub fn is_current(&self, roster: &Roster, directory: &Directory) -> bool {
+        self.edition == roster.edition
+            && self.key_ids.are_current(roster)
+            && self.directory_size <= directory.size()
+            && (self.preamble.is_empty() || roster.protocol().allows(Feature::CompactMessages))
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        Version::OF_SEALED_TRADES.marked(&encode(self))
+        let version =
+            if self.preamble.is_empty() { v4::Sealed::LAST } else { Version::OF_SEALED_TRADES };
+        version.marked(&v4::Sealed::encode(version, self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
@@ -188,6 +252,6 @@ impl Sealed {
         };
         let (Some(version), rest) = Version::split(bytes) else { return Err(not_sealed()) };
         version.check("The sealed trade").map_err(crate::version_problem)?;
-        decode(rest).map_err(|_| not_sealed())
+        v4::Sealed::decode(version, rest).ok_or_else(not_sealed)
     }
 }

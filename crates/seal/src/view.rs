@@ -1,9 +1,14 @@
 //! What one participant receives of a trade, and how it ties that to the root.
+//!
+//! The header is the same in every view, so it travels once, in the request's [`Preamble`](commit::Preamble).
+//! Its key derives from its salt, which each view has.
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode_bounded, require, with_encoded};
-use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret};
-use envelope::Purpose;
+use commit::codec::{Malformed, decode_bounded, encode, require, with_encoded};
+use commit::{
+    BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, SealedPart, TradeSecret,
+};
+use envelope::{Purpose, SymmetricKey};
 use ledger::{Leg, Offset, TradeKey};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -11,9 +16,11 @@ use stream::MemberId;
 use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::open_parcels;
+use crate::legacy::v4;
 use crate::{Directory, SideTags};
 
-pub(crate) const PURPOSE: Purpose = "harbourline view";
+pub(crate) const PURPOSE: Purpose = "harbourline compact view";
+const HEADER_KEY: Purpose = "harbourline header key";
 
 /// Leaf 0. The submitter's host confirms it, and every recipient sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +59,7 @@ impl<T: Serialize> Salted<T> {
 }
 
 /// The header, one participant's legs, and hashes in place of the rest.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct View {
     pub header: Salted<Header>,
     pub contents: Contents,
@@ -61,6 +68,49 @@ pub struct View {
     pub sides: Option<SideTags>,
     /// For the submitter's host alone, which answers retries.
     pub terms: Option<CommandHash>,
+}
+
+/// A view as it travels. It is written from references, and read into values.
+#[derive(Serialize, Deserialize)]
+struct Body<C = Contents, B = Blinding, S = SideTags> {
+    header_salt: Salt,
+    contents: C,
+    blinding: B,
+    sides: Option<S>,
+    terms: Option<CommandHash>,
+}
+
+impl View {
+    /// Returns the plaintext of its recipient's part.
+    pub(crate) fn encode(&self, directory: &Directory) -> Vec<u8> {
+        let Self { header, contents, blinding, sides, terms } = self;
+        let (header_salt, sides, terms) = (header.salt, sides.as_ref(), *terms);
+        let body = Body { header_salt, contents, blinding, sides, terms };
+        directory.name_widths().pad(|| encode(&body))
+    }
+
+    /// Returns the view as its maker wrote it. Nothing in it has been checked.
+    pub fn decrypt(
+        part: SealedPart,
+        reader: &Keyring,
+        _directory: &Directory,
+    ) -> Result<Self, Malformed> {
+        let Some(preamble) = part.preamble(reader) else { return v4::decrypt_view(part, reader) };
+        let Body { header_salt: salt, contents, blinding, sides, terms } =
+            decode_bounded(&part.decrypt(PURPOSE, reader)?)?;
+        let value = decode_bounded(&header_key(&salt).decrypt(&[], preamble.header)?)?;
+        Ok(Self { header: Salted { salt, value }, contents, blinding, sides, terms })
+    }
+}
+
+impl Salted<Header> {
+    pub(crate) fn encrypt(&self, directory: &Directory) -> Vec<u8> {
+        header_key(&self.salt).encrypt(&[], &directory.name_widths().pad(|| encode(&self.value)))
+    }
+}
+
+fn header_key(salt: &Salt) -> SymmetricKey {
+    SymmetricKey::derive(HEADER_KEY, salt)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,8 +164,12 @@ pub struct TreeProof {
 ///
 /// A view does not say who confirms its leaves. The reader works that out from its own directory,
 /// so a tree in which a leaf names anyone but its stakeholders' hosts yields another root here.
-pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
-    let view: View = decode_bounded(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
+pub fn open(
+    part: SealedPart,
+    reader: &Keyring,
+    directory: &Directory,
+) -> Result<Opened, Malformed> {
+    let view = View::decrypt(part, reader, directory)?;
     let header = &view.header.value;
     let (legs, expires_at, released_as_of) = match (header.authority, view.contents) {
         (Authority::Mandates, Contents::Legs(legs)) if view.sides.is_none() => {

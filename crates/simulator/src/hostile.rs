@@ -11,13 +11,13 @@ mod requests;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use commit::codec::{decode, encode};
+use commit::codec::decode;
 use commit::{Ballot, Keyring, LeafSet, MAX_LEAVES, Message, Root, TradeSecret, Vote, Vouched};
 use envelope::{SecretKeys, Seed};
 use ledger::Trade;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use seal::{Draft, Registry};
+use seal::{Draft, Registry, Sealed};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
 pub use self::coordinator::Cover;
@@ -169,7 +169,7 @@ impl Hostile {
     }
 
     fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
-        let sealed = Vouched::split(&request.part).ok()?.sealed;
+        let sealed = Vouched::of(request).ok()?.sealed;
         let view = seal::open(sealed, &self.keyring, &self.registry.directory).ok()?;
         let legs = view.legs.iter().map(|(index, _)| usize::from(*index));
         let hosts_sides = view.sides.is_some_and(|sides| sides.seed.is_some());
@@ -198,8 +198,8 @@ impl Hostile {
 
     /// It has no dedup key and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
     fn request_vouching(&mut self, draft: &Draft, root: impl Fn(MemberId) -> Root) -> Submission {
-        let sealed = draft.encrypt(&self.registry.roster, self.keyring.channels(), &mut self.rng);
-        let parts = sealed.expect("its views are for members").parts.into_iter();
+        let sealed = self.encrypt(draft);
+        let (common, parts) = (sealed.common(), sealed.parts.into_iter());
         let parts = Vec::from_iter(parts.map(|(to, part)| {
             (to, root(to).vouch(&part, to, &self.keyring).expect("it is a member"))
         }));
@@ -209,8 +209,20 @@ impl Hostile {
             if fits { draft.tree.leaves_of(self.keyring.me()) } else { LeafSet::default() };
         let ballot = Ballot::Approve { root: draft.tree.root(), leaves };
         self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret() });
-        let common = encode(&Message::Request).into();
         Submission { class: Class::NewWork, expires_at: Timestamp::MAX, once: None, common, parts }
+    }
+
+    /// It takes any of the three forms that a node reads. Only that of format 4 can give the views different headers.
+    fn encrypt(&mut self, draft: &Draft) -> Sealed {
+        let Self { registry, keyring, rng, .. } = self;
+        let (Registry { roster, directory }, channels) = (&*registry, keyring.channels());
+        let has_one_header = draft.views.values().all(|it| it.header == draft.header);
+        let sealed = match draft.header.salt[0] % 3 {
+            0 if has_one_header => draft.encrypt(registry, channels, rng),
+            1 if has_one_header => draft.encrypt_as_host(keyring, directory, rng),
+            _ => seal::legacy::v4::encrypt(draft, roster, directory, channels, rng),
+        };
+        sealed.expect("its views are for members")
     }
 
     /// Its own keys under another member's name.

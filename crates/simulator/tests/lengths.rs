@@ -48,7 +48,10 @@ fn lengths(owner: &str, what: &str, id: &str) -> Vec<Vec<(MemberId, usize)>> {
     let statements = Vec::from_iter(steps.filter_map(|step| Some(step.send?.1)));
     assert!(!statements.is_empty());
 
-    let of_parts = |it: &Submission| it.parts.iter().map(|(to, part)| (*to, part.len())).collect();
+    let of_parts = |it: &Submission| {
+        let parts = it.parts.iter().map(|(to, part)| (*to, part.len()));
+        parts.chain([(MemberId::SEQUENCER, it.common.len())]).collect()
+    };
     stage.log[began..].iter().map(|it| &it.submission).chain(&statements).map(of_parts).collect()
 }
 

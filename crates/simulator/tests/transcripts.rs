@@ -327,9 +327,9 @@ impl Play {
     /// What a mediator with a bug, or a thief with its keys, could do.
     fn commit_regardless(&mut self, name: &str, expires_at: Offset) -> Option<Offset> {
         let (request, mediator) = (&self.requests[name], keys(MemberId::MEDIATOR));
-        let (part, reader) =
-            (&request.submission.parts[0].1, self.stage.keyring(MemberId::MEDIATOR));
-        let tree = BlindTree::open(part, reader.secret()).expect("it opens");
+        let reader = self.stage.keyring(MemberId::MEDIATOR);
+        let part = request.submission.delivery_to(reader.me(), request.sender, request.timestamp);
+        let tree = BlindTree::open(&part.expect("it has a part"), &reader).expect("it opens");
         let verdict = Verdict {
             requested_at: request.timestamp,
             root: tree.root(),

@@ -25,6 +25,8 @@ pub enum Feature {
     HeldCoordinations,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
+    /// Requests, parcels, notices and votes have their compact forms. The earlier forms are still read.
+    CompactMessages,
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
@@ -36,6 +38,7 @@ impl Feature {
         match self {
             Self::Controls => Version(5),
             Self::UniquePartNames => Version(5),
+            Self::CompactMessages => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::HeldCoordinations => Version(5),

@@ -63,7 +63,8 @@ async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers(
     let confirmers = (0..20_000).map(MemberId).collect();
     let leaves = vec![BlindLeaf { content: Default::default(), confirmers }; MAX_LEAVES];
     let (tree, mediator) = (BlindTree { leaves, sides: Vec::new() }, MemberId::MEDIATOR);
-    let sealed = tree.seal(keyring.roster().keys(mediator).unwrap(), keyring.channels(), rng);
+    let keys = keyring.roster().keys(mediator).unwrap();
+    let sealed = keyring.channels().seal(keys, BlindTree::PURPOSE, &encode(&tree), rng);
     let part = tree.root().vouch(&sealed.unwrap(), mediator, &keyring).unwrap();
     let (common, parts) = (encode(&Message::Request).into(), vec![(mediator, part)]);
     let (class, expires_at) = (Class::NewWork, Timestamp::MAX);

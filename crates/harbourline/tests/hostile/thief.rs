@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use client::TradeQuery;
 use cluster::RoleConfig;
-use commit::codec::{decode, encode};
+use commit::codec::decode;
 use commit::{Ballot, Keyring, Message, Vote, Vouched};
 use envelope::Seed;
 use ledger::{Leg, Outcome, Trade, TradeState};
@@ -36,7 +36,7 @@ async fn steal(market: &TestCluster) -> tokio::task::JoinHandle<()> {
             let Event::Batch(batch) = event else { continue };
             for request in &batch.deliveries {
                 let Ok(Message::Request) = decode(&request.common) else { continue };
-                let sealed = Vouched::split(&request.part).unwrap().sealed;
+                let sealed = Vouched::of(request).unwrap().sealed;
                 let view = seal::open(sealed, &keyring, &registry.directory).unwrap();
                 let leaves = view.legs.iter().map(|(place, _)| usize::from(*place)).chain([0]);
                 let ballot = Ballot::Approve { root: view.root, leaves: leaves.collect() };
@@ -171,12 +171,12 @@ async fn commit_unseen(market: &TestCluster, trade: &Trade) -> Timestamp {
         Draft::of_trade(trade, Timestamp::MAX, &registry.directory, &Seed::random(rng), rng);
     let (draft, tls) = (draft.unwrap(), credentials(market, "bank-c"));
     let (root, leaves) = (draft.tree.root(), draft.tree.leaves_of(me));
-    let sealed = draft.encrypt(&registry.roster, keyring.channels(), rng).unwrap();
+    let sealed = draft.encrypt(&registry, keyring.channels(), rng).unwrap();
     let parts = sealed
         .parts
-        .into_iter()
-        .map(|(to, part)| (to, root.vouch(&part[usize::from(to == me)..], to, &keyring).unwrap()));
-    let (common, parts) = (encode(&Message::Request).into(), parts.collect());
+        .iter()
+        .map(|(&to, part)| (to, root.vouch(&part[usize::from(to == me)..], to, &keyring).unwrap()));
+    let (common, parts) = (sealed.common(), parts.collect());
     let mut unsent = Some(Submission {
         class: Class::NewWork,
         expires_at: Timestamp::MAX,

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use client::{Client, Order, Show, TradeQuery, Wait};
 use cluster::{Consortium, LocalParticipant, NodeFile, RoleConfig};
-use commit::codec::encode;
-use commit::{Keyring, Message};
+use commit::Keyring;
 use envelope::Seed;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -93,13 +92,14 @@ async fn send_straight_to_the_log(test: &TestCluster, trade: &Trade) {
     let draft = Draft::of_trade(trade, Offset::MAX, &registry.directory, &Seed::random(rng), rng);
     let draft = draft.unwrap();
     let root = draft.tree.root();
-    let parts = draft.encrypt(&registry.roster, keyring.channels(), rng).unwrap().parts;
-    let parts = parts.into_iter().map(|(to, part)| (to, root.vouch(&part, to, &keyring).unwrap()));
+    let sealed = draft.encrypt(&registry, keyring.channels(), rng).unwrap();
+    let parts =
+        sealed.parts.iter().map(|(&to, part)| (to, root.vouch(part, to, &keyring).unwrap()));
     let request = Submission {
         class: Class::NewWork,
         expires_at: Offset::MAX,
         once: Some(stream::DedupKey(rand::random())),
-        common: encode(&Message::Request).into(),
+        common: sealed.common(),
         parts: parts.collect(),
     };
     let (link, mut events) =

@@ -1,5 +1,7 @@
 //! The directory as format 4 encoded it. Its names had no numbers that all nodes shared.
 
+mod messages;
+
 use std::collections::BTreeMap;
 
 use base::version::{Frozen, Version};
@@ -7,6 +9,7 @@ use ledger::{Instrument, Party};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
+pub use self::messages::*;
 use crate::{Delta, DirectoryKey, Listing, Nominee, directory_key};
 
 /// This form served both for a change and for the whole.

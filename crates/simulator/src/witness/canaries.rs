@@ -3,12 +3,12 @@
 //! A search that decrypted nothing would find nothing. So it must also find each committed memo
 //! at the leg's stakeholders, both in what they were sent and in what they stored.
 
-use commit::Keyring;
 use commit::codec::decode;
+use commit::{Keyring, Vouched};
 use envelope::Purpose;
 use participant::Notice;
-use seal::{Contents, View};
-use stream::{Delivery, MemberId};
+use seal::{Contents, Directory, View};
+use stream::Delivery;
 use workload::check::{Canaries, Findings, Owed, Place, Search};
 use workload::spill::Scratch;
 use workload::trace::{Trade, TradeIndex};
@@ -20,8 +20,8 @@ use crate::tally::Group;
 
 /// Spelt out again, as a curious member would: the production code that opens a view gives back
 /// only what the reader was meant to see.
-const VIEW: Purpose = "harbourline view";
-const BLIND_TREE: Purpose = "harbourline blind tree";
+const IN_REQUESTS: [Purpose; 3] =
+    ["harbourline compact view", "harbourline view", "harbourline blind tree"];
 const PARCEL: Purpose = "harbourline parcel";
 
 pub fn search_for_canaries(
@@ -51,13 +51,14 @@ pub fn search_for_canaries(
         search(&stored, "the object store", &name, &object);
     }
 
+    let directory = &consortium.registry.directory;
     for &member in consortium.registry.roster.members.keys() {
         let participant = world.participant_ids().find(|id| member_of(*id) == member);
         let name = participant.map_or("an outsider", |id| &world[id].name);
         let (keyring, mut readable) = (env.keyring(member), Vec::new());
         for it in &log.submissions {
             let delivery = it.submission.delivery_to(member, it.sender, it.timestamp);
-            delivery.inspect(|delivery| decrypt(delivery, &keyring, &mut readable));
+            delivery.inspect(|delivery| decrypt(delivery, &keyring, directory, &mut readable));
         }
         search(&sent, name, &format!("what {member} can decrypt"), &readable);
     }
@@ -77,7 +78,7 @@ pub fn search_for_canaries(
 }
 
 /// Adds all the plaintext that `reader` can get out of a delivery.
-fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
+fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readable: &mut Vec<u8>) {
     let mut parcels = Vec::new();
     if let Ok(notices) = Notice::open(delivery, reader) {
         readable.extend(commit::codec::encode(&notices));
@@ -86,19 +87,20 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
                 parcels.extend(side.parcels.into_values().map(|it| (delivery.sender, it)));
             }
         }
-    } else if let Ok(commit::Message::Request) = decode(&delivery.common) {
-        let purposes =
-            if reader.me() == MemberId::MEDIATOR { [BLIND_TREE, VIEW] } else { [VIEW, BLIND_TREE] };
-        let sealed = commit::Vouched::split(&delivery.part).map_or(&[][..], |part| part.sealed);
-        let opened =
-            purposes.into_iter().find_map(|it| reader.open(|keys| keys.open(it, sealed)).ok());
-        let opened = opened.unwrap_or_default();
+    } else if let Ok(commit::Message::Request) = decode(&delivery.common)
+        && let Ok(Vouched { sealed, .. }) = Vouched::of(delivery)
+    {
+        readable.extend(
+            IN_REQUESTS
+                .into_iter()
+                .find_map(|it| sealed.decrypt(it, reader).ok())
+                .unwrap_or_default(),
+        );
         if let Ok(View { contents: Contents::Parcels { parcels: placed, .. }, .. }) =
-            decode(&opened)
+            View::decrypt(sealed, reader, directory)
         {
             parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));
         }
-        readable.extend(opened);
     }
     for (author, parcel) in parcels {
         readable.extend(reader.decrypt_from(author, PARCEL, &parcel).unwrap_or_default());

@@ -65,7 +65,7 @@ fn request_unseen(scene: &mut Scene, draft: &mut Draft, victims: &[(&str, Shown)
     let mut request = scene.stage.hostile().request(draft);
     for ((victim, _), root) in victims.iter().zip(roots) {
         let (to, part) = request.parts.iter_mut().find(|it| it.0 == member(victim)).unwrap();
-        let sealed = commit::Vouched::split(part).unwrap().sealed;
+        let sealed = &part[..part.len() - size_of::<envelope::Tag>()];
         *part = root.vouch(sealed, *to, scene.stage.hostile().keyring()).unwrap();
     }
     scene.send(request)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use commit::codec::encode;
 use commit::{BlindTree, Vouched};
 use harbourline_simulator::hostile::{Attack, Cover};
-use harbourline_simulator::stage::{key, keys, legs, member, party};
+use harbourline_simulator::stage::{key, legs, member, party};
 use ledger::{Code, Instruction, InstructionState, Obstacle, Outcome, Sides, Term, TradeState};
 use seal::{Change, Contribution};
 use stream::MemberId;
@@ -253,15 +253,17 @@ fn no_other_node_gets_a_name_or_a_salt_beyond_its_own_legs() {
         let before = dvp.scene.stage.log.len();
         dvp.coordinate(&dvp.sides()).unwrap();
         let (stage, mint) = (&dvp.scene.stage, member("mint"));
-        let request = &stage.log[before].submission;
-        let part = |to| &request.parts.iter().find(|(member, _)| *member == to).unwrap().1;
+        let request = &stage.log[before];
+        let [issuers, mediators] = [mint, MemberId::MEDIATOR].map(|to| {
+            request.submission.delivery_to(to, request.sender, request.timestamp).unwrap()
+        });
 
-        let sealed = Vouched::split(part(mint)).unwrap().sealed;
+        let sealed = Vouched::of(&issuers).unwrap().sealed;
         let view = seal::open(sealed, &stage.keyring(mint), &stage.registry.directory).unwrap();
         let seen = view.sides.unwrap();
         assert_eq!(Vec::from_iter(seen.salts.keys()), [&party("a"), &party("c")]);
         assert!(seen.seed.is_none());
-        let tree = BlindTree::open(part(MemberId::MEDIATOR), &keys(MemberId::MEDIATOR)).unwrap();
+        let tree = BlindTree::open(&mediators, &stage.keyring(MemberId::MEDIATOR)).unwrap();
         assert!(!encode(&(tree, &seen)).windows(5).any(|bytes| bytes == b"depot"));
         seen.tags
     };

@@ -104,8 +104,7 @@ fn no_leader_orders_a_version_that_it_lacks_and_no_change_brings_an_earlier_one_
 #[test]
 fn a_trade_that_another_version_sealed_is_refused_by_name() {
     let parts = [(MemberId::MEDIATOR, "tree".into())].into();
-    let ours =
-        Sealed { edition: 0, key_ids: Default::default(), directory_size: 0, parts }.encode();
+    let ours = Sealed { parts, preamble: "header".into(), ..Sealed::default() }.encode();
     let code = |bytes: &[u8]| Sealed::decode(bytes).err().map(|problem| problem.code.as_str());
     assert_eq!(code(&ours), None);
     assert_eq!(code(&[&LATER.mark(), &ours[5..]].concat()), Some("VERSION_MISMATCH"));

@@ -137,9 +137,7 @@ impl MediatorKeys {
             return Ok(Vec::new());
         }
         match decode(&delivery.common)? {
-            Message::Request => {
-                self.keyring.read().open(|keys| BlindTree::decrypt(&delivery.part, keys))
-            }
+            Message::Request => BlindTree::decrypt(delivery, &self.keyring.read()),
             Message::Vote => Vote::decrypt(delivery, &self.keyring.read()),
             _ => require(delivery.part.is_empty()).map(|()| Vec::new()),
         }

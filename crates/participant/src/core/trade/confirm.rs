@@ -56,7 +56,7 @@ pub struct OpenedRequest {
 impl OpenedRequest {
     pub fn new(request: &Delivery, context: &Context) -> Result<Self, Reason> {
         let Context { keyring, directory, .. } = context;
-        let part = Vouched::split(&request.part)?;
+        let part = Vouched::of(request)?;
         let view = seal::open(part.sealed, keyring, directory)?;
         let trade = LocalTrade {
             key: view.header.key,
@@ -74,7 +74,7 @@ impl OpenedRequest {
             expires_at: view.expires_at,
             released_as_of: view.released_as_of,
             is_from_submitter: directory.is_hosted_by(&trade.key.submitter, request.sender)
-                && part.check(view.root, request.sender, keyring).is_ok(),
+                && part.check(view.root, keyring).is_ok(),
             is_suspended: directory.suspends(&trade.key.submitter, trade.legs()),
             parties: trade.hosted_parties(context),
             needs: needs(&trade, context),

@@ -1,7 +1,5 @@
 //! From sealed views to the request that the sequencer gets.
 
-use commit::Message;
-use commit::codec::encode;
 use ledger::{Code, Coordination, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Draft, Opened, Sealed};
@@ -40,14 +38,14 @@ impl LedgerSnapshot<'_> {
         draft: &Draft,
         rng: &mut impl CryptoRng,
     ) -> Result<Sealed, Problem> {
-        draft.encrypt(self.context.keyring.roster(), self.context.keyring.channels(), rng)
+        draft.encrypt_as_host(&self.context.keyring, &self.context.directory, rng)
     }
 
     /// A node sends only what it will itself recognise when it comes back.
     pub(crate) fn vouch(&self, sealed: Sealed) -> Result<(Submission, Opened), Problem> {
         let keyring = &self.context.keyring;
         let has_mediator = sealed.parts.contains_key(&MemberId::MEDIATOR);
-        let own_part = sealed.parts.get(&keyring.me()).filter(|_| has_mediator);
+        let own_part = sealed.own_part(keyring.me()).filter(|_| has_mediator);
         let view =
             own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
         let view = view.ok_or_else(unsound)?;
@@ -58,7 +56,7 @@ impl LedgerSnapshot<'_> {
             class: Class::NewWork,
             expires_at: view.expires_at,
             once: Some(self.request_tag(&view.header.key)),
-            common: encode(&Message::Request).into(),
+            common: sealed.common(),
             parts: parts.collect::<Result<_, Problem>>()?,
         })?;
         Ok((request, view))

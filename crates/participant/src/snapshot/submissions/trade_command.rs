@@ -158,9 +158,7 @@ impl LedgerSnapshot<'_> {
     pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<TradeCommand> {
         self.check_hosts(submitter)?;
         let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
-        let is_current = edition == self.context.keyring.roster().edition
-            && key_ids.are_current(self.context.keyring.roster())
-            && sealed.directory_size <= self.context.directory.size();
+        let is_current = sealed.is_current(self.context.keyring.roster(), &self.context.directory);
         let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
         let (request, Opened { header, terms, .. }) = vouched?;
         if header.key.submitter != *submitter {

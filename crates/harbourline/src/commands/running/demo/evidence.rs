@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
-use commit::BlindTree;
+use commit::{BlindTree, Keyring, Roster};
 use ledger::{Leg, Offset, TradeKey};
 use memchr::memmem;
 use sequencer::Sequenced;
@@ -62,6 +62,7 @@ struct Stored {
     legs: BTreeMap<u8, Leg>,
     /// How far into the log the store reaches.
     reach: Offset,
+    roster: Roster,
 }
 
 pub enum Holds {
@@ -123,6 +124,9 @@ pub fn gather(cluster: &Cluster, key: &TradeKey) -> Result<Evidence, Failure> {
         return Err(Failure::new("INSPECTION_FAILED", message).retryable(true));
     };
     let request = request_in_log(cluster, requested_at)?;
+    let rosters = stores.iter().map(|it| &it.roster);
+    let roster =
+        rosters.max_by_key(|it| (it.edition, it.members.len())).cloned().unwrap_or_default();
 
     let (mut holders, mut legs) = (Vec::new(), BTreeMap::new());
     for ((name, party, node), stored) in CAST.into_iter().zip(stores) {
@@ -131,7 +135,7 @@ pub fn gather(cluster: &Cluster, key: &TradeKey) -> Result<Evidence, Failure> {
         holders.push((name, Some(party), vec![cluster.node(node)?], holds));
     }
     let mediators: Vec<_> = cluster.nodes_with(Role::Mediator).collect();
-    let tree = open_as_mediator(cluster, mediators[0], &request)?;
+    let tree = open_as_mediator(cluster, mediators[0], roster, &request)?;
     holders.push(("mediator", None, mediators, tree));
 
     let envelopes = request.submission.parts.iter().map(|(to, envelope)| {
@@ -179,7 +183,8 @@ pub async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Resu
 fn read_store(data_dir: &Path, key: &TradeKey) -> Result<Stored, Failure> {
     let store = participant_node::inspect(data_dir).map_err(unreadable)?;
     let reach = store.offset().map_err(unreadable)?;
-    let mut stored = Stored { offsets: None, legs: BTreeMap::new(), reach };
+    let roster = store.roster().map_err(unreadable)?;
+    let mut stored = Stored { offsets: None, legs: BTreeMap::new(), reach, roster };
     for (party, update) in store.updates().map_err(unreadable)? {
         if update.submitter == key.submitter && update.trade_id == key.id {
             stored.offsets = Some((update.requested_at, update.offset));
@@ -203,7 +208,12 @@ fn request_in_log(cluster: &Cluster, requested_at: Offset) -> Result<Sequenced, 
 }
 
 /// A mediator keeps no disk. All that it ever had of the trade is its envelope, and the votes.
-fn open_as_mediator(cluster: &Cluster, node: &Node, request: &Sequenced) -> Result<Holds, Failure> {
+fn open_as_mediator(
+    cluster: &Cluster,
+    node: &Node,
+    roster: Roster,
+    request: &Sequenced,
+) -> Result<Holds, Failure> {
     let RoleConfig::Mediator(config) = NodeFile::load(&cluster.node_file(&node.name))?.role else {
         return Err(unreadable(format!("{} is not a mediator", node.name)));
     };
@@ -212,7 +222,8 @@ fn open_as_mediator(cluster: &Cluster, node: &Node, request: &Sequenced) -> Resu
     let Sequenced { timestamp, sender, submission } = request;
     let delivery = submission.delivery_to(MemberId::MEDIATOR, *sender, *timestamp);
     let delivery = delivery.ok_or_else(|| unreadable("the mediator got no envelope"))?;
-    let tree = BlindTree::open(&delivery.part, keys.first()).map_err(unreadable)?;
+    let keyring = Keyring::new(MemberId::MEDIATOR, keys).with_roster(roster).map_err(unreadable)?;
+    let tree = BlindTree::open(&delivery, &keyring).map_err(unreadable)?;
     let leaves = tree.leaves.iter().map(|leaf| {
         let confirmers = leaf.confirmers.iter().map(|member| name_of(cluster, *member));
         (leaf.hash().to_string(), confirmers.collect())

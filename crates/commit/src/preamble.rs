@@ -1,0 +1,55 @@
+//! What all recipients of a request share, and how each of them decrypts its own part.
+//!
+//! A request's common bytes are [`Message::Request`], and then its preamble. A request without one
+//! has the form of format 4, in which each part stands alone. Clients of that format still seal so.
+
+use base::version::Feature;
+use bytes::Bytes;
+use envelope::{Encapsulation, Purpose};
+use serde::{Deserialize, Serialize};
+use stream::MemberId;
+
+use crate::codec::{Malformed, encode};
+use crate::{Keyring, Message};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Preamble<'a> {
+    /// A client seals all parts under this. A node needs none, since it shares a key with each recipient.
+    pub encapsulation: Option<Encapsulation>,
+    /// The trade's header, under a key that the views give, and that the mediator lacks.
+    pub header: &'a [u8],
+}
+
+impl Preamble<'_> {
+    /// The common bytes of a request that has this encoded preamble.
+    pub fn common(encoded: &[u8]) -> Bytes {
+        [&encode(&Message::Request), encoded].concat().into()
+    }
+}
+
+/// What was sealed for one recipient of a request.
+#[derive(Clone, Copy)]
+pub struct SealedPart<'a> {
+    pub sender: MemberId,
+    /// The request's [`Preamble`], as it is encoded.
+    pub preamble: &'a [u8],
+    pub ciphertext: &'a [u8],
+}
+
+impl<'a> SealedPart<'a> {
+    /// Returns `None` for a request in the form of format 4.
+    pub fn preamble(&self, reader: &Keyring) -> Option<Preamble<'a>> {
+        let is_read = reader.protocol().allows(Feature::CompactMessages);
+        is_read.then(|| postcard::from_bytes(self.preamble).ok()).flatten()
+    }
+
+    pub fn decrypt(&self, purpose: Purpose, reader: &Keyring) -> Result<Vec<u8>, Malformed> {
+        match self.preamble(reader).map(|it| it.encapsulation) {
+            Some(Some(it)) => {
+                reader.open(|keys| keys.open_multicast(purpose, &it, self.ciphertext))
+            }
+            Some(None) => reader.decrypt_from(self.sender, purpose, self.ciphertext),
+            None => reader.open(|keys| keys.open(purpose, self.ciphertext)),
+        }
+    }
+}
