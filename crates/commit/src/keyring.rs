@@ -12,10 +12,11 @@ use std::sync::{Arc, OnceLock};
 use base::NodeError;
 use base::version::Protocol;
 use envelope::{Channels, Keychain, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
+use serde::Serialize;
 use stream::{MemberId, Timestamp};
 use tree::Hash;
 
-use crate::codec::{Malformed, encode, require};
+use crate::codec::{Malformed, encode, require, with_encoded};
 use crate::{Lost, Roster};
 
 /// A node that went on would reject what its replicas approve, and so must stop.
@@ -219,11 +220,20 @@ impl Keyring {
         purpose: Purpose,
         plaintext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
-        Ok(self
-            .pair(recipient)?
-            .current
-            .cipher
-            .encrypt(&encode(&(purpose, self.me, recipient)), plaintext))
+        self.encrypt_bound(recipient, purpose, &(), plaintext)
+    }
+
+    /// The same, with `associated` data, which is authenticated and not sent.
+    pub fn encrypt_bound(
+        &self,
+        recipient: MemberId,
+        purpose: Purpose,
+        associated: &impl Serialize,
+        plaintext: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        let cipher = &self.pair(recipient)?.current.cipher;
+        let context = (purpose, self.me, recipient, associated);
+        Ok(with_encoded(&context, |context| cipher.encrypt(context, plaintext)))
     }
 
     pub fn decrypt_from(
@@ -232,8 +242,20 @@ impl Keyring {
         purpose: Purpose,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
-        let context = encode(&(purpose, sender, self.me));
-        self.pair(sender)?.read(|keys| keys.cipher.decrypt(&context, ciphertext))
+        self.decrypt_bound(sender, purpose, &(), ciphertext)
+    }
+
+    pub fn decrypt_bound(
+        &self,
+        sender: MemberId,
+        purpose: Purpose,
+        associated: &impl Serialize,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        let pair = self.pair(sender)?;
+        with_encoded(&(purpose, sender, self.me, associated), |context| {
+            pair.read(|keys| keys.cipher.decrypt(context, ciphertext))
+        })
     }
 
     /// What `recipient` gets from [`Self::decrypt_from`] this member, at the same time in the log.

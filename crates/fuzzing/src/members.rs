@@ -12,7 +12,8 @@ use stream::{Class, Delivery, MemberId, Submission};
 const VIEW: &str = "harbourline compact view";
 const OLD_VIEW: &str = "harbourline view";
 const HEADER_KEY: &str = "harbourline header key";
-const PARCEL: &str = "harbourline parcel";
+const PARCEL: &str = "harbourline compact parcel";
+const OLD_PARCEL: &str = "harbourline parcel";
 const BLIND_TREE: &str = "harbourline blind tree";
 const VOTE: &str = "harbourline vote";
 const VOTE_BYTES: usize = 53;
@@ -192,9 +193,16 @@ pub mod parcels {
 
     pub fn run(input: &[u8]) -> bool {
         let (mut stage, victim) = (stage(), member("a"));
+        let (side, author) = (side(&mut stage), stage.keyring(member("mallory")));
+        let compact = author.encrypt_bound(victim, PARCEL, &(&side.key, side.validity()), input);
+        let old = encrypt_for(&stage, victim, OLD_PARCEL, input);
+        show_parcel(stage.fork(), compact.expect("it is a member")) || show_parcel(stage, old)
+    }
+
+    fn show_parcel(mut stage: Stage, parcel: Vec<u8>) -> bool {
         let mut side = side(&mut stage);
         stage.instruct("a", trade("mallory/t1", LEGS)).expect("it is taken");
-        side.parcels.insert(victim, encrypt_for(&stage, victim, PARCEL, input).into());
+        side.parcels.insert(member("a"), parcel.into());
         let coordination = Coordination { key: side.key.clone(), sides: Default::default() };
         let directory = &stage.registry.directory;
         let draft = seal::assemble(&coordination, &[side], Offset::MAX, directory, &mut stage.rng);
@@ -205,13 +213,12 @@ pub mod parcels {
 
     pub fn samples() -> Vec<Vec<u8>> {
         let (mut stage, victim) = (stage(), member("a"));
-        let parcel = &side(&mut stage).parcels[&victim];
-        vec![
-            stage
-                .keyring(victim)
-                .decrypt_from(member("mallory"), PARCEL, parcel)
-                .expect("it opens"),
-        ]
+        let (side, reader) = (side(&mut stage), stage.keyring(victim));
+        let (bound_to, parcel) = ((&side.key, side.validity()), &side.parcels[&victim]);
+        let compact = reader.decrypt_bound(member("mallory"), PARCEL, &bound_to, parcel);
+        let legs = trade("mallory/t1", LEGS).legs.into_iter();
+        let legs = Vec::from_iter(legs.map(|it| seal::Salted::new(it, &mut stage.rng)));
+        vec![compact.expect("it opens"), encode(&(&side.party, bound_to, legs))]
     }
 }
 

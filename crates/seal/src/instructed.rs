@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode_bounded, encode, require};
+use commit::codec::{Malformed, encode, require};
 use commit::{BlindLeaf, Confirmers, Keyring};
 use envelope::Purpose;
 use ledger::{
@@ -20,26 +20,16 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Hash;
 
+use crate::parcel::{Parcel, Validity};
 use crate::sides::{Link, are_connected};
 use crate::view::{Authority, CommandHash, Contents, Header, PlacedParcel, Salted};
 use crate::{Directory, Draft, SideLeaves, SidesDigest};
 
-const PURPOSE: Purpose = "harbourline parcel";
 const LINK: Purpose = "harbourline link";
 
 /// More than a leg takes in a parcel with its salt, and than the rest of a parcel takes once encrypted.
 const MAX_LEG_BYTES: usize = MAX_MEMO_BYTES + 512;
 const MAX_WRAPPING_BYTES: usize = 512;
-
-/// The legs that one party sends and one participant confirms.
-#[derive(Serialize, Deserialize)]
-struct Parcel {
-    sender: Party,
-    key: TradeKey,
-    expires_at: Offset,
-    released_as_of: Option<Offset>,
-    legs: Vec<Salted<Leg>>,
-}
 
 /// A side that waits contributes afresh to each attempt. A confirmer takes its parcels for no attempt
 /// but the first after `as_of`, so a coordinator cannot use them again to lock funds or to probe them.
@@ -129,15 +119,12 @@ impl Contribution {
             }
         }
 
+        let validity = Validity { expires_at, released_as_of: release.map(|it| it.as_of) };
         let mut parcels = BTreeMap::new();
         for member in sent.iter().flat_map(|(_, confirmers)| confirmers).collect::<BTreeSet<_>>() {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
-            let legs = confirmed.map(|(leg, _)| leg.clone()).collect();
-            let (sender, key, released_as_of) =
-                (party.clone(), key.clone(), release.map(|it| it.as_of));
-            let parcel = Parcel { sender, key, expires_at, released_as_of, legs };
-            let padded = directory.name_widths().pad(|| encode(&parcel));
-            let ciphertext = host.encrypt_for(*member, PURPOSE, &padded);
+            let legs = Vec::from_iter(confirmed.map(|(leg, _)| leg));
+            let ciphertext = Parcel::encrypt(&legs, (key, validity), *member, host, directory);
             parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
@@ -171,16 +158,20 @@ impl Contribution {
         }
 
         let Some(ciphertext) = self.parcels.get(&coordinator.me()) else { return Ok(()) };
-        let Parcel { sender, key, expires_at, released_as_of, legs } =
-            decode_bounded(&coordinator.decrypt_from(author, PURPOSE, ciphertext)?)?;
-        require(sender == self.party && key == self.key && expires_at == self.expires_at)?;
-        require(released_as_of == self.release.map(|it| it.as_of))?;
+        let claimed = (&self.key, self.validity());
+        let Parcel { sender, validity, legs } =
+            Parcel::open(ciphertext, claimed, author, coordinator, directory)?;
+        require(sender == self.party && validity == self.validity())?;
         require(legs.len() == self.leaves_of(coordinator.me()).count())?;
         Leg::check_size(legs.iter().map(|leg| &leg.value)).map_err(|_| Malformed)?;
         legs.iter().zip(self.leaves_of(coordinator.me())).try_for_each(|(leg, leaf)| {
             let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
-            require(leg.value.sender == sender && leg.blind(confirmers) == *leaf)
+            require(leg.blind(confirmers) == *leaf)
         })
+    }
+
+    pub fn validity(&self) -> Validity {
+        Validity { expires_at: self.expires_at, released_as_of: self.release.map(|it| it.as_of) }
     }
 
     fn leaves_of(&self, member: MemberId) -> impl Iterator<Item = &BlindLeaf> {
@@ -276,12 +267,12 @@ pub fn assemble_with(
     let mut parcels = BTreeMap::<MemberId, Vec<PlacedParcel>>::new();
     let mut next_index = 1u8..;
     for side in contributions {
-        let author = directory.host(&side.party)?;
+        let (author, validity) = (directory.host(&side.party)?, side.validity());
         let placed: Vec<_> = side.leaves.iter().zip(&mut next_index).collect();
         for (member, ciphertext) in &side.parcels {
             let confirmed = placed.iter().filter(|(leaf, _)| leaf.confirmers.contains(member));
             let indexes = confirmed.map(|(_, index)| *index).collect();
-            let parcel = PlacedParcel { author, ciphertext: ciphertext.clone(), indexes };
+            let parcel = PlacedParcel { author, validity, ciphertext: ciphertext.clone(), indexes };
             parcels.entry(*member).or_default().push(parcel);
         }
     }
@@ -316,17 +307,16 @@ pub(crate) fn open_parcels(
 ) -> Result<(PlacedLegs, Offset, Option<Offset>), Malformed> {
     let (mut legs, mut expires_at) = (Vec::new(), header.expires_at);
     let (mut senders, mut released_as_of) = (BTreeSet::new(), waits.then_some(Offset::MAX));
+    require(parcels.iter().map(|it| it.indexes.len()).sum::<usize>() <= MAX_LEGS)?;
     for placed in parcels {
-        let parcel: Parcel =
-            decode_bounded(&reader.decrypt_from(placed.author, PURPOSE, &placed.ciphertext)?)?;
-        require(directory.is_hosted_by(&parcel.sender, placed.author))?;
-        require(parcel.key == header.key && parcel.released_as_of.is_some() == waits)?;
-        require(parcel.legs.iter().all(|leg| leg.value.sender == parcel.sender))?;
+        let claimed = (&header.key, placed.validity);
+        let parcel = Parcel::open(&placed.ciphertext, claimed, placed.author, reader, directory)?;
+        require(parcel.validity.released_as_of.is_some() == waits)?;
         require(parcel.legs.len() == placed.indexes.len())?;
         // Or a coordinator could have one instruction paid twice within one trade.
         require(senders.insert(parcel.sender))?;
-        expires_at = expires_at.min(parcel.expires_at);
-        released_as_of = released_as_of.min(parcel.released_as_of);
+        expires_at = expires_at.min(parcel.validity.expires_at);
+        released_as_of = released_as_of.min(parcel.validity.released_as_of);
         legs.extend(placed.indexes.iter().copied().zip(parcel.legs));
     }
     Ok((legs, expires_at, released_as_of))

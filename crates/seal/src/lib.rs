@@ -15,6 +15,7 @@ mod eras;
 mod governor;
 mod instructed;
 pub mod legacy;
+mod parcel;
 mod publication;
 mod receipt;
 mod registry;
@@ -31,6 +32,7 @@ pub use governor::{Governor, Standing, Unreadable};
 pub use instructed::{
     Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
+pub use parcel::Validity;
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Delta, Directory, Listing, Registry, Summary};

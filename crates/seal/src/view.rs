@@ -17,7 +17,7 @@ use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::open_parcels;
 use crate::legacy::v4;
-use crate::{Directory, SideTags};
+use crate::{Directory, SideTags, Validity};
 
 pub(crate) const PURPOSE: Purpose = "harbourline compact view";
 const HEADER_KEY: Purpose = "harbourline header key";
@@ -125,6 +125,7 @@ pub enum Contents {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PlacedParcel {
     pub author: MemberId,
+    pub validity: Validity,
     pub ciphertext: Bytes,
     /// Where each of its legs is in the tree.
     pub indexes: Vec<u8>,

@@ -17,7 +17,7 @@ use envelope::{SecretKeys, Seed};
 use ledger::Trade;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use seal::{Draft, Registry, Sealed};
+use seal::{Authority, Draft, Registry, Sealed};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
 pub use self::coordinator::Cover;
@@ -217,7 +217,9 @@ impl Hostile {
         let Self { registry, keyring, rng, .. } = self;
         let (Registry { roster, directory }, channels) = (&*registry, keyring.channels());
         let has_one_header = draft.views.values().all(|it| it.header == draft.header);
-        let sealed = match draft.header.salt[0] % 3 {
+        // That form has no place for the validity to which a compact parcel is bound.
+        let forms = if draft.header.value.authority == Authority::Mandates { 3 } else { 2 };
+        let sealed = match draft.header.salt[0] % forms {
             0 if has_one_header => draft.encrypt(registry, channels, rng),
             1 if has_one_header => draft.encrypt_as_host(keyring, directory, rng),
             _ => seal::legacy::v4::encrypt(draft, roster, directory, channels, rng),

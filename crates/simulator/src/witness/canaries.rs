@@ -22,7 +22,8 @@ use crate::tally::Group;
 /// only what the reader was meant to see.
 const IN_REQUESTS: [Purpose; 3] =
     ["harbourline compact view", "harbourline view", "harbourline blind tree"];
-const PARCEL: Purpose = "harbourline parcel";
+const PARCEL: Purpose = "harbourline compact parcel";
+const OLD_PARCEL: Purpose = "harbourline parcel";
 
 pub fn search_for_canaries(
     env: &mut Environment,
@@ -84,7 +85,10 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
         readable.extend(commit::codec::encode(&notices));
         for notice in notices {
             if let Notice::Contribution(side) = notice {
-                parcels.extend(side.parcels.into_values().map(|it| (delivery.sender, it)));
+                let bound_to = (side.key.clone(), side.validity());
+                parcels.extend(
+                    side.parcels.into_values().map(|it| (delivery.sender, bound_to.clone(), it)),
+                );
             }
         }
     } else if let Ok(commit::Message::Request) = decode(&delivery.common)
@@ -96,13 +100,19 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
                 .find_map(|it| sealed.decrypt(it, reader).ok())
                 .unwrap_or_default(),
         );
-        if let Ok(View { contents: Contents::Parcels { parcels: placed, .. }, .. }) =
+        if let Ok(View { header, contents: Contents::Parcels { parcels: placed, .. }, .. }) =
             View::decrypt(sealed, reader, directory)
         {
-            parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));
+            parcels.extend(
+                placed
+                    .into_iter()
+                    .map(|it| (it.author, (header.value.key.clone(), it.validity), it.ciphertext)),
+            );
         }
     }
-    for (author, parcel) in parcels {
-        readable.extend(reader.decrypt_from(author, PARCEL, &parcel).unwrap_or_default());
+    for (author, bound_to, parcel) in parcels {
+        let opened = reader.decrypt_bound(author, PARCEL, &bound_to, &parcel);
+        let opened = opened.or_else(|_| reader.decrypt_from(author, OLD_PARCEL, &parcel));
+        readable.extend(opened.unwrap_or_default());
     }
 }
