@@ -75,6 +75,18 @@ pub fn pad_into(bytes: &mut Vec<u8>, value: &impl Serialize, length: usize) {
     postcard::to_slice(value, &mut bytes[start..]).expect("the padding has room for the message");
 }
 
+/// Adds the encoding to the end of `bytes`.
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    with_encoded(value, |encoded| bytes.extend_from_slice(encoded));
+}
+
+/// Decodes a value from the start of `bytes`, and leaves the rest there.
+pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    Ok(value)
+}
+
 /// Ignores padding.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed)
@@ -92,7 +104,7 @@ pub fn decode_bounded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed>
 }
 
 /// Ten thousand mandates take the most: 20,000 names, and 330,000 bytes of lengths and numbers.
-const MAX_STRINGS: usize = 24_000;
+pub const MAX_STRINGS: usize = 24_000;
 const MAX_OTHER_BYTES: usize = 360_000;
 
 /// With how much of each it may still hand out.

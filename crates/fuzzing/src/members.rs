@@ -17,7 +17,8 @@ const OLD_PARCEL: &str = "harbourline parcel";
 const BLIND_TREE: &str = "harbourline blind tree";
 const VOTE: &str = "harbourline vote";
 const VOTE_BYTES: usize = 53;
-const NOTICE: &str = "harbourline notice";
+const NOTICE: &str = "harbourline compact notice";
+const OLD_NOTICE: &str = "harbourline notice";
 
 const TRADES: [&str; 3] = [
     "a pays mallory 70 EUR, mallory pays a 1 JUNK as L1",
@@ -79,9 +80,10 @@ fn assert_survived(mut stage: Stage) {
     stage.updates("a", Offset::ZERO);
 }
 
-/// A view begins with the salt of its header.
+/// A view has a count of names, three bytes for each, and then the salt of its header.
 fn header_key(view: &[u8]) -> SymmetricKey {
-    SymmetricKey::derive(HEADER_KEY, view.get(..16).unwrap_or_default())
+    let salt = view.first().and_then(|names| view.get(1 + 3 * usize::from(*names)..)?.get(..16));
+    SymmetricKey::derive(HEADER_KEY, salt.unwrap_or_default())
 }
 
 /// The plaintexts of a header and of a view. In the form of format 4, the view has the header.
@@ -298,6 +300,7 @@ pub mod votes {
 /// Sent to every node, while `c` waits for `mallory`'s side to assemble a trade.
 pub mod notices {
     use participant::{Digest, Notice, Reconciler, Statement};
+    use seal::compact;
     use store::Store;
 
     use super::*;
@@ -305,7 +308,16 @@ pub mod notices {
     const LEGS: &str = "a pays mallory 70 EUR, mallory issues a 1 JUNK";
 
     pub fn run(input: &[u8]) -> bool {
-        let Ok(notices) = decode::<Vec<Notice>>(input) else { return false };
+        let compact = STAGE.with(|it| compact::read(input, &it.registry.directory));
+        let is_compact = compact.is_ok();
+        let Ok(notices) = compact.or_else(|_| decode::<Vec<Notice>>(input)) else { return false };
+        // The input lacks the checksum of its names, which few mutations would leave true.
+        let (purpose, input) = &match is_compact {
+            true => {
+                (NOTICE, STAGE.with(|it| compact::write_checked(&notices, &it.registry.directory)))
+            }
+            false => (OLD_NOTICE, input.to_vec()),
+        };
         let mut stage = stage();
         if notices.iter().any(|it| matches!(it, Notice::Mandates { .. })) {
             let to_all =
@@ -322,11 +334,13 @@ pub mod notices {
         }
         stage.instruct("a", trade("c/t1", LEGS)).expect("it is taken");
         stage.coordinate("c/t1", &["a", "mallory"]).expect("it is taken");
-        let parts = NODES.map(|to| (member(to), encrypt_for(&stage, member(to), NOTICE, input)));
+        let parts = NODES.map(|to| (member(to), encrypt_for(&stage, member(to), purpose, input)));
         let (at, victim) = (stage.log.len(), member("a"));
         let sent = send(&mut stage, encode(&Message::Notice), parts.into()).expect("it is taken");
         let delivery = stage.log[at].submission.delivery_to(victim, member("mallory"), sent);
-        let opens = delivery.is_some_and(|it| Notice::open(&it, &stage.keyring(victim)).is_ok());
+        let opens = delivery.is_some_and(|it| {
+            Notice::open(&it, &stage.keyring(victim), &stage.registry.directory).is_ok()
+        });
         assert_survived(stage);
         opens
     }
@@ -344,7 +358,7 @@ pub mod notices {
         let opened = stage.log[before..].iter().flat_map(|it| {
             NODES.map(member).map(|to| {
                 let delivery = it.submission.delivery_to(to, it.sender, it.timestamp)?;
-                Notice::open(&delivery, &stage.keyring(to)).ok()
+                Notice::open(&delivery, &stage.keyring(to), &stage.registry.directory).ok()
             })
         });
         let account = ("a".parse().expect("a name"), "EUR".parse().expect("a name"));
@@ -355,6 +369,8 @@ pub mod notices {
             Default::default(),
         );
         let notices = opened.flatten().chain([vec![Notice::Statement(statement)]]);
-        notices.map(|notices| encode(&notices)).collect()
+        notices
+            .flat_map(|it| [encode(&it), compact::write(&it, &stage.registry.directory)])
+            .collect()
     }
 }

@@ -29,7 +29,9 @@ pub use mandate::{
     MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,
     Rights,
 };
-pub use names::{Instrument, InstrumentKind, LotLabel, NameWidths, Party, TradeId};
+pub use names::{
+    Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party, TradeId,
+};
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};
 /// To a client, a sequencer timestamp is an offset into the ledger.

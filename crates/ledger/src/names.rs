@@ -1,5 +1,6 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
+mod detached;
 mod text;
 
 use std::cell::Cell;
@@ -8,6 +9,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use self::detached::{Detach, are_detached};
+pub use self::detached::{ListedName, Packed};
 use self::text::Text;
 use crate::{Code, Problem};
 
@@ -152,6 +155,9 @@ macro_rules! name {
 
         impl Serialize for $type {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if are_detached() {
+                    return self.detach().serialize(serializer);
+                }
                 let letters = self.0.as_bytes();
                 SHORTFALL.with(|it| {
                     it.update(|(widths, sum)| (widths, sum + widths.$width.saturating_sub(letters.len())));
@@ -166,6 +172,10 @@ macro_rules! name {
 
         impl<'de> Deserialize<'de> for $type {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if are_detached() {
+                    let name = Self::attach(Deserialize::deserialize(deserializer)?);
+                    return name.ok_or_else(|| de::Error::custom("the name is missing"));
+                }
                 let parser = Parser(&$spelling, $what);
                 match deserializer.is_human_readable() {
                     true => deserializer.deserialize_str(parser).map(Self),

@@ -1,23 +1,21 @@
 //! What participants tell each other, and themselves, outside a trade. Whatever changes a vote goes
 //! through the log first, so that every replica and every replay sees it at the same moment.
 
+mod wire;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::codec::{Malformed, decode_bounded, encode};
-use commit::{Keyring, Message};
-use envelope::Purpose;
+use commit::codec::encode;
 use ledger::{
-    Amendment, Controls, Coordination, Instruction, Leg, Mandate, NameWidths, Offset, Party,
-    Revocation, Term, TradeKey,
+    Amendment, Controls, Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term,
+    TradeKey,
 };
 use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
-use stream::{Class, DedupKey, Delivery, MemberId, Submission};
+use stream::{DedupKey, MemberId};
 
 use crate::Statement;
 use crate::state::schema::{Role, Timing};
-
-const PURPOSE: Purpose = "harbourline notice";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
@@ -131,60 +129,6 @@ pub struct SharedLegs {
     pub names_sides: bool,
     /// The sender has not heard from that party, perhaps because it had no room at the time.
     pub asks: bool,
-}
-
-impl Notice {
-    /// For notices that name no party and no instrument.
-    pub fn submission(
-        notices: impl IntoIterator<Item = (MemberId, Self)>,
-        once: DedupKey,
-        expires_at: Offset,
-        author: &Keyring,
-    ) -> Result<Submission, Malformed> {
-        Self::padded_submission(notices, once, expires_at, author, NameWidths::default())
-    }
-
-    pub(crate) fn padded_submission(
-        notices: impl IntoIterator<Item = (MemberId, Self)>,
-        once: DedupKey,
-        expires_at: Offset,
-        author: &Keyring,
-        widths: NameWidths,
-    ) -> Result<Submission, Malformed> {
-        let mut by_recipient = BTreeMap::<MemberId, Vec<Self>>::new();
-        for (recipient, notice) in notices {
-            by_recipient.entry(recipient).or_default().push(notice);
-        }
-        let parts = by_recipient.into_iter().map(|(recipient, notices)| {
-            let padded = widths.pad(|| encode(&notices));
-            Ok((recipient, author.encrypt_for(recipient, PURPOSE, &padded)?.into()))
-        });
-        Ok(Submission {
-            class: Class::NewWork,
-            expires_at,
-            once: Some(once),
-            common: encode(&Message::Notice).into(),
-            parts: parts.collect::<Result<_, Malformed>>()?,
-        })
-    }
-
-    /// Succeeds only if the delivery's sender wrote the notices.
-    pub fn open(delivery: &Delivery, reader: &Keyring) -> Result<Vec<Self>, Malformed> {
-        decode_bounded(&reader.decrypt_from(delivery.sender, PURPOSE, &delivery.part)?)
-    }
-
-    /// For a delivery that is copied. The sender reads what each recipient does, and any other reader
-    /// its own part. Each list of notices comes with its recipient.
-    pub(crate) fn open_copied(delivery: &Delivery, reader: &Keyring) -> Vec<(MemberId, Vec<Self>)> {
-        if delivery.sender != reader.me() {
-            return Vec::from_iter(Self::open(delivery, reader).map(|it| (reader.me(), it)));
-        }
-        let open = |(recipient, part)| {
-            let plaintext = reader.decrypt_as(recipient, PURPOSE, part).ok()?;
-            Some((recipient, decode_bounded(&plaintext).ok()?))
-        };
-        delivery.copies().filter_map(open).collect()
-    }
 }
 
 /// Names `recipient`'s share of the change of mandates that has this `tag`.

@@ -10,6 +10,7 @@
 //! Everything here is a pure function of its arguments.
 
 mod change;
+pub mod compact;
 mod directory_key;
 mod eras;
 mod governor;

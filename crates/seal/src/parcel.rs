@@ -5,14 +5,14 @@
 
 use base::version::Feature;
 use commit::Keyring;
-use commit::codec::{Malformed, decode_bounded, encode, require};
+use commit::codec::{Malformed, require};
 use envelope::Purpose;
 use ledger::{Leg, Offset, Party, TradeKey};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::legacy::v4;
-use crate::{Directory, Salted};
+use crate::{Directory, Salted, compact};
 
 const PURPOSE: Purpose = "harbourline compact parcel";
 
@@ -42,12 +42,7 @@ impl Parcel {
         if !host.protocol().allows(Feature::CompactMessages) {
             return v4::encrypt_parcel(legs, bound_to, recipient, host, directory);
         }
-        host.encrypt_bound(
-            recipient,
-            PURPOSE,
-            &bound_to,
-            &directory.name_widths().pad(|| encode(&legs)),
-        )
+        host.encrypt_bound(recipient, PURPOSE, &bound_to, &compact::write(&legs, directory))
     }
 
     /// Succeeds only if the `author` hosts the sender of all legs, and made the parcel for this trade.
@@ -63,7 +58,7 @@ impl Parcel {
             .and_then(|()| reader.decrypt_bound(author, PURPOSE, &claimed, ciphertext));
         let parcel = match compact {
             Ok(plaintext) => {
-                let legs: Vec<Salted<Leg>> = decode_bounded(&plaintext)?;
+                let legs: Vec<Salted<Leg>> = compact::read(&plaintext, directory)?;
                 Self { sender: legs.first().ok_or(Malformed)?.value.sender.clone(), validity, legs }
             }
             Err(Malformed) => v4::decrypt_parcel(ciphertext, key, author, reader)?,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use base::version::{Feature, Frozen, Version};
 use bytes::Bytes;
 use commit::codec::encode;
-use commit::{BlindLeaf, BlindTree, Keyring, LeafSet, Preamble, Roster, SealedPart};
+use commit::{BlindLeaf, BlindTree, Keyring, LeafSet, Preamble, Root, Roster, SealedPart};
 use envelope::{Channels, Purpose, Seed};
 use ledger::{Code, Offset, Party, Problem, Trade};
 use rand::CryptoRng;
@@ -129,7 +129,7 @@ impl Draft {
         } else {
             v4::encrypt(self, roster, directory, channels, rng)?
         };
-        Ok(Sealed { directory_size: directory.size(), ..sealed })
+        Ok(Sealed { directory_size: directory.size(), root: Some(self.tree.root()), ..sealed })
     }
 
     /// Encrypts as the node that will send the request, under the key that it shares with each recipient.
@@ -189,6 +189,8 @@ pub struct Sealed {
     pub parts: Parts,
     /// The request's [`Preamble`], as it is encoded. It is empty in the form of format 4.
     pub preamble: Bytes,
+    /// A client gives this, so that its node notices if their directories number the names differently.
+    pub root: Option<Root>,
 }
 
 /// Which keys each part was sealed for. The edition cannot tell, since after the log has been resumed

@@ -4,7 +4,7 @@
 //! Its key derives from its salt, which each view has.
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode_bounded, encode, require, with_encoded};
+use commit::codec::{Malformed, require, with_encoded};
 use commit::{
     BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, SealedPart, TradeSecret,
 };
@@ -17,7 +17,7 @@ use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::open_parcels;
 use crate::legacy::v4;
-use crate::{Directory, SideTags, Validity};
+use crate::{Directory, SideTags, Validity, compact};
 
 pub(crate) const PURPOSE: Purpose = "harbourline compact view";
 const HEADER_KEY: Purpose = "harbourline header key";
@@ -86,26 +86,26 @@ impl View {
         let Self { header, contents, blinding, sides, terms } = self;
         let (header_salt, sides, terms) = (header.salt, sides.as_ref(), *terms);
         let body = Body { header_salt, contents, blinding, sides, terms };
-        directory.name_widths().pad(|| encode(&body))
+        compact::write(&body, directory)
     }
 
     /// Returns the view as its maker wrote it. Nothing in it has been checked.
     pub fn decrypt(
         part: SealedPart,
         reader: &Keyring,
-        _directory: &Directory,
+        directory: &Directory,
     ) -> Result<Self, Malformed> {
         let Some(preamble) = part.preamble(reader) else { return v4::decrypt_view(part, reader) };
         let Body { header_salt: salt, contents, blinding, sides, terms } =
-            decode_bounded(&part.decrypt(PURPOSE, reader)?)?;
-        let value = decode_bounded(&header_key(&salt).decrypt(&[], preamble.header)?)?;
+            compact::read(&part.decrypt(PURPOSE, reader)?, directory)?;
+        let value = compact::read(&header_key(&salt).decrypt(&[], preamble.header)?, directory)?;
         Ok(Self { header: Salted { salt, value }, contents, blinding, sides, terms })
     }
 }
 
 impl Salted<Header> {
     pub(crate) fn encrypt(&self, directory: &Directory) -> Vec<u8> {
-        header_key(&self.salt).encrypt(&[], &directory.name_widths().pad(|| encode(&self.value)))
+        header_key(&self.salt).encrypt(&[], &compact::write(&self.value, directory))
     }
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use commit::Keyring;
 use envelope::Keychain;
 use ledger::{Code, Problem};
-use stream::MemberId;
+use seal::{Governor, Registry};
+use stream::{Batch, MemberId};
 
 use crate::consortium::Consortium;
 use crate::dice::Dice;
@@ -43,6 +44,19 @@ impl Environment<'_> {
     pub fn keyring(&self, member: MemberId) -> Keyring {
         let keyring = Keyring::new(member, self.seed_files[&member].clone());
         keyring.with_roster(self.witness.log.roster.clone()).expect("it is on the roster")
+    }
+
+    /// As the log has it now. Unlike the consortium's own, it numbers the names as the nodes do.
+    pub fn registry(&self) -> Registry {
+        let mut governor = Governor::new(self.consortium.governance.clone());
+        let changes =
+            self.witness.log.submissions.iter().filter(|it| it.sender == MemberId::GOVERNANCE);
+        let stream =
+            changes.filter_map(|it| it.submission.delivery_to(it.sender, it.sender, it.timestamp));
+        let batch = Batch { deliveries: stream.collect(), through: self.witness.log.head() };
+        governor.on_head(batch.through.offset);
+        governor.on_batch(&batch).expect("it has the key");
+        governor.registry().clone()
     }
 
     /// Lets the witness read what is written under the latest keys.

@@ -17,7 +17,7 @@ use envelope::{SecretKeys, Seed};
 use ledger::Trade;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use seal::{Authority, Draft, Registry, Sealed};
+use seal::{Authority, Draft, Number, Registry, Sealed, Section};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
 pub use self::coordinator::Cover;
@@ -113,6 +113,16 @@ impl Hostile {
 
     pub fn keyring(&self) -> &Keyring {
         &self.keyring
+    }
+
+    /// Takes the protocol and the names' numbers from the log's registry. It goes on knowing only its own names.
+    pub fn follow(&mut self, Registry { roster, directory }: &Registry) {
+        self.registry.roster.charter.protocol = roster.protocol();
+        self.keyring =
+            self.keyring.with_roster(self.registry.roster.clone()).expect("it is a member");
+        let own = &mut self.registry.directory;
+        own.parties = renumbered(&own.parties, &directory.parties);
+        own.instruments = renumbered(&own.instruments, &directory.instruments);
     }
 
     pub fn attack(&mut self, attack: Attack, aim: &Aim) -> Vec<Submission> {
@@ -239,4 +249,17 @@ impl Hostile {
     fn members(&self) -> Vec<MemberId> {
         self.registry.roster.members.keys().copied().collect()
     }
+}
+
+/// A name that has yet to be `listed` gets a number that no directory has.
+fn renumbered<K, V>(own: &Section<K, V>, listed: &Section<K, V>) -> Section<K, V>
+where
+    K: AsRef<str> + Clone + std::hash::Hash + Ord,
+    V: Clone + PartialEq,
+{
+    let mut section = Section::default();
+    for ((name, value), unused) in own.iter().zip(1_000_000..) {
+        section.hold(listed.number(&name).unwrap_or(Number(unused)), name, value);
+    }
+    section
 }

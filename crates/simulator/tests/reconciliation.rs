@@ -221,7 +221,10 @@ fn accounts_that_fill_several_statements_are_all_compared_and_a_missing_page_is_
     let statements = Vec::from_iter(sent.map(|(to, submission)| {
         assert_eq!(submission.check(member("a")), Ok(()));
         let delivery = submission.delivery_to(to, member("a"), stage.now()).unwrap();
-        match Notice::open(&delivery, &stage.keyring(to)).unwrap().remove(0) {
+        match Notice::open(&delivery, &stage.keyring(to), &stage.registry.directory)
+            .unwrap()
+            .remove(0)
+        {
             Notice::Statement(statement) => statement,
             _ => panic!("it is no statement"),
         }

@@ -22,7 +22,7 @@ pub struct OpenedNotices(pub Vec<Notice>);
 
 impl OpenedNotices {
     pub fn new(delivery: &Delivery, Context { keyring, directory, .. }: &Context) -> Self {
-        let mut notices = Notice::open(delivery, keyring).unwrap_or_default();
+        let mut notices = Notice::open(delivery, keyring, directory).unwrap_or_default();
         notices.truncate(MAX_NOTICES);
         notices.retain(
             |it| !matches!(it, Notice::Contribution(it) if it.check(keyring, directory).is_err()),

@@ -35,7 +35,8 @@ impl Hostile {
     pub fn contributions_in(&self, sender: MemberId, submission: &Submission) -> Vec<Contribution> {
         let delivery = submission.delivery_to(self.keyring.me(), sender, Timestamp::ZERO);
         let delivery = delivery.filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
-        let notices = delivery.and_then(|it| Notice::open(&it, &self.keyring).ok());
+        let notices =
+            delivery.and_then(|it| Notice::open(&it, &self.keyring, &self.registry.directory).ok());
         let sides = notices.into_iter().flatten().filter_map(|notice| match notice {
             Notice::Contribution(side) => Some(side),
             _ => None,

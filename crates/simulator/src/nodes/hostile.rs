@@ -101,6 +101,12 @@ impl HostileNode {
 
     fn act(&mut self, env: &mut Environment) {
         let Some(link) = &mut self.link else { return };
+        if env.witness.log.submissions[self.seen..]
+            .iter()
+            .any(|it| it.sender == MemberId::GOVERNANCE)
+        {
+            self.hostile.follow(&env.registry());
+        }
         let (log, mut submissions) = (&env.witness.log, Vec::new());
         for it in &log.submissions[self.seen..] {
             submissions.extend(self.hostile.see(it.timestamp, it.sender, &it.submission));

@@ -62,6 +62,12 @@ impl ThiefNode {
     }
 
     fn act(&mut self, env: &mut Environment, is_tick: bool) {
+        if env.witness.log.submissions[self.seen..]
+            .iter()
+            .any(|it| it.sender == MemberId::GOVERNANCE)
+        {
+            self.hostile.follow(&env.registry());
+        }
         let unseen = env.witness.log.submissions[self.seen..].iter();
         let approvals =
             unseen.filter_map(|it| self.hostile.see(it.timestamp, it.sender, &it.submission));

@@ -52,7 +52,7 @@ pub fn search_for_canaries(
         search(&stored, "the object store", &name, &object);
     }
 
-    let directory = &consortium.registry.directory;
+    let directory = &env.registry().directory;
     for &member in consortium.registry.roster.members.keys() {
         let participant = world.participant_ids().find(|id| member_of(*id) == member);
         let name = participant.map_or("an outsider", |id| &world[id].name);
@@ -81,7 +81,7 @@ pub fn search_for_canaries(
 /// Adds all the plaintext that `reader` can get out of a delivery.
 fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readable: &mut Vec<u8>) {
     let mut parcels = Vec::new();
-    if let Ok(notices) = Notice::open(delivery, reader) {
+    if let Ok(notices) = Notice::open(delivery, reader, directory) {
         readable.extend(commit::codec::encode(&notices));
         for notice in notices {
             if let Notice::Contribution(side) = notice {

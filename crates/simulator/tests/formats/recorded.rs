@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{Advanced, BackupStore, Limits, Writer};
+use base::version::Protocol;
 use commit::codec::{decode, encode};
 use futures::TryStreamExt;
 use futures::executor::block_on;
@@ -24,8 +25,8 @@ use super::*;
 type Log = Vec<(Timestamp, MemberId, Submission)>;
 
 /// Every way in, a commit and an abort, a cancellation, and a change to the registry.
-fn record() -> Log {
-    let (mut stage, hour) = (Stage::default(), Some(Duration::from_secs(3600)));
+fn record(protocol: Protocol) -> Log {
+    let (mut stage, hour) = (Stage::founded_under(protocol), Some(Duration::from_secs(3600)));
     stage.fund("a", "100 EUR");
     stage.fund("b", "5 BOND as L1");
     stage.trust("b", "a", Amount::MAX);
@@ -138,7 +139,7 @@ fn replay(version: Version) -> BTreeSet<String> {
 #[test]
 fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
     if is_blessing() {
-        write_snapshot("log.bin", encode(&record()));
+        write_snapshot("log.bin", encode(&record(Protocol::default())));
     }
     assert_unchanged("digests.txt", &replay(Version::CURRENT));
 }
@@ -157,4 +158,22 @@ fn the_log_of_an_earlier_version_gives_the_bytes_that_its_own_build_made() {
             "put the change behind a `Feature` that {version} lacks: {changed:?}"
         );
     }
+}
+
+/// So the old build can read all that this one has sent, until governance upgrades.
+#[test]
+fn a_ledger_of_the_oldest_format_is_sent_messages_of_the_lengths_that_its_own_build_sent() {
+    let recorded: Log =
+        decode(&fs::read(snapshot_of(Version::OLDEST, "log.bin")).unwrap()).unwrap();
+    let shapes = [record(Protocol::OLDEST), recorded].map(|log| {
+        Vec::from_iter(log.into_iter().map(|(offset, sender, Submission { common, parts, .. })| {
+            (
+                offset,
+                sender,
+                common.len(),
+                Vec::from_iter(parts.iter().map(|it| (it.0, it.1.len()))),
+            )
+        }))
+    });
+    assert_eq!(shapes[0], shapes[1]);
 }

@@ -27,7 +27,9 @@ pub fn contributions(scene: &Scene, name: &str) -> Vec<Contribution> {
     let (mallory, log) = (scene.stage.keyring(member("mallory")), scene.stage.log.iter());
     let deliveries =
         log.filter_map(|it| it.submission.delivery_to(mallory.me(), it.sender, it.timestamp));
-    let notices = deliveries.flat_map(|it| Notice::open(&it, &mallory).unwrap_or_default());
+    let notices = deliveries.flat_map(|it| {
+        Notice::open(&it, &mallory, &scene.stage.registry.directory).unwrap_or_default()
+    });
     let sides = notices.filter_map(|notice| match notice {
         Notice::Contribution(side) if side.key == key(name) => Some(side),
         _ => None,
@@ -101,7 +103,9 @@ fn a_coordinator_cannot_leave_out_what_a_side_expects_in_return() {
     let mallory = scene.stage.keyring(member("mallory"));
     let last = scene.stage.log.last().unwrap();
     let delivery = last.submission.delivery_to(mallory.me(), last.sender, last.timestamp).unwrap();
-    let Notice::Contribution(side) = Notice::open(&delivery, &mallory).unwrap().remove(0) else {
+    let Notice::Contribution(side) =
+        Notice::open(&delivery, &mallory, &scene.stage.registry.directory).unwrap().remove(0)
+    else {
         panic!("the coordinator is sent a contribution");
     };
     assemble(&mut scene, "mallory/t2", &[side]);

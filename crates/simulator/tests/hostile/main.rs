@@ -46,7 +46,10 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let mut stage = Stage::default();
+        Self::on(Stage::default())
+    }
+
+    fn on(mut stage: Stage) -> Self {
         stage.fund("a", "100 EUR");
         stage.fund("b", "5 BOND");
         stage.trust("b", "a", Amount::MAX);

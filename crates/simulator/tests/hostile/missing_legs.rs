@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use base::version::Protocol;
 use commit::codec::decode;
 use commit::{Ballot, Message};
 use harbourline_simulator::hostile::{Attack, Hostile};
@@ -117,9 +118,13 @@ fn answers(stage: &Stage, node: &str) -> Vec<(&'static str, Excerpt)> {
     let stream = (stage.log.iter())
         .filter_map(|it| it.submission.delivery_to(member(node), it.sender, it.timestamp))
         .filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
-    let answers = stream.filter_map(|it| match Notice::open(&it, &keyring).ok()?.pop()? {
-        Notice::Legs(legs) => Some((HONEST.into_iter().find(|by| member(by) == it.sender)?, *legs)),
-        _ => None,
+    let answers = stream.filter_map(|it| {
+        match Notice::open(&it, &keyring, &stage.registry.directory).ok()?.pop()? {
+            Notice::Legs(legs) => {
+                Some((HONEST.into_iter().find(|by| member(by) == it.sender)?, *legs))
+            }
+            _ => None,
+        }
     });
     answers.collect()
 }
@@ -191,8 +196,15 @@ fn an_instruction_whose_legs_committed_unseen_has_settled_and_never_shows_anothe
     for (shown, names_sides) in
         [(Shown::Nothing, false), (Shown::Nothing, true), (Shown::Decoy("mallory/t1"), false)]
     {
-        let mut scene = Scene::new();
+        // Only a request of format 4 can have a decoy's header, and it takes only parcels from before the upgrade.
+        let is_decoy = matches!(shown, Shown::Decoy(_));
+        let founding = if is_decoy { Protocol::OLDEST } else { Protocol::default() };
+        let mut scene = Scene::on(Stage::founded_under(founding));
         let draft = instructed(&mut scene, "a", names_sides);
+        if is_decoy {
+            scene.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+            scene.stage.brief_the_hostile();
+        }
         commit_draft(&mut scene, draft, &[("a", shown)]);
         scene.stage.wake("a");
         assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);

@@ -28,9 +28,9 @@ impl Step<'_> {
         let is_readable = match decode(&delivery.common) {
             Ok(Message::Request) => OpenedRequest::new(delivery, self.context).is_ok(),
             Ok(Message::Notice) if delivery.is_copied() => {
-                !Notice::open_copied(delivery, keyring).is_empty()
+                !Notice::open_copied(delivery, keyring, &self.context.directory).is_empty()
             }
-            Ok(Message::Notice) => Notice::open(delivery, keyring).is_ok(),
+            Ok(Message::Notice) => Notice::open(delivery, keyring, &self.context.directory).is_ok(),
             _ => return Ok(()),
         };
         let (fates, lacked) = (filed_fates(&self.db)?, lacked_at(keyring, now));

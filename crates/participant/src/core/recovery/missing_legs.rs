@@ -140,7 +140,8 @@ impl LegRecovery {
                 self.survey.on_verdict(CommitOffsets { requested_at, committed_at: at });
             }
             Ok(Message::Notice) => {
-                let notices = Notice::open(delivery, keyring).unwrap_or_default();
+                let notices =
+                    Notice::open(delivery, keyring, &self.context.directory).unwrap_or_default();
                 for notice in notices.into_iter().take(MAX_NOTICES) {
                     match notice {
                         Notice::Legs(offer) => self.on_offer(*offer, delivery.sender),

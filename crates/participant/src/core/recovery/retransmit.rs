@@ -91,6 +91,7 @@ impl Retransmitter {
         };
         let send = |notice| {
             let once = dedup_key(&(asker, asked_at), &context.keyring);
+            // The asker is held at its commit, and has the directory of that time, which may have no numbers.
             let (notices, widths) = ([(asker, notice)], directory.name_widths());
             let sent =
                 Notice::padded_submission(notices, once, expires_at, &context.keyring, widths);

@@ -32,7 +32,7 @@ use crate::{Context, Notice};
 
 impl Step<'_> {
     pub(crate) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
-        let shares = Notice::open_copied(delivery, &self.context.keyring);
+        let shares = Notice::open_copied(delivery, &self.context.keyring, &self.context.directory);
         // A rotation that gives up an issuer's keys as lost voids the share that was on its way to it.
         // Then only the other shares count as made, and the call makes the rest again.
         let is_whole = delivery.sender == self.context.me()

@@ -120,8 +120,8 @@ impl LedgerSnapshot<'_> {
         expires_at: Offset,
     ) -> Result<Submission, Problem> {
         let (once, keyring) = (self.dedup_key(subject), &self.context.keyring);
-        let (send_by, widths) = (self.send_by(expires_at), self.context.directory.name_widths());
-        let submission = Notice::padded_submission(notices, once, send_by, keyring, widths);
+        let (send_by, directory) = (self.send_by(expires_at), &self.context.directory);
+        let submission = Notice::numbered_submission(notices, once, send_by, keyring, directory);
         check_size(submission.map_err(missing_key)?)
     }
 }

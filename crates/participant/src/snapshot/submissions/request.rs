@@ -49,6 +49,9 @@ impl LedgerSnapshot<'_> {
         let view =
             own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
         let view = view.ok_or_else(unsound)?;
+        if sealed.root.is_some_and(|it| it != view.root) {
+            return Err(stale());
+        }
         let parts = sealed.parts.iter().map(|(recipient, part)| {
             Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
         });
