@@ -9,6 +9,7 @@ import rules_causes  # noqa: F401 (registers its promises)
 import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
+import rules_controls
 import rules_exactness  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_governance  # noqa: F401
@@ -34,6 +35,7 @@ from promises import (
 )  # fmt: skip
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
+ALL_FORGERIES |= rules_controls.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 

@@ -91,6 +91,7 @@ class Check:
         probes.repeated_mandate(self.api, self.trading, rng)
         if self.wide:
             bystanders.register(self.faults)
+            self.wide.controls.open(self.faults)
         if self.extended:
             self.history.open(rng)
         self.api.calm = False

@@ -6,6 +6,7 @@ It does not stop after a time, but once it has met a case for every rule. So a s
 import time
 from collections import Counter
 
+import controls
 import faults
 import limping
 import scripted
@@ -45,6 +46,7 @@ class Cases:
     """Reads the record as it is written, for the cases that forgeries need and that a run might not meet by itself."""
 
     WANTED = {
+        *(f"an instruction was {plot}" for plot in controls.PLOTS),
         "other terms committed", "an instructed trade committed", "a mandate was listed",
         "a later attempt committed", "a counterparty saw an attempt postponed", "an issuer asked between attempts",
         "a cancellation was too late", "an open instruction was asked for",
@@ -134,6 +136,8 @@ class Cases:
             case {"event": "cancel"} if call := self.confirmed.get((entry["key"], entry["party"])):
                 if call["at"] < entry["began"]:
                     yield "a cancellation followed its instruction"
+            case {"event": "controlled"} if entry[controls.PLOTS[entry["plot"]]]:
+                yield f"an instruction was {entry['plot']}"
             case {"event": "deal_receipt"}:
                 yield "an id that was also submitted had a receipt"
             case {"event": "allegement", "legs": [_, *_]}:

@@ -1,6 +1,7 @@
 """What a wide run adds: deals, receipts, governance, monitoring, foreign tokens, and JSON over HTTP."""
 
 import tokens
+from controls import Controls
 from deadlines import Deadlines
 from deals import Deals
 from exactness import Exactness
@@ -18,6 +19,7 @@ class Wide:
         self.check, self.api, self.cluster = check, check.api, check.cluster
         self.api.wide = True
         self.api.record.add("wide", names=self.cluster.names)
+        self.controls = Controls(check.trading)
         self.deals = Deals(self.api, check.trading)
         self.receipts = Receipts(self.api, check.trading, check.reading)
         self.governing = Governing(self.api, check.trading)
@@ -38,6 +40,7 @@ class Wide:
         jobs += [self.deals.lapse_on, *([self.provider.outstay_on] if self.provider else [])]
         jobs += [self.deals.get_trade_on, lambda rng: self.deals.lapse_on(rng, ["expires_at"]), self.deals.postpone_on]
         if self.provider:
+            jobs += self.controls.jobs()
             deadlines = Deadlines(self.deals)
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
@@ -45,6 +48,7 @@ class Wide:
 
     def close(self):
         rng = self.check.rng("wide closing")
+        self.controls.close()
         self.governing.close()
         self.deals.close(rng)
         self.receipts.close(rng)

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use base::version::Protocol;
 use harbourline_simulator::stage::{Stage, key, legs, member, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
@@ -357,5 +358,25 @@ fn an_attempt_that_was_released_in_time_is_voted_down_at_the_cut_off_and_a_new_c
     let outcomes = Vec::from_iter(attempts.iter().map(|it| it.outcome.unwrap().0));
     assert_eq!(outcomes, [ledger::Outcome::Aborted(Code::Postponed)]);
     stage.set_calendar(&[[10, 25, 30].map(minute)]).unwrap();
+    assert_eq!(states(&stage, "c/t"), [Settled; 3]);
+}
+
+#[test]
+fn a_ledger_of_the_oldest_format_refuses_every_control_and_its_instructions_can_be_held_after_the_upgrade()
+ {
+    let mut stage = Stage::founded_under(Protocol::OLDEST);
+    let end = agree(&mut stage, "c/t", PAYMENT, NONE);
+    let refusals = [
+        instruct(&mut stage, ("a", "c/other", PAYMENT), end, Controls { priority: Low, ..NONE })
+            .err(),
+        stage.amend("a", "c/t", HOLD).err(),
+        stage.set_calendar(&[[stage.now(), end, end]]).err(),
+    ];
+    assert!(refusals.into_iter().all(|it| it.unwrap().message.contains("`govern upgrade`")));
+    stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    assert!(stage.amend("a", "c/t", HOLD).unwrap());
+    stage.fund("a", "10 EUR");
+    assert!(settled(&stage).is_empty());
+    assert!(stage.amend("a", "c/t", RELEASE).unwrap());
     assert_eq!(states(&stage, "c/t"), [Settled; 3]);
 }

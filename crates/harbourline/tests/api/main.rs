@@ -8,6 +8,7 @@ mod support;
 
 mod bad_input;
 mod command_line;
+mod controls;
 mod curl;
 mod doubt;
 mod error_codes;

@@ -144,6 +144,19 @@ fn an_abort_that_moves_contracts_is_caught() {
 }
 
 #[test]
+fn a_commit_before_its_settlement_date_is_caught() {
+    let mut dated = story::TRADES[PAYMENT].clone();
+    (dated.controls.settle_from_ms, dated.settle_by_ms) = (Some(5.0), Some(6.0));
+    for (until, expected) in [(1_000, &[TooEarly][..]), (999, &[])] {
+        let mut record = story(None);
+        record.tell(PAYMENT, Instruct, Said::Lost, None);
+        record.answers.last_mut().unwrap().until = Some(offset_of(PAYMENT) + until);
+        record.trades[PAYMENT] = &dated;
+        assert_finds(&record, expected);
+    }
+}
+
+#[test]
 fn a_commit_after_the_time_that_one_side_gave_is_caught_and_a_late_abort_is_not() {
     for (trade, before, expected) in
         [(PAYMENT, 2, &[TooLate][..]), (PAYMENT, 1, &[]), (TOO_DEAR, 2, &[])]

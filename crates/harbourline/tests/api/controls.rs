@@ -1,0 +1,134 @@
+//! Dates, the calendar, holds and priorities, through JSON and the command line.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::command_line::command;
+use crate::curl::Curl;
+use crate::helpers::*;
+use crate::support::{failure, success};
+
+const HOUR: u64 = 3_600_000_000;
+const PAYMENT: &[&str] = &["50 EUR from bank-a to bank-b"];
+
+fn day(date: &str, [opens_at, cash_cut_off, closes_at]: [u64; 3]) -> Value {
+    json!({ "date": date, "opens_at": opens_at, "cash_cut_off": cash_cut_off, "closes_at": closes_at })
+}
+
+fn set_calendar(test: &TestCluster, text: impl ToString) -> std::process::Command {
+    let file = test.dir().join("calendar.json");
+    fs::write(&file, text.to_string()).unwrap();
+    command(test, "govern set-calendar", &[file.to_str().unwrap()])
+}
+
+#[tokio::test]
+async fn a_trade_for_a_real_date_fails_at_the_cut_off_and_settles_when_governance_extends_the_day()
+{
+    let test = market().await;
+    let now = test.client("bank-a").await.offset().await.unwrap().0;
+    let calendar = |cut_off| {
+        let monday = day("2031-03-17", [20, 21, 22].map(|hours| now + hours * HOUR));
+        json!({ "days": [day("2031-03-14", [now - HOUR, cut_off, now + HOUR]), monday] })
+    };
+    success(&mut set_calendar(&test, calendar(now)));
+    let run = |words: &str, legs| success(&mut command(&test, words, legs));
+    assert_eq!(run("calendar --as bank-a", &[]), calendar(now));
+
+    let terms = "--coordinator bank-a --id t1 --settle-by 2031-03-17";
+    let saturday = format!("instruct --as bank-a {terms} --settle-from 2031-03-15");
+    let (_, message) = failure(&mut command(&test, &saturday, PAYMENT));
+    assert!(message.contains("The next is 2031-03-17"), "{message}");
+    let taken =
+        run(&format!("instruct --as bank-a {terms} --settle-from 2031-03-14 --hold"), PAYMENT);
+    assert_eq!([&taken["settle_from"], &taken["settle_by"]], [now - HOUR, now + 22 * HOUR]);
+    run(&format!("instruct --as bank-b {terms}"), PAYMENT);
+    run("coordinate --as bank-a --id t1 --settle-by 2031-03-17 bank-a bank-b", &[]);
+    let amended = run("instructions amend t1 --as bank-a --release --priority high", &[]);
+    let shown = ["failing", "hold", "priority", "revision"].map(|field| amended[field].clone());
+    assert_eq!(json!(shown), json!([true, false, "high", 1]));
+    assert!(amended["waiting_for"].as_array().unwrap().iter().any(|it| it["kind"] == "closed"));
+
+    success(&mut set_calendar(&test, calendar(now + HOUR)));
+    let has_settled =
+        async || (run("instructions show t1 --as bank-a", &[])["state"] == "settled").then_some(());
+    eventually("the trade settles", has_settled).await;
+
+    let curl = Curl::of(&test, "bank-b");
+    let answered = curl.post("/v1/calendar", &json!({})).await.ok();
+    success(&mut set_calendar(&test, format!("\u{feff}{answered:#}")));
+    let in_seconds =
+        json!({ "days": [day("2031-03-14", [0, 1, 2].map(|it| now / 1_000_000 + it))] });
+    assert_eq!(failure(&mut set_calendar(&test, in_seconds)).0, "INVALID_TIME");
+    for bad in ["", "{}", r#"{"days": [{"date": "2031-03-14"}]}"#, r#"{"days": [], "zone": "UTC"}"#]
+    {
+        assert_eq!(failure(&mut set_calendar(&test, bad)).0, "INVALID_REQUEST", "{bad}");
+    }
+    assert_eq!(curl.get("/v1/calendar").await.ok(), answered);
+}
+
+#[tokio::test]
+async fn json_holds_amends_and_releases_an_instruction_and_refuses_what_cannot_be_meant() {
+    let test = market().await;
+    let (curl, now) =
+        (Curl::of(&test, "bank-a"), test.client("bank-a").await.offset().await.unwrap().0);
+    let post = async |call: &str, mut body: Value| {
+        for (field, value) in [("party", "bank-a"), ("coordinator", "bank-a"), ("trade_id", "t1")] {
+            body.as_object_mut().unwrap().entry(field).or_insert(value.into());
+        }
+        curl.post(&format!("/v1/{call}"), &body).await
+    };
+    let legs =
+        json!([{ "sender": "bank-a", "receiver": "bank-b", "instrument": "EUR", "amount": 50 }]);
+    let (amend, end) = ("amend-instruction", now + HOUR);
+    for (call, body, code) in [
+        (amend, json!({ "hold": "HOLD_ON" }), "UNKNOWN_INSTRUCTION"),
+        ("instruct", json!({ "legs": legs, "hold": true }), "INVALID_REQUEST"),
+        (
+            "instruct",
+            json!({ "legs": legs, "settle_from": end, "settle_by": end }),
+            "INVALID_REQUEST",
+        ),
+        (
+            "instruct",
+            json!({ "legs": legs, "settle_from": end / 1_000, "settle_by": end }),
+            "INVALID_TIME",
+        ),
+        ("instruct", json!({ "legs": legs, "priority": 9, "settle_by": end }), "INVALID_REQUEST"),
+    ] {
+        assert_eq!(post(call, body.clone()).await.error().1, code, "{body}");
+    }
+    let held = json!({ "legs": legs, "settle_by": end, "hold": true, "priority": "PRIORITY_LOW" });
+    post("instruct", held.clone()).await.ok();
+    success(&mut command(
+        &test,
+        "instruct --as bank-b --coordinator bank-a --id t1 --settle-within 1h",
+        PAYMENT,
+    ));
+    success(&mut command(
+        &test,
+        "coordinate --as bank-a --id t1 --settle-within 1h bank-a bank-b",
+        &[],
+    ));
+    for (call, body, code) in [
+        ("instruct", json!({ "legs": legs, "settle_by": end }), "ID_CONFLICT"),
+        (amend, json!({}), "INVALID_REQUEST"),
+        (amend, json!({ "settle_by": now }), "INVALID_REQUEST"),
+        (amend, json!({ "hold": "HOLD_OFF", "if_revision": 1 }), "ID_CONFLICT"),
+        (amend, json!({ "hold": "HOLD_ON", "party": "bank-b" }), "PERMISSION_DENIED"),
+    ] {
+        assert_eq!(post(call, body.clone()).await.error().1, code, "{body}");
+    }
+    let extended = post(amend, json!({ "settle_by": end + HOUR, "if_revision": 0 })).await.ok();
+    assert_eq!(
+        (&extended["settle_by"], &extended["hold"]),
+        (&json!((end + HOUR).to_string()), &json!(true))
+    );
+    assert!(extended["waiting_for"].as_array().unwrap().iter().any(|it| it["kind"] == "KIND_HOLD"));
+
+    post(amend, json!({ "hold": "HOLD_OFF", "if_revision": extended["revision"] })).await.ok();
+    let mut retry = held;
+    retry["wait"] = true.into();
+    assert_eq!(post("instruct", retry).await.ok()["status"], "STATUS_COMMITTED");
+    assert_eq!(post(amend, json!({ "hold": "HOLD_ON" })).await.error().1, "TOO_LATE");
+}
