@@ -1,7 +1,6 @@
 //! A trade as the mediator sees it: hashes, and who must confirm each.
 
-use std::collections::BTreeSet;
-
+use base::FlatSet;
 use bytes::Bytes;
 use envelope::{Purpose, Tag};
 use serde::{Deserialize, Serialize};
@@ -21,7 +20,7 @@ const MAX_TREE_PART_BYTES: usize = 8192;
 const VOUCH: Purpose = "harbourline request";
 
 /// The participants that host a leaf's stakeholders.
-pub type Confirmers = BTreeSet<MemberId>;
+pub type Confirmers = FlatSet<MemberId>;
 
 /// Known to a request's recipients. The root commits to it, and the verdict's key comes from it, so
 /// whoever approved a root can read the verdict on it.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+use base::FlatSet;
 use serde::{Deserialize, Serialize};
 
 use crate::trade::check_legs;
@@ -94,7 +95,7 @@ impl Instruction {
         check_legs(&self.legs)
     }
 
-    pub fn counterparties(&self) -> BTreeSet<&Party> {
+    pub fn counterparties(&self) -> FlatSet<&Party> {
         let sides = self.legs.iter().flat_map(|leg| [&leg.sender, &leg.receiver]);
         sides.filter(|side| **side != self.party).collect()
     }

@@ -5,14 +5,15 @@
 
 mod controls;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use base::FlatSet;
 use base::version::Feature;
 use ledger::{
     Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
 };
-use seal::Contribution;
+use seal::{Contribution, Directory};
 use store::{Read, StoreError};
 use stream::MemberId;
 
@@ -66,7 +67,7 @@ pub struct Assessment {
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,
     /// If it has a settle-by time: the nodes that its trade is known to need.
-    pub needed_members: Vec<MemberId>,
+    pub needed_members: FlatSet<MemberId>,
 }
 
 impl Assessment {
@@ -80,7 +81,7 @@ impl Assessment {
             rank: Rank::default(),
             high_needs: Vec::new(),
             next: None,
-            needed_members: Vec::new(),
+            needed_members: FlatSet::new(),
         }
     }
 
@@ -106,6 +107,7 @@ impl MatchState {
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
+            drop(named);
             for other in allegers {
                 let alleged = ALLEGEMENTS.get(db, &(match_state.case.clone(), other.clone()))?;
                 match_state.heard.extend(alleged.map(|it| (other, it)));
@@ -153,7 +155,7 @@ impl MatchState {
     }
 
     /// Those to whom the party's instruction is alleged: its counterparties, and the coordinator.
-    pub fn addressees(&self) -> BTreeSet<&Party> {
+    pub fn addressees(&self) -> FlatSet<&Party> {
         let mut others = self.side.as_ref().map(Instruction::counterparties).unwrap_or_default();
         others.extend(Some(&self.case.1.submitter).filter(|it| **it != self.case.0));
         others
@@ -175,7 +177,7 @@ impl MatchState {
     }
 
     /// The party's counterparties, the sides that it coordinates, and the coordinator.
-    pub fn named(&self) -> BTreeSet<&Party> {
+    pub fn named(&self) -> FlatSet<&Party> {
         let mut named = self.side.as_ref().map(Instruction::counterparties).unwrap_or_default();
         named.extend(self.life.coordinates.iter().flatten().chain([&self.case.1.submitter]));
         named
@@ -192,7 +194,8 @@ impl MatchState {
     ) -> Result<Assessment, StoreError> {
         let mut obstacles = self.disagreements();
         let sides = self.side.iter().flat_map(|it| &it.sides).flat_map(|it| &it.parties);
-        let parties = self.named().into_iter().chain(sides).chain([&self.case.0]);
+        let named = self.named();
+        let parties = named.iter().copied().chain(sides).chain([&self.case.0]);
         let suspensions = context.suspensions(parties, self.legs());
         let mut restraints = self.restraints(context, now);
         let may_release = self.may_release(&obstacles, context)
@@ -224,7 +227,7 @@ impl MatchState {
             }
             _ => Vec::new(),
         };
-        let short = BTreeSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.1)));
+        let short = FlatSet::from_iter(lacks.iter().filter_map(|(it, _)| Some(&it.account()?.1)));
         obstacles.extend(short.into_iter().cloned().map(Obstacle::Funds));
         // A side that is matched and not ready is short, which a counterparty must not be told.
         if self.side.is_none()
@@ -261,7 +264,7 @@ impl MatchState {
             self.allege_at().map(|at| (at, FollowUp::Allege)),
         ];
         let next = follow_ups.into_iter().flatten().min();
-        let needed_members = self.needed_members(&released, context);
+        let needed_members = self.needed_members(&named, &released, context);
         Ok(Assessment {
             state,
             waiting_for: obstacles,
@@ -275,14 +278,22 @@ impl MatchState {
     }
 
     /// A coordinator knows the confirmers of the others' legs only from their contributions.
-    fn needed_members(&self, released: &[Contribution], context: &Context) -> Vec<MemberId> {
-        if !self.life.term.retries() {
-            return Vec::new();
+    fn needed_members(
+        &self,
+        named: &[&Party],
+        released: &[Contribution],
+        context: &Context,
+    ) -> FlatSet<MemberId> {
+        let mut members = FlatSet::new();
+        if self.life.term.retries() {
+            let Directory { parties, instruments, .. } = &*context.directory;
+            let own = self.legs().any(|leg| leg.has_side(&self.case.0)).then_some(&self.case.0);
+            members.extend(named.iter().copied().chain(own).filter_map(|it| parties.get(it)));
+            let listings = self.legs().filter_map(|leg| instruments.get(&leg.instrument));
+            members.extend(listings.filter_map(|it| parties.get(&it.issuer)));
+            members.extend(released.iter().flat_map(|it| it.parcels.keys()));
         }
-        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
-        let parties = self.named().into_iter().cloned().chain(stakeholders);
-        let hosts = parties.filter_map(|party| context.directory.host(&party).ok());
-        hosts.chain(released.iter().flat_map(|it| it.parcels.keys().copied())).collect()
+        members
     }
 
     /// Where the counterparties' instructions do not agree with the party's own.
@@ -419,14 +430,14 @@ pub fn contribution(
 
 /// The sides from which the coordinator's node has no contribution, and whose hosts have sent it one
 /// that it had no room for.
-pub fn may_be_dropped(
+pub fn may_be_dropped<'a>(
     db: &dyn Read,
     context: &Context,
     key: &TradeKey,
-    sides: &BTreeSet<Party>,
+    sides: impl IntoIterator<Item = &'a Party>,
     now: Offset,
-) -> Result<BTreeSet<Party>, StoreError> {
-    let mut found = BTreeSet::new();
+) -> Result<FlatSet<Party>, StoreError> {
+    let mut found = FlatSet::new();
     for side in sides {
         if let Ok(host) = context.directory.host(side)
             && DROPPED_UNTIL.get(db, &host)? >= Some(now)

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base::FlatSet;
 use bytes::Bytes;
 use commit::codec::{Malformed, encode, require};
 use commit::{BlindLeaf, Confirmers, Keyring};
@@ -62,7 +63,7 @@ pub struct Contribution {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Ties {
     /// Its legs alone. There is one link for each counterparty.
-    Legs(BTreeSet<Link>),
+    Legs(FlatSet<Link>),
     /// It names the sides.
     Sides {
         digest: SidesDigest,
@@ -121,7 +122,7 @@ impl Contribution {
 
         let validity = Validity { expires_at, released_as_of: release.map(|it| it.as_of) };
         let mut parcels = BTreeMap::new();
-        for member in sent.iter().flat_map(|(_, confirmers)| confirmers).collect::<BTreeSet<_>>() {
+        for member in sent.iter().flat_map(|(_, confirmers)| confirmers).collect::<FlatSet<_>>() {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
             let legs = Vec::from_iter(confirmed.map(|(leg, _)| leg));
             let ciphertext = Parcel::encrypt(&legs, (key, validity), *member, host, directory);

@@ -17,8 +17,9 @@
 //! The salts derive from a random value that only the coordinator's node and the sides' nodes have.
 //! Any other node gets the salts of the names in its own legs, and so cannot test a guess at the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use base::FlatSet;
 use commit::codec::encode;
 use commit::{BlindLeaf, Confirmers};
 use ledger::{Instruction, Party, Problem, Sides};
@@ -132,7 +133,7 @@ impl SideTags {
 pub type Link = [u8; 8];
 
 /// Whether every side can be reached from every other over the links that they have in common.
-pub(crate) fn are_connected(mut sides: Vec<&BTreeSet<Link>>) -> bool {
+pub(crate) fn are_connected(mut sides: Vec<&FlatSet<Link>>) -> bool {
     let mut reached = sides.pop().cloned().unwrap_or_default();
     while let Some(next) = sides.iter().position(|links| !links.is_disjoint(&reached)) {
         reached.extend(sides.swap_remove(next));

@@ -3,16 +3,13 @@
 //! A node's vote goes only by its own party's controls. What it has heard of the others' spares attempts
 //! that they would reject, and tells the party why it waits.
 
-use std::collections::BTreeMap;
-
 use ledger::{Controls, Hours, Instruction, Leg, Obstacle, Offset, Party, Priority, Term, Window};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::MatchState;
-use crate::state::cache::Cache;
 use crate::state::high_needs;
-use crate::state::schema::{Rank, Resource, Shortfall};
+use crate::state::schema::{Needs, Rank, Resource, Shortfall};
 
 /// What the controls that a node knows of say about one instruction now.
 #[derive(Default)]
@@ -78,7 +75,7 @@ impl MatchState {
                 control.rank.blocks && context.calendar().allows(control.rank.window, now);
             for (resource, need) in needs {
                 let all = high_needs::sum(db, context, &resource, now)?;
-                let supply = resource.supply(db, &mut Cache::default())?;
+                let supply = resource.stored_supply(db)?;
                 if supply < all + if is_counted { 0 } else { need } {
                     return Ok(Some((resource, need)));
                 }
@@ -99,18 +96,15 @@ pub fn window<'a>(
 }
 
 /// What the party must hold in order to send its share of these legs.
-pub fn needs_of<'a>(
-    party: &Party,
-    legs: impl Iterator<Item = &'a Leg>,
-) -> BTreeMap<Resource, u128> {
-    let mut needs = BTreeMap::new();
+pub fn needs_of<'a>(party: &Party, legs: impl Iterator<Item = &'a Leg>) -> Needs {
+    let mut needs = Needs::default();
     for leg in legs.filter(|leg| leg.sender == *party && !leg.is_issue()) {
         let account = (party.clone(), leg.instrument.clone());
         let (resource, need) = match &leg.lot {
             None => (Resource::Funds(account), leg.amount.into()),
             Some(name) => (Resource::Lot(account, name.clone(), leg.amount), 1),
         };
-        *needs.entry(resource).or_default() += need;
+        *needs.or_default(resource) += need;
     }
     needs
 }
@@ -124,13 +118,13 @@ pub fn lacks(
     priority: Priority,
     now: Offset,
 ) -> Result<Vec<Shortfall>, StoreError> {
-    let (mut lacks, mut cache) = (Vec::new(), Cache::default());
+    let mut lacks = Vec::new();
     for (resource, need) in needs_of(&side.party, side.legs.iter()) {
         let kept = match priority {
             Priority::High => 0,
             _ => high_needs::sum(db, context, &resource, now)?,
         };
-        if resource.supply(db, &mut cache)? < need + kept {
+        if resource.stored_supply(db)? < need + kept {
             lacks.push((resource, need));
         }
     }

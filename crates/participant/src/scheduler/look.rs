@@ -159,7 +159,7 @@ impl Look {
         let found = match_state.assess(db, context, self.has_turn, now)?;
         let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
             filed_at: match_state.life.filed_at,
-            needed_members: found.needed_members.clone(),
+            needed_members: found.needed_members.to_vec(),
         });
         if let Some(ticket) = &ticket {
             let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);

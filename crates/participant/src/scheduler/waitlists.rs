@@ -15,7 +15,6 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
-use crate::state::cache::Cache;
 use crate::state::high_needs;
 use crate::state::schema::{
     Account, InstructionKey, RANKED_WAITLISTS, Resource, Shortfall, WAITLISTS, WaitKey,
@@ -201,7 +200,7 @@ impl Waitlists {
         {
             let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
             list.is_stirred = false;
-            let supply = resource.supply(db, &mut Cache::default())?;
+            let supply = resource.stored_supply(db)?;
             let funds = Funds { supply, high_needs: high_needs::sum(db, context, &resource, now)? };
             let next = list.waiting.next(
                 db,

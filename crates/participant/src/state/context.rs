@@ -102,6 +102,12 @@ impl Context {
         legs: impl Iterator<Item = &'a Leg>,
     ) -> Vec<Obstacle> {
         let (roster, directory) = (self.keyring.roster(), &self.directory);
+        if directory.suspended_parties.is_empty()
+            && directory.suspended_instruments.is_empty()
+            && !roster.terms.values().any(|it| it.is_suspended)
+        {
+            return Vec::new();
+        }
         let mut parties = BTreeSet::from_iter(parties.cloned());
         let instruments = BTreeSet::from_iter(legs.map(|leg| &leg.instrument));
         let suspended =

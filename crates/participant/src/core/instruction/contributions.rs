@@ -8,7 +8,7 @@
 //! **Invariant:** none is kept that has not passed [`Contribution::check`], and filing one reads no parcel
 //! but those that came with it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -102,7 +102,7 @@ impl Step<'_> {
     pub(crate) fn extend_contributions(
         &mut self,
         trade: &TradeKey,
-        sides: &BTreeSet<Party>,
+        sides: &[Party],
         until: Offset,
     ) -> Result<(), StoreError> {
         for side in sides {

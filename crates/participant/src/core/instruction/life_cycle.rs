@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base::FlatSet;
 use base::version::Feature;
 use ledger::{
     Attempt, Code, Controls, Coordination, Deadline, Instruction, InstructionChange,
@@ -38,7 +39,7 @@ const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 #[derive(Default)]
 pub struct Claims {
     /// The sides whose legs in it are exactly those that they instructed.
-    pub agreed: BTreeSet<Party>,
+    pub agreed: FlatSet<Party>,
     /// A side or the submitter has claimed the id for something else, or for what is over.
     pub is_barred: bool,
     /// One of them was open.
@@ -86,7 +87,7 @@ impl Step<'_> {
         let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
             return Ok(());
         };
-        life.coordinates = Some(sides.clone());
+        life.coordinates = Some(sides.iter().cloned().collect());
         life.must_recall = self.shares_expiry()
             || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
         self.adopt_contributions(key, &life)?;
@@ -289,7 +290,7 @@ impl Step<'_> {
     pub(crate) fn begin_attempt(
         &mut self,
         trade: &LocalTrade,
-        parties: BTreeSet<Party>,
+        parties: FlatSet<Party>,
         now: Offset,
     ) -> Result<Claims, StoreError> {
         let mut claims = Claims::default();
@@ -322,7 +323,7 @@ impl Step<'_> {
     pub(crate) fn end_attempt(
         &mut self,
         trade: &LocalTrade,
-        parties: &BTreeSet<Party>,
+        parties: &FlatSet<Party>,
         outcome: Outcome,
         is_final: bool,
         requested_at: Offset,

@@ -1,7 +1,6 @@
 //! Step 5 of the commit: make an outcome so, at the timestamp that decided it.
 
-use std::collections::BTreeSet;
-
+use base::FlatSet;
 use commit::{Decision, Reason, SealedVerdict};
 use ledger::{
     Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
@@ -319,7 +318,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    pub(crate) fn numbers(&self, parties: &BTreeSet<Party>) -> Vec<Number> {
+    pub(crate) fn numbers(&self, parties: &FlatSet<Party>) -> Vec<Number> {
         parties.iter().map(|party| self.context.names.parties.number(party)).collect()
     }
 }

@@ -4,8 +4,7 @@
 //! each sender, or any member could have it reserve a party's funds, and learn the balance by
 //! trying amounts.
 
-use std::collections::BTreeSet;
-
+use base::FlatSet;
 use commit::Reason;
 use ledger::{Offset, Sides};
 use seal::{Authority, SideTags};
@@ -48,7 +47,7 @@ fn check_instructions(
     context: &Context,
     db: &dyn Read,
 ) -> Result<(), CheckError> {
-    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    let sides = FlatSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
     for party in sides.iter().copied().chain([&trade.key.submitter]) {
         if WITHDRAWALS.get(db, &(party.clone(), trade.key.clone()))?.is_some() {
             return Err(Reason::InstructionMismatch.into());
@@ -76,7 +75,7 @@ fn has_the_named_sides(
     named: Option<&Sides>,
     context: &Context,
 ) -> bool {
-    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    let sides = FlatSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
     sides.iter().all(|side| tags.include(side, &context.directory))
         && match named {
             Some(named) => {

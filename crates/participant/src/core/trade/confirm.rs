@@ -3,8 +3,7 @@
 //! The order of the checks is a rule. A request that its submitter's host did not send leaves no
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
-use std::collections::BTreeSet;
-
+use base::FlatSet;
 use commit::{Reason, Root, TradeSecret, Vouched};
 use ledger::{Offset, Party};
 use seal::SideTags;
@@ -49,7 +48,7 @@ pub struct OpenedRequest {
     released_as_of: Option<Offset>,
     is_from_submitter: bool,
     is_suspended: bool,
-    parties: BTreeSet<Party>,
+    parties: FlatSet<Party>,
     needs: Needs,
 }
 
@@ -163,7 +162,7 @@ impl Step<'_> {
     fn take_id(
         &mut self,
         trade: &LocalTrade,
-        parties: BTreeSet<Party>,
+        parties: FlatSet<Party>,
         request: &Delivery,
     ) -> Result<Claims, StoreError> {
         let record = TradeRecord {

@@ -11,7 +11,6 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 use crate::Context;
-use crate::state::cache::Cache;
 use crate::state::schema::{LocalVerdict, PENDING_REQUESTS, PendingRequest, Resource};
 
 impl PendingRequest {
@@ -73,9 +72,9 @@ impl PendingRequest {
                 }
             }
         }
-        let (mut longest, mut cache) = (0, Cache::default());
+        let mut longest = 0;
         for (resource, (ahead, total)) in queues {
-            if total > resource.supply(db, &mut cache)? {
+            if total > resource.stored_supply(db)? {
                 longest = longest.max(ahead);
             }
         }

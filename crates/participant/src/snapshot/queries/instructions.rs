@@ -145,7 +145,8 @@ impl LedgerSnapshot<'_> {
         {
             status.legs.extend(update.legs.into_iter().filter(|leg| leg.has_side(&case.0)));
         }
-        status.sides = life.coordinates.or(named.map(|it| it.parties)).unwrap_or_default();
+        let coordinated = life.coordinates.map(|sides| sides.into_iter().collect());
+        status.sides = coordinated.or(named.map(|it| it.parties)).unwrap_or_default();
         (status.term, status.attempts) = (Some(life.term), life.attempts);
         Ok(Some(status))
     }

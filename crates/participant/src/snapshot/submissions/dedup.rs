@@ -118,7 +118,7 @@ impl LedgerSnapshot<'_> {
             Some(life) => self.standing(
                 &case,
                 &life,
-                life.coordinates.as_ref().map(|filed| *filed == it.sides),
+                life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides)),
             ),
             None if self.conclusion(&case)?.is_some() => Err(used_the_other_way(&it.key).into()),
             None => Ok(DedupStatus::Absent),

@@ -78,7 +78,7 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Option<Submission>> {
         let (key, life) = (match_state.case.1.clone(), &match_state.life);
         let coordination =
-            Coordination { key, sides: life.coordinates.clone().unwrap_or_default() };
+            Coordination { key, sides: life.coordinates.iter().flatten().cloned().collect() };
         Ok(self.assemble(&coordination, life.term, rng)?.map(|request| {
             // The first has the id's own tag, so that it cannot cross a trade under mandates.
             let later =

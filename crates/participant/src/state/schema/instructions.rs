@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use base::FlatSet;
 use commit::codec::encode;
 use ledger::{Attempt, Controls, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
 use seal::SidesDigest;
@@ -80,7 +81,7 @@ pub struct InstructionRecord {
     pub term: Term,
     pub side: Option<Side>,
     /// The sides, if the party coordinates with a settle-by time.
-    pub coordinates: Option<BTreeSet<Party>>,
+    pub coordinates: Option<FlatSet<Party>>,
     /// As the party was last told. `InFlight` and the final states are facts, and the others follow
     /// from the rest of the [match state](crate::matching).
     pub state: InstructionState,
@@ -100,7 +101,7 @@ pub struct InstructionRecord {
     /// The coordinator's node has said that overload holds back the last attempt that there is time for.
     pub is_held_back: bool,
     /// While it is open and waits: the nodes that its trade is known to need.
-    pub needed_members: BTreeSet<MemberId>,
+    pub needed_members: FlatSet<MemberId>,
     /// As the coordinator: it has yet to recall the contributions that its node had no room for, and to
     /// ask after the sides that it has not heard from.
     pub must_recall: bool,
@@ -127,7 +128,7 @@ impl InstructionRecord {
             lack: None,
             is_cancelling: false,
             is_held_back: false,
-            needed_members: BTreeSet::new(),
+            needed_members: FlatSet::new(),
             must_recall: false,
             recalls: 0,
             control: None,

@@ -1,7 +1,6 @@
 //! A request that is in flight, and where this node stands on it.
 
-use std::collections::BTreeSet;
-
+use base::FlatSet;
 use commit::{Ballot, Decision, LeafSet, Reason, Root, SealedVerdict, Tagged, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
 use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
@@ -67,7 +66,7 @@ pub struct LocalTrade {
 
 impl LocalTrade {
     /// A trade's parties are its legs' stakeholders and its submitter.
-    pub fn hosted_parties(&self, context: &Context) -> BTreeSet<Party> {
+    pub fn hosted_parties(&self, context: &Context) -> FlatSet<Party> {
         let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
         let parties = stakeholders.chain([self.key.submitter.clone()]);
         parties.filter(|party| context.hosts(party)).collect()

@@ -8,7 +8,7 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::state::cache::Cache;
-use crate::state::schema::{Account, Holding, LOT_LABELS, LOTS, LocalTrade};
+use crate::state::schema::{Account, HOLDINGS, Holding, LOT_LABELS, LOTS, LocalTrade};
 use crate::state::small_map::SmallMap;
 
 /// Something of which committed state has only so much. They are checked in this order, so that a sender's
@@ -33,7 +33,20 @@ pub type Needs = SmallMap<Resource, u128>;
 
 impl Resource {
     pub fn supply(&self, db: &dyn Read, cache: &mut Cache) -> Result<u128, StoreError> {
-        let mut holding = |account| cache.holdings.get(db, account).map(Option::unwrap_or_default);
+        self.supply_given(db, |account| cache.holdings.get(db, account))
+    }
+
+    /// It is for a reader without the core's cache.
+    pub fn stored_supply(&self, db: &dyn Read) -> Result<u128, StoreError> {
+        self.supply_given(db, |account| HOLDINGS.get(db, account))
+    }
+
+    fn supply_given(
+        &self,
+        db: &dyn Read,
+        holding: impl FnOnce(&Account) -> Result<Option<Holding>, StoreError>,
+    ) -> Result<u128, StoreError> {
+        let holding = |account| holding(account).map(Option::unwrap_or_default);
         let lot =
             |account: &Account, name: &LotName| LOTS.get(db, &(account.clone(), name.clone()));
         match self {
