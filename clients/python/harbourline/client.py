@@ -12,18 +12,24 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
+from .dates import When, span_of
 from .messages import (
     Balance,
+    BusinessDay,
     Comparison,
     Contract,
     Deadline,
+    Direction,
     InstructionStatus,
     Json,
     Leg,
     Mandate,
+    Offer,
+    Priority,
     Problem,
     ReconciliationReport,
     Right,
+    T,
     TradeStatus,
     UpdateBatch,
     parse,
@@ -40,6 +46,10 @@ CHANGES = {
     "/v1/instruct",
     "/v1/coordinate",
     "/v1/cancel-instruction",
+    "/v1/amend-instruction",
+    "/v1/make-offer",
+    "/v1/amend-offer",
+    "/v1/cancel-offer",
     "/v1/set-mandates",
 }
 # These say what the log holds under an id, and not what became of one try.
@@ -49,6 +59,7 @@ ABOUT_EVERY_TRY = {
     "TOO_LATE",
     "INSTRUCTION_MISMATCH",
     "UNKNOWN_INSTRUCTION",
+    "UNKNOWN_OFFER",
     "EXPIRED",
 }
 
@@ -129,6 +140,9 @@ class Client:
         sides_secret: str = "",
         expires_at: int = 0,
         settle_by: int | timedelta = 0,
+        settle_from: When = 0,
+        hold: bool = False,
+        priority: Priority | None = None,
     ) -> TradeStatus:
         """Gives this party's side of a trade, and returns once that is in the log.
 
@@ -145,6 +159,7 @@ class Client:
             "legs": [leg.to_json() for leg in legs],
             "sides": list(sides),
             "sides_secret": sides_secret,
+            **self._controls(settle_from, hold, priority),
         }
         return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
@@ -168,6 +183,22 @@ class Client:
         answer = self._ask("/v1/cancel-instruction", 0, coordinator=coordinator, trade_id=trade_id)
         return parse(InstructionStatus, answer)
 
+    def amend_instruction(
+        self,
+        coordinator: str,
+        trade_id: str,
+        *,
+        hold: bool | None = None,
+        priority: Priority | None = None,
+        settle_by: When = 0,
+        if_revision: int | None = None,
+    ) -> InstructionStatus:
+        """Holds or releases an instruction, or changes its priority or this party's deadline."""
+        request = self._amendment(hold, priority, settle_by, if_revision)
+        request |= {"party": self.party, "coordinator": coordinator, "trade_id": trade_id}
+        answer = self.call("/v1/amend-instruction", **request)
+        return parse(InstructionStatus, answer)
+
     def instruction(
         self, coordinator: str, trade_id: str, *, at_least: int = 0
     ) -> InstructionStatus:
@@ -182,6 +213,83 @@ class Client:
         request = {"include_finished": include_finished, "min_offset": max(at_least, self._seen)}
         for page in self._pages("/v1/instructions", request):
             yield from parse(list[InstructionStatus], page["instructions"])
+
+    def make_offer(
+        self,
+        reference: str,
+        direction: Direction,
+        counterparty: str,
+        instrument: str,
+        quantity: int,
+        *,
+        settle_by: When | timedelta,
+        currency: str = "",
+        cash_amount: int = 0,
+        tolerance: int = 0,
+        min_partial: int = 0,
+        settle_from: When = 0,
+        hold: bool = False,
+        priority: Priority = "normal",
+        wait: bool = False,
+    ) -> Offer:
+        """Offers to deliver or receive securities, and returns once that is in the log.
+
+        It settles when the counterparty has offered the other side on the same terms. With `wait`,
+        it returns only once the offer has ended. The same call is safe to repeat.
+        """
+        request: Json = {
+            "party": self.party,
+            "reference": reference,
+            "direction": f"DIRECTION_{direction.upper()}",
+            "counterparty": counterparty,
+            "instrument": instrument,
+            "quantity": quantity,
+            "currency": currency,
+            "cash_amount": cash_amount,
+            "tolerance": tolerance,
+            "min_partial": min_partial,
+            "wait": wait,
+            **self._controls(settle_from, hold, priority),
+        }
+
+        def send(settle_by: int) -> Offer:
+            return parse(Offer, self.call("/v1/make-offer", **request, settle_by=settle_by))
+
+        if isinstance(settle_by, timedelta):
+            return self._within(settle_by, send)
+        return send(span_of(settle_by, self.calendar)[1])
+
+    def amend_offer(
+        self,
+        reference: str,
+        *,
+        hold: bool | None = None,
+        priority: Priority | None = None,
+        settle_by: When = 0,
+        if_revision: int | None = None,
+    ) -> Offer:
+        """Changes what is given. Lifting the hold also withdraws this party's request to cancel."""
+        request = self._amendment(hold, priority, settle_by, if_revision)
+        return parse(Offer, self._ask("/v1/amend-offer", 0, reference=reference, **request))
+
+    def cancel_offer(self, reference: str) -> Offer:
+        """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
+        return parse(Offer, self._ask("/v1/cancel-offer", 0, reference=reference))
+
+    def offer(self, reference: str, *, at_least: int = 0) -> Offer:
+        return parse(Offer, self._ask("/v1/offer", at_least, reference=reference))
+
+    def offers(
+        self, *, include_finished: bool = False, counterparty: str = "", at_least: int = 0
+    ) -> Iterator[Offer]:
+        """This party's offers, and those of others that await it, newest first."""
+        request = {"include_finished": include_finished, "counterparty": counterparty}
+        for page in self._pages("/v1/offers", request | {"min_offset": max(at_least, self._seen)}):
+            yield from parse(list[Offer], page["offers"])
+
+    def calendar(self) -> list[BusinessDay]:
+        """The business days that governance has listed. Without any, the ledger is always open."""
+        return parse(list[BusinessDay], self.call("/v1/calendar")["days"])
 
     def trade(self, submitter: str, trade_id: str, *, at_least: int = 0) -> TradeStatus:
         answer = self._ask("/v1/trade", at_least, submitter=submitter, trade_id=trade_id)
@@ -248,7 +356,7 @@ class Client:
         return parse(list[Mandate], answer["mandates"])
 
     def follow(
-        self, after: int, *, instructions: bool = False
+        self, after: int, *, instructions: bool = False, offers: bool = False
     ) -> Generator[UpdateBatch, None, None]:
         """Every update after an offset, once and in order, through any outage.
 
@@ -256,11 +364,13 @@ class Client:
         you did about it, and give that as `after` when you start again.
 
         With `instructions`, batches also have each change of state of this party's instructions.
+        With `offers`, they have each change of its offers, and of those alleged against it.
         """
         backoff, has_warned = Backoff(), False
         while True:
             request = {"party": self.party, "after": after, "allegements": True}
             request["instructions"] = instructions
+            request |= {"offers": True} if offers else {}
             has_begun, stalled_seconds = False, 0.0
             try:
                 with closing(self._transport.lines("/v1/updates/stream", request)) as lines:
@@ -322,13 +432,7 @@ class Client:
                 return send(problem.standing_deadline.at)
 
         if isinstance(settle_by, timedelta):
-            try:
-                return send(expires_at, _mark(self.offset(settle_by), settle_by))
-            except Problem as problem:
-                standing = problem.standing_deadline
-                if not (standing and _may_have_span(standing, settle_by)):
-                    raise
-                return send(expires_at, standing.at)
+            return self._within(settle_by, lambda deadline: send(expires_at, deadline))
         if expires_at or settle_by:
             return send(expires_at, settle_by)
         expires_at, began = self.offset(LIFETIME), time.monotonic()
@@ -346,6 +450,16 @@ class Client:
             expires_at = max(expires_at, due)
             time.sleep(0.25)
         return status
+
+    def _within(self, span: timedelta, send: Callable[[int], T]) -> T:
+        """Sends a settle-by time that is `span` from now. A repeat keeps the first call's time."""
+        try:
+            return send(_mark(self.offset(span), span))
+        except Problem as problem:
+            standing = problem.standing_deadline
+            if not (standing and _may_have_span(standing, span)):
+                raise
+            return send(standing.at)
 
     def _persist(self, path: str, request: Json, will_do: Callable[[Json], bool]) -> Json:
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
@@ -377,6 +491,22 @@ class Client:
                 if may_be_out:
                     raise _in_doubt(error, request) from error
                 raise
+
+    def _controls(self, settle_from: When, hold: bool, priority: Priority | None) -> Json:
+        """Those that are given. A node of an earlier release refuses the very names."""
+        rank = priority and f"PRIORITY_{priority.upper()}"
+        controls = {"settle_from": span_of(settle_from, self.calendar)[0], "hold": hold, "priority": rank}
+        return {name: value for name, value in controls.items() if value}
+
+    def _amendment(
+        self, hold: bool | None, priority: Priority | None, settle_by: When, if_revision: int | None
+    ) -> Json:
+        return {
+            "hold": {None: "HOLD_UNSPECIFIED", True: "HOLD_ON", False: "HOLD_OFF"}[hold],
+            "priority": f"PRIORITY_{(priority or 'unspecified').upper()}",
+            "settle_by": span_of(settle_by, self.calendar)[1],
+            **({} if if_revision is None else {"if_revision": if_revision}),
+        }
 
     def _set_mandates(self, **change: list[Json]) -> int:
         once = {"change_id": uuid.uuid4().hex, "expires_at": self.offset(LIFETIME)}
@@ -418,7 +548,7 @@ def _in_doubt(last: Exception, request: Json) -> Problem:
 
 def _subject(request: Json) -> str:
     """What a caller needs in order to find out what became of a request."""
-    names = ("coordinator", "trade_id", "change_id", "expires_at", "settle_by")
+    names = ("reference", "coordinator", "trade_id", "change_id", "expires_at", "settle_by")
     given = ", ".join(f"{name}={request[name]}" for name in names if request.get(name))
     return f" The request has {given}." if given else ""
 

@@ -4,13 +4,15 @@ Amounts are whole numbers of an instrument's smallest unit. An offset is a seque
 microseconds, and means the same moment on every node.
 """
 
-from dataclasses import asdict, dataclass, field, fields, is_dataclass
+from dataclasses import MISSING, asdict, dataclass, field, fields, is_dataclass
 from types import UnionType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin
 
 Json = dict[str, Any]
 Status = Literal["unknown", "pending", "committed", "aborted", "refused"]
 Right = Literal["receive", "send", "issue", "redeem"]
+Direction = Literal["deliver", "receive"]
+Priority = Literal["high", "normal", "low"]
 T = TypeVar("T")
 
 
@@ -163,10 +165,15 @@ class Obstacle:
         "next_attempt",
         "suspended",
         "node_suspended",
+        "date",
+        "closed",
+        "hold",
+        "cancel_requested",
     ]
     party: str
     instrument: str
     text: str
+    until: int = 0
 
 
 InstructionState = Literal[
@@ -195,6 +202,60 @@ class InstructionChange:
 
 
 @dataclass(frozen=True)
+class Settlement:
+    submitter: str
+    trade_id: str
+
+
+@dataclass(frozen=True)
+class NearMiss:
+    """An alleged offer would match but for this field, in which it has the value `theirs`."""
+
+    field: str
+    theirs: str
+
+
+@dataclass(frozen=True)
+class Offer:
+    """A party's own offer. One that is alleged has no reference, and the terms that would match it."""
+
+    offset: int
+    number: int
+    reference: str
+    direction: Direction
+    counterparty: str
+    instrument: str
+    quantity: int
+    currency: str
+    cash_amount: int
+    tolerance: int
+    min_partial: int
+    settle_from: int
+    settle_by: int
+    hold: bool
+    priority: Priority
+    revision: int
+    state: InstructionState
+    problem: Problem | None
+    waiting_for: list[Obstacle]
+    failing: bool
+    cancel_requested: bool
+    withdrawn: bool
+    settled_quantity: int
+    settled_cash: int
+    settlements: list[Settlement]
+    near_misses: list[NearMiss]
+
+
+@dataclass(frozen=True)
+class BusinessDay:
+    date: str
+    opens_at: int
+    cash_cut_off: int
+    closes_at: int
+
+
+@dataclass(frozen=True)
 class UpdateBatch:
     """With it, everything up to `offset` has been delivered."""
 
@@ -202,6 +263,7 @@ class UpdateBatch:
     allegements: list[Allegement]
     offset: int
     instructions: list[InstructionChange]
+    offers: list[Offer] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -227,6 +289,11 @@ class InstructionStatus:
     waiting_for: list[Obstacle]
     allegements: list[Allegement]
     attempts: list[Attempt]
+    settle_from: int = 0
+    hold: bool = False
+    priority: Priority | None = None
+    revision: int = 0
+    failing: bool = False
 
 
 @dataclass(frozen=True)
@@ -264,11 +331,13 @@ def parse(kind: type[T], value: Any) -> T:
 def _parse(kind: Any, value: Any) -> Any:
     origin = get_origin(kind)
     if origin is UnionType:
-        return None if value is None else _parse(get_args(kind)[0], value)
+        return None if value in (None, "PRIORITY_UNSPECIFIED") else _parse(get_args(kind)[0], value)
     if origin is list:
         return [_parse(get_args(kind)[0], item) for item in value]
     if origin is Literal:
         return value.partition("_")[2].lower()
     if isinstance(kind, type) and is_dataclass(kind):
-        return kind(*(_parse(it.type, value.get(it.name.rstrip("_"))) for it in fields(kind)))
+        # A field that an older node lacks keeps its default.
+        given = [it for it in fields(kind) if it.name in value or it.default is it.default_factory is MISSING]
+        return kind(**{it.name: _parse(it.type, value.get(it.name.rstrip("_"))) for it in given})
     return int(value) if kind is int else value

@@ -13,7 +13,7 @@ from base64 import urlsafe_b64encode
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import fields, is_dataclass
-from datetime import timedelta
+from datetime import UTC, date, datetime, timedelta
 from http.client import HTTPSConnection
 from pathlib import Path
 from ssl import create_default_context
@@ -339,6 +339,31 @@ class ClientTest(unittest.TestCase):
         sender = client("bank-c")
         sender.instruct("bank-c", "mistake", [Leg("bank-c", "bank-b", "EUR", 1)])
         self.assertEqual(sender.cancel("bank-c", "mistake").state, "cancelled")
+
+    def test_an_offer_takes_real_dates_and_is_amended_followed_and_cancelled(self) -> None:
+        seller, start = client("bank-c"), client("bank-c").offset()
+        terms = "S/1", "deliver", "pension-fund", "XS0001", 7
+        made = seller.make_offer(*terms, settle_from=date(2099, 3, 2), settle_by=date(2099, 3, 2))
+        midnight = int(datetime(2099, 3, 2, tzinfo=UTC).timestamp()) * 10**6
+        self.assertEqual((made.settle_from, made.settle_by), (midnight, midnight + 86_400 * 10**6))
+        with self.assertRaises(ValueError):
+            seller.amend_offer("S/1", settle_by=datetime(2099, 3, 4))
+        amended = seller.amend_offer("S/1", hold=True, priority="high", if_revision=0)
+        self.assertEqual((amended.hold, amended.priority, amended.revision), (True, "high", 1))
+        [alleged] = client("pension-fund").offers(at_least=amended.offset)
+        self.assertEqual((alleged.state, alleged.direction, alleged.reference), ("alleged", "receive", ""))
+        self.assertEqual(seller.cancel_offer("S/1").state, "cancelled")
+        self.assertEqual(next(seller.follow(start, offers=True)).offers[-1].state, "cancelled")
+        repeats = [seller.make_offer("S/2", *terms[1:], settle_by=HOUR).settle_by for _ in range(2)]
+        self.assertEqual(repeats, [seller.cancel_offer("S/2").settle_by] * 2)
+
+    def test_an_instruction_is_given_on_hold_and_amended(self) -> None:
+        sender = client("bank-c")
+        sender.instruct("bank-c", "held", [Leg("bank-c", "bank-c", "EUR", 1)], settle_by=HOUR, hold=True)
+        self.addCleanup(sender.cancel, "bank-c", "held")
+        given = sender.instruction("bank-c", "held")
+        amended = sender.amend_instruction("bank-c", "held", hold=False, priority="low")
+        self.assertEqual([(it.hold, it.priority) for it in (given, amended)], [(True, None), (False, "low")])
 
     def test_each_type_has_only_fields_and_values_that_the_node_describes(self) -> None:
         tls = create_default_context(cafile=AUTHORITY)

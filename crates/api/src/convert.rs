@@ -4,6 +4,7 @@ mod controls;
 mod holdings;
 mod instructions;
 mod mandates;
+mod offers;
 mod receipts;
 mod registry;
 mod trades;

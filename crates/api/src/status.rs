@@ -65,7 +65,10 @@ fn grpc_code(code: Code) -> tonic::Code {
             Grpc::InvalidArgument
         }
         Code::TooLarge | Code::HistoryPruned | Code::OffsetAbandoned => Grpc::OutOfRange,
-        Code::UnknownParty | Code::UnknownInstrument | Code::UnknownInstruction => Grpc::NotFound,
+        Code::UnknownParty
+        | Code::UnknownInstrument
+        | Code::UnknownInstruction
+        | Code::UnknownOffer => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied | Code::NotIssuer => Grpc::PermissionDenied,
         Code::IdConflict => Grpc::AlreadyExists,

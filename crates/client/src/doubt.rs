@@ -65,6 +65,7 @@ fn is_about_every_try(code: Code) -> bool {
             | Code::TooLate
             | Code::InstructionMismatch
             | Code::UnknownInstruction
+            | Code::UnknownOffer
     )
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Allegement, Code, InstructionChange, Offset, Party, Problem, Update};
+use ledger::{Allegement, Code, InstructionChange, OfferStatus, Offset, Party, Problem, Update};
 use tokio::time::Instant;
 use tonic::Streaming;
 
@@ -31,6 +31,8 @@ pub struct UpdateBatch {
     pub allegements: Vec<Allegement>,
     /// In offset order. Only [`Client::follow_instructions`] has any.
     pub instructions: Vec<InstructionChange>,
+    /// In offset order. Only [`Client::follow_offers`] and [`Client::follow_everything`] have any.
+    pub offers: Vec<OfferStatus>,
     /// Every update up to and including here has now been delivered. Resume from this.
     pub offset: Offset,
 }
@@ -50,6 +52,8 @@ pub struct Subscription {
     pub allegements: bool,
     /// Every change of these parties' own instructions and coordinations.
     pub instructions: bool,
+    /// Every change of their offers, and of those alleged against them.
+    pub offers: bool,
 }
 
 impl Client {
@@ -94,6 +98,29 @@ impl Client {
         )
     }
 
+    /// [`follow`](Self::follow), and be told of every change of the party's offers and of those alleged against it.
+    pub fn follow_offers(
+        &self,
+        party: &Party,
+        after: Offset,
+    ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
+        self.stream(party, after, v1::FollowUpdatesRequest { offers: true, ..Default::default() })
+    }
+
+    /// All that [`follow_instructions`](Self::follow_instructions) and [`follow_offers`](Self::follow_offers) give.
+    pub fn follow_everything(
+        &self,
+        party: &Party,
+        after: Offset,
+    ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
+        let (allegements, instructions, offers) = (true, true, true);
+        self.stream(
+            party,
+            after,
+            v1::FollowUpdatesRequest { allegements, instructions, offers, ..Default::default() },
+        )
+    }
+
     fn stream(
         &self,
         party: &Party,
@@ -111,8 +138,9 @@ impl Client {
         after: Offset,
         wanted: Subscription,
     ) -> BoxStream<'static, Result<AllUpdatesBatch, Problem>> {
-        let Subscription { allegements, instructions } = wanted;
-        let request = v1::FollowAllUpdatesRequest { after: after.0, allegements, instructions };
+        let Subscription { allegements, instructions, offers } = wanted;
+        let request =
+            v1::FollowAllUpdatesRequest { after: after.0, allegements, instructions, offers };
         self.keep_following(request, after)
     }
 
@@ -166,6 +194,7 @@ impl Follow for v1::FollowUpdatesRequest {
             updates: try_convert_all(batch.updates)?,
             allegements: try_convert_all(batch.allegements)?,
             instructions: try_convert_all(batch.instructions)?,
+            offers: try_convert_all(batch.offers)?,
             offset: Offset(batch.offset),
         };
         Ok((batch.offset, batch))

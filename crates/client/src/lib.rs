@@ -39,6 +39,7 @@ mod exchange;
 mod follow;
 mod instructions;
 mod mandates;
+mod offers;
 mod problems;
 mod profile;
 mod reads;

@@ -3,6 +3,7 @@
 pub mod dates;
 pub mod instructions;
 pub mod legs;
+pub mod offers;
 pub mod order;
 pub mod render;
 

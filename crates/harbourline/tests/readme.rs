@@ -68,7 +68,8 @@ impl Drop for Checkout {
 
 #[tokio::test]
 async fn the_readme_leads_to_a_settled_trade_by_command_line_by_curl_and_by_python() {
-    let sections = ["A first trade", "By command line", "By curl", "By Python", "Stopping"];
+    let sections =
+        ["A first trade", "By command line", "Under mandates", "By curl", "By Python", "Stopping"];
     let script = sections.map(commands).join("echo ----\n");
     assert!(script.starts_with(BUILD));
     let checkout = Checkout::new().unwrap();
@@ -80,14 +81,15 @@ async fn the_readme_leads_to_a_settled_trade_by_command_line_by_curl_and_by_pyth
     let [printed, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success() && !printed.contains(r#"{"error""#), "{printed}\n{errors}");
 
-    let [_, by_command_line, by_curl, by_python, _] =
+    let [_, by_offers, by_command_line, by_curl, by_python, _] =
         Vec::from_iter(printed.split("----\n")).try_into().unwrap();
+    assert!(by_offers.contains("100 XS0001 settled for 9950 EUR"), "{by_offers}");
     assert!(by_command_line.contains("Trade t1 of bank-a committed"), "{by_command_line}");
     let is_commit = |line: &str| line.contains(r#""trade_id":"t2","status":"STATUS_COMMITTED""#);
     assert!(by_curl.lines().any(is_commit), "{by_curl}");
     assert!(by_python.contains(" committed at offset "), "{by_python}");
-    // The price of all three trades.
-    assert!(by_python.contains("bank-b holds 20895 EUR"), "{by_python}");
+    // The price of all four trades.
+    assert!(by_python.contains("bank-b holds 30845 EUR"), "{by_python}");
 }
 
 #[tokio::test]
@@ -97,4 +99,25 @@ async fn the_rust_example_settles_a_trade_each_time_that_it_is_run() {
         tokio::time::timeout(PATIENCE, example::buy_a_bond(test.dir())).await.unwrap().unwrap();
         assert_eq!(balance(test.cluster(), "bank-b", "EUR", Offset::ZERO).await, runs * 9_950);
     }
+}
+
+#[tokio::test]
+async fn the_dated_example_settles_a_fail_on_the_next_day_and_closes_a_repo() {
+    let (test, repository) =
+        (TestCluster::start().await, Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+    let path =
+        format!("{}:{}", binary().parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let mut python = Command::new("python3");
+    python.args(["-B", "examples/dated.py"]).arg(test.dir()).current_dir(repository);
+    python.env("PYTHONPATH", "clients/python").env("PATH", path).kill_on_drop(true);
+    let output = tokio::time::timeout(PATIENCE, python.output()).await.unwrap().unwrap();
+    let [printed, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    let expected = [
+        "The sale is pending: 600 of 1000 for 59700 EUR",
+        "The sale is failing: 600 of 1000 for 59700 EUR",
+        "The sale is settled: 1000 of 1000 for 99501 EUR",
+        "The repo's opening is settled: 500 of 500 for 49000 EUR",
+        "The repo's close is settled: 500 of 500 for 49035 EUR",
+    ];
+    assert!(output.status.success() && printed.lines().eq(expected), "{printed}\n{errors}");
 }

@@ -10,6 +10,7 @@ mod controls;
 mod instruction;
 mod mandate;
 mod names;
+mod offer;
 mod outcome;
 mod problem;
 mod timeline;
@@ -32,6 +33,7 @@ pub use mandate::{
 pub use names::{
     Instrument, InstrumentKind, ListedName, LotLabel, NameWidths, Packed, Party, TradeId,
 };
+pub use offer::{NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Reference};
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};
 /// To a client, a sequencer timestamp is an offset into the ledger.

@@ -1,6 +1,6 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
-mod detached;
+pub(crate) mod detached;
 mod text;
 
 use std::cell::Cell;

@@ -56,6 +56,7 @@ codes! {
     NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id. Or ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
+    UnknownOffer "UNKNOWN_OFFER" false "Check the party and the reference. An offer is known once `MakeOffer` has answered.",
     TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
     Cancelled "CANCELLED" false "Instruct under a new id.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",

@@ -8,6 +8,7 @@ mod history;
 mod holdings;
 mod instructions;
 mod mandates;
+mod offers;
 mod paging;
 mod submit;
 mod updates;
@@ -291,6 +292,29 @@ impl Ledger for Service {
         request: Request<v1::FollowAllUpdatesRequest>,
     ) -> Reply<Self::FollowAllUpdatesStream> {
         self.serve(request, updates::follow_all_updates, |_, _| Ok(())).await
+    }
+
+    async fn make_offer(&self, request: Request<v1::MakeOfferRequest>) -> Reply<v1::Offer> {
+        self.change(request, offers::make_offer).await
+    }
+
+    async fn get_offer(&self, request: Request<v1::GetOfferRequest>) -> Reply<v1::Offer> {
+        self.answer(request, offers::get_offer).await
+    }
+
+    async fn list_offers(
+        &self,
+        request: Request<v1::ListOffersRequest>,
+    ) -> Reply<v1::ListOffersResponse> {
+        self.answer(request, offers::list_offers).await
+    }
+
+    async fn amend_offer(&self, request: Request<v1::AmendOfferRequest>) -> Reply<v1::Offer> {
+        self.change(request, offers::amend_offer).await
+    }
+
+    async fn cancel_offer(&self, request: Request<v1::CancelOfferRequest>) -> Reply<v1::Offer> {
+        self.change(request, offers::cancel_offer).await
     }
 
     async fn list_instructions(

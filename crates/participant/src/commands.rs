@@ -13,6 +13,7 @@ mod amendment;
 mod barrier;
 mod cancellation;
 mod mandates;
+mod offers;
 mod submit;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::amendment::Amend;
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::mandates::ChangeMandates;
+pub use self::offers::{ChangeOffer, MakeOffer};
 pub use self::submit::{SubmitCommand, SubmitResult};
 use crate::{CallError, LedgerSnapshot, Topic};
 

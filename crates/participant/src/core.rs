@@ -21,6 +21,7 @@
 
 pub(crate) mod instruction;
 mod notices;
+pub(crate) mod offer;
 pub(crate) mod recovery;
 mod registry;
 mod step;
@@ -329,6 +330,7 @@ impl Participant {
         self.pending_requests.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
             || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || self.scheduler.is_due(soon)
+            || self.reminders.advices.is_due(soon)
             || self.is_pruning()
             || self.repetitions.are_pending()
             || self.is_reading_ahead()
@@ -472,6 +474,7 @@ impl Participant {
             gap: None,
             questions,
             changed: BTreeSet::new(),
+            changed_instructions: BTreeSet::new(),
             effects: Effects::default(),
         };
         let read = step.read_batch(batch, &self.governance);
@@ -582,6 +585,9 @@ impl Participant {
         if is_current && self.reminders.is_due(now) {
             let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
+        }
+        if is_current && self.reminders.advices.is_due(now) {
+            self.reminders.advices.send_due(&*self.state.snapshot(), &self.context, &mut send)?;
         }
         if is_current && self.scheduler.is_due(now) {
             self.scheduler.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;

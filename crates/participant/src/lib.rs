@@ -18,6 +18,7 @@ mod core;
 mod inspect;
 mod matching;
 mod notice;
+mod offer_notice;
 mod overload;
 mod reconcile;
 mod scheduler;
@@ -28,11 +29,12 @@ mod topic;
 pub mod warm_up;
 
 pub use commands::{
-    Amend, Cancellation, ChangeMandates, Command, Node, PendingCommand, Poll, ReadBarrier, Step,
-    SubmitCommand, SubmitResult,
+    Amend, Cancellation, ChangeMandates, ChangeOffer, Command, MakeOffer, Node, PendingCommand,
+    Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
 pub use notice::{CommitOffsets, CoordinatorSignal, Notice, SharedLegs, SurveyId};
+pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
 };
@@ -40,7 +42,7 @@ pub use scheduler::FollowUps;
 pub use snapshot::submissions::admission;
 pub use snapshot::{
     CallError, Cursor, Holdings, InstructionQuery, LedgerSnapshot, MandateChange, MergedStream,
-    Page, Progress, Subscription, TradeCommand, UpdatePage,
+    OfferQuery, Page, Progress, Subscription, TradeCommand, UpdatePage,
 };
 pub use state::context::Context;
 pub use state::{GROWING_TABLES, State};

@@ -4,6 +4,7 @@
 //! replicas agree, and what a client is shown is what the node acts on. It takes point reads only.
 
 mod controls;
+mod offers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,10 +19,12 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 pub use self::controls::{lacks, may_release_at_once, needs_of, window};
+pub use self::offers::{largest_part, offer_link};
 use crate::Context;
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
-    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Shortfall,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, OfferLink, Rank,
+    Shortfall,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
@@ -38,6 +41,7 @@ pub struct MatchState {
     pub side: Option<Instruction>,
     /// From those that the party has [named](Self::named).
     pub heard: BTreeMap<Party, Alleged>,
+    pub offer: Option<OfferLink>,
 }
 
 /// What a node does for an instruction with no client there.
@@ -103,7 +107,8 @@ impl MatchState {
         life: InstructionRecord,
         side: Option<Instruction>,
     ) -> Result<Self, StoreError> {
-        let mut match_state = Self { case, life, side, heard: BTreeMap::new() };
+        let offer = offer_link(db, &case)?;
+        let mut match_state = Self { case, life, side, heard: BTreeMap::new(), offer };
         if let Some(mut allegers) = ALLEGERS.get(db, &match_state.case)? {
             let named = match_state.named();
             allegers.retain(|it| named.contains(it));
@@ -144,7 +149,7 @@ impl MatchState {
         life: InstructionRecord,
     ) -> Result<Self, StoreError> {
         let side = INSTRUCTIONS.get(db, case)?.flatten();
-        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() })
+        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new(), offer: None })
     }
 
     /// Whether it must end, since the time of a party that it names is over.
@@ -210,7 +215,7 @@ impl MatchState {
         };
         let is_ready = !released.is_empty()
             && !restraints.is_held
-            && unready.is_empty()
+            && unready.len() == usize::from(self.pays_directly())
             && released.iter().all(is_current)
             && !obstacles.iter().any(Obstacle::is_objection);
         let state = if obstacles.is_empty() {
@@ -238,7 +243,7 @@ impl MatchState {
         }
         obstacles.append(&mut restraints.obstacles);
         if obstacles.is_empty() {
-            obstacles.push(if is_ready || may_release {
+            obstacles.push(if is_ready || may_release && !self.pays_directly() {
                 Obstacle::NextAttempt
             } else {
                 Obstacle::Others
@@ -251,16 +256,18 @@ impl MatchState {
             true => Vec::from_iter(needs_of(&self.case.0, self.legs())),
             false => Vec::new(),
         };
-        let kept_place = || self.life.lack.clone().filter(|_| !has_turn);
-        let lack = match lacks.into_iter().next().or_else(kept_place) {
+        let kept_place = self.life.lack.clone().filter(|_| !has_turn);
+        let lack = match self.shortfall(db, context, (lacks.into_iter().next(), kept_place), now)? {
             _ if restraints.is_held => None,
             None if may_release => self.queue(db, context, rank, has_turn, now)?,
             lack => lack,
         };
+        let mut release_at = (may_release && lack.is_none()).then(|| self.rested_at());
+        let assemble_at = if self.pays_directly() { release_at.take() } else { Some(Offset::ZERO) };
         let follow_ups = [
-            is_ready.then_some((Offset::ZERO, FollowUp::Assemble)),
+            assemble_at.filter(|_| is_ready).map(|at| (at, FollowUp::Assemble)),
             self.recall_at(db, context, &obstacles, now)?.map(|at| (at, FollowUp::Recall)),
-            (may_release && lack.is_none()).then(|| (self.rested_at(), FollowUp::Release)),
+            release_at.map(|at| (at, FollowUp::Release)),
             self.allege_at().map(|at| (at, FollowUp::Allege)),
         ];
         let next = follow_ups.into_iter().flatten().min();
@@ -407,7 +414,13 @@ impl MatchState {
         let InstructionRecord { term, filed_at, alleged_at, .. } = self.life;
         let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
         let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
-        if self.life.control.as_ref().is_some_and(|it| it.owes_allegement) {
+        // Until a match binds, an offer to deliver speaks for its instruction.
+        if self.offer.as_ref().is_some_and(|it| !it.is_bound) && !self.pays_directly() {
+            return None;
+        }
+        if self.life.control.as_ref().is_some_and(|it| it.owes_allegement)
+            || self.offer.is_some() && is_owed
+        {
             return self.side.as_ref().map(|_| filed_at);
         }
         let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };

@@ -92,6 +92,8 @@ pub enum Notice {
         timing: Timing,
         to: BTreeMap<Party, SharedLegs>,
     },
+    /// Each kind says who sends it to whom.
+    Offer(Box<crate::OfferNotice>),
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -17,6 +17,7 @@ use stream::{DedupKey, MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
 pub use self::queries::holdings::{Cursor, Holdings, Page};
 pub use self::queries::instructions::InstructionQuery;
 pub use self::queries::merged_stream::MergedStream;
+pub use self::queries::offers::OfferQuery;
 pub(crate) use self::queries::receipts::stored_commit;
 pub use self::queries::update_page::{Subscription, UpdatePage};
 pub(crate) use self::submissions::cancel::Cancelling;

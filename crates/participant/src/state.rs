@@ -6,7 +6,9 @@
 //! **Invariant:** the rows and the registry that [`State::view`] gives are of the same batch. It holds
 //! because a batch changes both under one lock.
 
+pub(crate) mod book;
 pub(crate) mod cache;
+pub(crate) mod changes;
 pub(crate) mod context;
 pub(crate) mod contract_prefetch;
 pub(crate) mod directory;
@@ -28,7 +30,8 @@ use store::{Overlay, Read, StagedStore, Store, StoreError, progress};
 use crate::Context;
 use crate::state::directory::Backing;
 use crate::state::schema::{
-    CHANGES, CONTRACTS, INSTRUCTION_RECORDS, POSITION, TRADES, UNDO, UPDATES,
+    CHANGES, CONTRACTS, INSTRUCTION_RECORDS, OFFER_CHANGES, OFFER_LINKS, OFFERS, POSITION,
+    REFERENCES, TRADES, UNDO, UPDATES,
 };
 
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
@@ -37,7 +40,11 @@ pub const GROWING_TABLES: &[u8] = &[
     TRADES.tag(),
     CONTRACTS.tag(),
     INSTRUCTION_RECORDS.tag(),
+    OFFER_LINKS.tag(),
+    REFERENCES.tag(),
+    OFFERS.tag(),
     CHANGES.tag(),
+    OFFER_CHANGES.tag(),
     UNDO.tag(),
     UPDATES.tag(),
 ];

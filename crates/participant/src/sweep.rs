@@ -18,14 +18,15 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{InstructionChange, InstructionState, Offset, Party};
+use ledger::{InstructionChange, InstructionState, OfferStatus, Offset, Party};
 use store::progress::Periods;
 use store::{Read, StoreError, Transaction};
 
+use crate::state::changes::Change;
 use crate::state::pool;
 use crate::state::schema::{
-    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS,
-    LATEST_UPDATES, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
+    Account, CONTRACTS, HOLDINGS, HORIZON, Holding, INSTRUCTIONS, LATEST_UPDATES, PERIODS,
+    POSITION, PRUNED_THROUGH, UNDO, UPDATES, hosted_parties,
 };
 
 /// One pass over a store.
@@ -39,6 +40,7 @@ pub struct Sweep {
 enum Stage {
     Updates { party: usize },
     Changes { party: usize, number: u64 },
+    OfferChanges { party: usize, number: u64 },
     Done,
 }
 
@@ -50,9 +52,12 @@ pub struct Pruning {
     /// The offset of the last of a party's updates that is to go.
     updates: Option<(Party, Offset)>,
     /// Of one party, oldest first.
-    changes: Vec<((Party, u64), InstructionChange)>,
+    changes: OldChanges<InstructionChange>,
+    offer_changes: OldChanges<OfferStatus>,
     periods: Option<Periods>,
 }
+
+type OldChanges<C> = Vec<((Party, u64), C)>;
 
 impl Sweep {
     /// Keeps the last `history` before what the store has read, or before `now` if that is earlier.
@@ -89,16 +94,65 @@ impl Sweep {
                 }
             },
             &Stage::Changes { party, number } => match self.parties.get(party) {
+                None => Stage::OfferChanges { party: 0, number: 0 },
+                Some(name) => {
+                    match self.find_changes(db, (name, number), rows, &mut found.changes)? {
+                        Some(number) => Stage::Changes { party, number },
+                        None => Stage::Changes { party: party + 1, number: 0 },
+                    }
+                }
+            },
+            &Stage::OfferChanges { party, number } => match self.parties.get(party) {
                 None => Stage::Done,
-                Some(name) => match found.find_changes(db, name, number, rows)? {
-                    Some(number) => Stage::Changes { party, number },
-                    None => Stage::Changes { party: party + 1, number: 0 },
-                },
+                Some(name) => {
+                    match self.find_changes(db, (name, number), rows, &mut found.offer_changes)? {
+                        Some(number) => Stage::OfferChanges { party, number },
+                        None => Stage::OfferChanges { party: party + 1, number: 0 },
+                    }
+                }
             },
             Stage::Done => return Ok(None),
         };
         Ok(Some(found))
     }
+
+    /// Returns the number from which there may be more.
+    fn find_changes<C: Change>(
+        &self,
+        db: &dyn Read,
+        (party, from): (&Party, u64),
+        rows: usize,
+        found: &mut OldChanges<C>,
+    ) -> Result<Option<u64>, StoreError> {
+        let from = from.max(C::PRUNED.get(db, party)?.map_or(0, |(count, _)| count));
+        if C::ROWS.get(db, &(party.clone(), from))?.is_none() {
+            return Ok(None);
+        }
+        for row in C::ROWS.between(db, &(party.clone(), from), party).take(rows) {
+            let (key, change) = row?;
+            if self.horizon < change.offset() {
+                break;
+            }
+            found.push((key, change));
+        }
+        Ok((found.len() == rows).then(|| from + rows as u64))
+    }
+}
+
+fn pruned_changes<C: Change>(
+    db: &dyn Read,
+) -> impl Iterator<Item = Result<Range<Vec<u8>>, StoreError>> {
+    C::PRUNED.with_prefix(db, &()).map(|row| {
+        row.map(|(party, (count, _))| C::ROWS.keys_before(&party, &(party.clone(), count)))
+    })
+}
+
+fn mark_pruned<C: Change>(db: &mut Transaction, changes: &OldChanges<C>) -> Result<(), StoreError> {
+    if let Some(((party, number), last)) = changes.last() {
+        let mark = C::PRUNED.get(db, party)?.unwrap_or_default().max((number + 1, last.offset()));
+        C::PRUNED.put(db, party, &mark);
+    }
+    Ok(())
 }
 
 /// The keys that nobody reads any more, though some of their rows may be left. They ascend.
@@ -117,13 +171,11 @@ pub fn pruned_keys(db: &dyn Read) -> impl Iterator<Item = Result<Range<Vec<u8>>,
         let keys = |((account, now), horizon)| consumed_keys(db, account, now, horizon);
         row.and_then(keys).transpose()
     });
-    let changes = CHANGES_PRUNED.with_prefix(db, &()).map(|row| {
-        row.map(|(party, (count, _))| CHANGES.keys_before(&party, &(party.clone(), count)))
-    });
+    let changes = pruned_changes::<InstructionChange>(db);
     let updates = PRUNED_THROUGH
         .with_prefix(db, &())
         .map(|row| row.map(|(party, through)| UPDATES.keys(&party, &(party.clone(), through))));
-    undo.chain(contracts).chain(changes).chain(updates)
+    pruned_changes::<OfferStatus>(db).chain(undo).chain(contracts).chain(changes).chain(updates)
 }
 
 /// Of the contracts that the account had consumed by `horizon`, if it had any.
@@ -149,7 +201,10 @@ impl Pruning {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.updates.is_none() && self.changes.is_empty() && self.periods.is_none()
+        self.updates.is_none()
+            && self.changes.is_empty()
+            && self.offer_changes.is_empty()
+            && self.periods.is_none()
     }
 
     /// About how many rows it writes.
@@ -175,25 +230,6 @@ impl Pruning {
         Ok(())
     }
 
-    /// Returns the number from which there may be more.
-    fn find_changes(
-        &mut self,
-        db: &dyn Read,
-        party: &Party,
-        from: u64,
-        rows: usize,
-    ) -> Result<Option<u64>, StoreError> {
-        let from = from.max(CHANGES_PRUNED.get(db, party)?.map_or(0, |(count, _)| count));
-        for row in CHANGES.between(db, &(party.clone(), from), party).take(rows) {
-            let (key, change) = row?;
-            if self.horizon < change.offset {
-                break;
-            }
-            self.changes.push((key, change));
-        }
-        Ok((self.changes.len() == rows).then(|| from + rows as u64))
-    }
-
     /// For the one writer, whose state may be far ahead of the snapshot that the sweep saw.
     pub fn carry_out(self, db: &mut Transaction) -> Result<(), StoreError> {
         if let Some(periods) = &self.periods {
@@ -207,11 +243,8 @@ impl Pruning {
         {
             PRUNED_THROUGH.put(db, party, through);
         }
-        if let Some(((party, number), last)) = self.changes.last() {
-            let mark =
-                CHANGES_PRUNED.get(db, party)?.unwrap_or_default().max((number + 1, last.offset));
-            CHANGES_PRUNED.put(db, party, &mark);
-        }
+        mark_pruned(db, &self.changes)?;
+        mark_pruned(db, &self.offer_changes)?;
         for ((party, _), change) in self.changes {
             if change.state.is_final() && change.state != InstructionState::Settled {
                 INSTRUCTIONS.delete(db, &(party, change.key));
@@ -230,7 +263,7 @@ mod tests {
     use stream::{MemberId, Position};
 
     use super::*;
-    use crate::state::schema::{TRADES, TradeRecord};
+    use crate::state::schema::{CHANGES, CHANGES_PRUNED, TRADES, TradeRecord};
 
     /// All the steps of a sweep to that horizon, none of which has been carried out.
     fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {

@@ -1,14 +1,15 @@
 //! What the core tells the calls and streams that wait for it.
 
-use ledger::{Party, TradeKey};
+use ledger::{Party, Reference, TradeKey};
 
 /// Something that a client may be waiting to hear about.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Topic {
     Trade(TradeKey),
     Updates(Party),
-    /// The changes of this party's instructions.
+    /// The changes of this party's instructions and offers.
     Instructions(Party),
+    Offer(Party, Reference),
     /// Of this grantor.
     Mandates(Party),
     /// A read barrier that is about no trade.

@@ -5,6 +5,7 @@ mod back_offices;
 mod intentions;
 mod mandates;
 mod market;
+mod offers;
 mod orders;
 mod reads;
 mod second_thoughts;
@@ -24,6 +25,8 @@ use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 use self::back_offices::BackOffices;
 use self::mandates::Mandates;
 use self::market::{Market, any_instrument, any_party};
+pub use self::offers::Desk;
+use self::offers::Desks;
 pub use self::orders::CallId;
 use self::orders::{Call, Order};
 use self::timelines::Timelines;
@@ -54,6 +57,9 @@ pub enum Event {
     /// A few instructions with dates, holds and priorities.
     PlanWithControls,
     Script(usize),
+    FundDesks,
+    PlanOffers,
+    DeskCall(usize),
     ChangeMandate {
         grantor: PartyId,
         grantee: PartyId,
@@ -112,6 +118,7 @@ pub struct Clients {
     market: Market,
     mandates: Mandates,
     back_offices: BackOffices,
+    pub desks: Desks,
     timelines: Timelines,
     treasuries: Treasuries,
     sealing_key: Seed,
@@ -169,6 +176,13 @@ impl Clients {
             let time = some_time(env);
             mandates::plan_changes(env, time, round_trip);
         }
+        for number in 0..scenario.offer_count {
+            let time = some_time(env).clamp(WARM_UP, scenario.calm_at);
+            Event::PlanOffers.at(env, time);
+            if number % 8 == 0 {
+                Event::FundDesks.at(env, if number == 0 { WARM_UP } else { time });
+            }
+        }
         Event::Fund.at(env, WARM_UP - millis(250));
         Event::Look.after(env, LOOK_EVERY);
         let parties = env.consortium.world.party_ids();
@@ -176,6 +190,7 @@ impl Clients {
             market: Market::new(env),
             mandates: Mandates::new(env),
             back_offices: BackOffices::default(),
+            desks: Desks::default(),
             timelines: Timelines::default(),
             treasuries: Treasuries::default(),
             sealing_key: Seed::random(&mut env.dice.0),
@@ -211,6 +226,9 @@ impl Clients {
             Event::PlanWithControls => self.plan_with_controls(env),
             Event::Script(script) => self.treasuries.step(env, nodes, script)?,
             Event::Chore(chore) => self.do_chore(env, nodes, chore)?,
+            Event::FundDesks => self.desks.fund(env),
+            Event::PlanOffers => self.desks.plan(env),
+            Event::DeskCall(script) => self.desks.call(env, nodes, script)?,
             Event::ChangeMandate { grantor, grantee, instrument } => {
                 self.mandates.change(env, grantor, grantee, instrument)
             }
@@ -256,6 +274,7 @@ impl Clients {
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
+                Topic::Offer(..) => {}
                 Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier | Topic::Heartbeat => {}
             }
         }
@@ -268,6 +287,7 @@ impl Clients {
         let id = order.map(|order| &self.deals[order.deal.index()].terms[0].id);
         id.map(|id| format!("an outcome of {id}"))
             .or_else(|| self.mandates.is_pending().then(|| "a change of mandates".to_owned()))
+            .or_else(|| self.desks.unanswered())
     }
 
     /// They give up all that they have handed in so far.
@@ -332,6 +352,7 @@ impl Clients {
     pub fn close_after_a_loss(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         self.judge_plans(env, nodes)?;
         self.judge_controls(env, nodes)?;
+        self.desks.record.judge(env, nodes)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)
     }

@@ -5,6 +5,7 @@
 //! honest node stops it.
 
 mod coordinator;
+mod counterparty;
 mod forgeries;
 mod requests;
 
@@ -21,6 +22,7 @@ use seal::{Authority, Draft, Number, Registry, Sealed, Section};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
 pub use self::coordinator::Cover;
+pub use self::counterparty::Target;
 
 /// How many of the requests that it has met it keeps.
 const MEMORY: usize = 8;

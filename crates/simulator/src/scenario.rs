@@ -103,6 +103,9 @@ pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 /// These end with the loss of a site, of the object store and of a member's node. The other replicas then fail in turn, and come back.
 pub const SITE_SEEDS: Range<u64> = 60_000_000_000..61_000_000_000;
 
+/// In these desks also trade by offers. Every fourth run ends in a disaster.
+pub const OFFER_SEEDS: Range<u64> = 64_000_000_000..65_000_000_000;
+
 /// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
 /// with one replica more.
 pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
@@ -112,7 +115,7 @@ pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 32] = [
+const KINDS: [u64; 33] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -145,6 +148,7 @@ const KINDS: [u64; 32] = [
     UPGRADE_SEEDS.start,
     CONTROL_SEEDS.start,
     SITE_SEEDS.start,
+    OFFER_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -244,6 +248,8 @@ pub struct Scenario {
     pub trade_count: usize,
     /// How often the back offices think of something to settle by a time.
     pub plan_count: usize,
+    /// How often the desks think of something to offer.
+    pub offer_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
 }
@@ -373,6 +379,12 @@ impl Scenario {
         if DISASTER_SEEDS.contains(&seed) {
             return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority();
         }
+        if OFFER_SEEDS.contains(&seed) {
+            let first = [0, FIRST_SETTLE_BY_SEED, FIRST_SETTLE_BY_SEED, DISASTER_SEEDS.start]
+                [seed as usize % 4];
+            let storm = Self::draw(seed - OFFER_SEEDS.start + first, dice);
+            return Self { offer_count: dice.pick(&[6, 20]), grows: false, ..storm };
+        }
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
@@ -429,6 +441,7 @@ impl Scenario {
             suspensions: 0,
             is_upgraded: false,
             has_controls: false,
+            offer_count: 0,
             retention: Retention {
                 segment_bytes,
                 segment_ms: 5_000,

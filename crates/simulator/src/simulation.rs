@@ -20,7 +20,7 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, ProcessId, Schedule, Step};
 use crate::tally::{Group, Tally};
-use crate::witness::{Ballots, TrueLog, Witness, check_quota};
+use crate::witness::{Ballots, TrueLog, Witness, check_quota, offers};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
 const TIME_TO_END: Duration = millis(30_000);
@@ -63,6 +63,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
             ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
             promises: Default::default(),
             suspensions: Default::default(),
+            retractions: Default::default(),
             closures: Vec::new(),
         },
         tally: Tally::default(),
@@ -153,7 +154,9 @@ impl Simulation<'_> {
         let unsettled = |it: &mut Self| {
             // A node finds a damaged part only when its turn comes to be read back.
             let is_damaged = it.env.scenario.damages_objects();
-            let unsettled = it.clients.unsettled(&it.env, &it.nodes);
+            let unsettled = it.clients.unsettled(&it.env, &it.nodes).or_else(|| {
+                offers::unsettled(&it.env, &it.nodes).unwrap_or_else(|breach| Some(breach.0))
+            });
             unsettled.or_else(|| is_damaged.then(|| it.lost_backup())?)
         };
         loop {

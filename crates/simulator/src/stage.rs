@@ -12,6 +12,7 @@
 
 mod business;
 mod doors;
+mod offers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use stream::{
 
 pub use self::business::{key, legs, party, trade};
 use self::doors::{Door, Doors};
+pub use self::offers::offer;
 use crate::hostile::Hostile;
 
 pub const NODES: [&str; 6] = ["a", "b", "c", "mint", "registrar", "mallory"];
@@ -276,6 +278,16 @@ impl Stage {
         let timestamp = self.sequence(sender, submission);
         self.run();
         timestamp
+    }
+
+    /// The same for many, which every node then reads as one batch.
+    pub fn send_all(
+        &mut self,
+        sender: MemberId,
+        submissions: impl IntoIterator<Item = Submission>,
+    ) {
+        submissions.into_iter().for_each(|it| _ = self.sequence(sender, it));
+        self.run();
     }
 
     /// The log stands still until `time`. Its next entry then marks these members as overloaded since it stopped.

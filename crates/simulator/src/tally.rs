@@ -11,6 +11,7 @@ pub enum Group {
     Calls,
     Outcomes,
     Instructions,
+    Offers,
     /// What trades under mandates were found to lack.
     Mandates,
     Checked,

@@ -5,10 +5,16 @@ mod canaries;
 mod clocks;
 mod log;
 pub mod mandates;
+pub mod offers;
 mod quotas;
 mod reader;
 pub mod stores;
 mod suspensions;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use participant::Retraction;
+use stream::MemberId;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;
@@ -21,6 +27,8 @@ pub struct Witness {
     pub ballots: Ballots,
     pub promises: stores::Promises,
     pub suspensions: suspensions::Suspensions,
+    /// Each member's retractions, in place of the journal that its shell keeps. Only runs with offers repeat them.
+    pub retractions: BTreeMap<MemberId, BTreeSet<Retraction>>,
     /// When the calendar is known to have been closed for cash.
     pub closures: Vec<std::ops::Range<ledger::Offset>>,
 }

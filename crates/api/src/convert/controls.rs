@@ -36,7 +36,7 @@ pub fn parse_amendment(
     amendment.check().map(|()| amendment)
 }
 
-fn parse_priority(field: i32) -> Result<Priority, Problem> {
+pub(super) fn parse_priority(field: i32) -> Result<Priority, Problem> {
     Ok(v1::Priority::try_from(field).map_err(|_| invalid("There is no such `priority`"))?.into())
 }
 

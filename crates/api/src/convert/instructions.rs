@@ -33,7 +33,7 @@ fn abort_code(problem: Option<&v1::Problem>) -> Code {
     problem.and_then(|problem| problem.code.parse().ok()).unwrap_or(Code::Malformed)
 }
 
-fn state_fields(state: InstructionState) -> (State, Option<v1::Problem>) {
+pub(super) fn state_fields(state: InstructionState) -> (State, Option<v1::Problem>) {
     match state {
         InstructionState::Alleged => (State::Alleged, None),
         InstructionState::Unmatched => (State::Unmatched, None),
@@ -47,7 +47,10 @@ fn state_fields(state: InstructionState) -> (State, Option<v1::Problem>) {
     }
 }
 
-fn state(state: State, problem: Option<&v1::Problem>) -> Result<InstructionState, Problem> {
+pub(super) fn state(
+    state: State,
+    problem: Option<&v1::Problem>,
+) -> Result<InstructionState, Problem> {
     Ok(match state {
         State::Unspecified => return Err(garbled("state")),
         State::Alleged => InstructionState::Alleged,

@@ -27,6 +27,8 @@ pub enum Feature {
     RecordedRefusals,
     /// Requests, parcels, notices and votes have their compact forms. The earlier forms are still read.
     CompactMessages,
+    /// Offers are matched on their terms, and settle whole or in parts.
+    Offers,
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
@@ -39,6 +41,7 @@ impl Feature {
             Self::Controls => Version(5),
             Self::UniquePartNames => Version(5),
             Self::CompactMessages => Version(5),
+            Self::Offers => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::HeldCoordinations => Version(5),

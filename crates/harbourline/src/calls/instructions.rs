@@ -93,7 +93,7 @@ pub fn allegement_text(
     }
 }
 
-fn state_text(state: InstructionState) -> String {
+pub fn state_text(state: InstructionState) -> String {
     match state {
         InstructionState::Failed(code) => format!("failed ({code})"),
         state => state.as_str().to_owned(),
@@ -107,7 +107,7 @@ fn waiting_text(status: &InstructionStatus) -> String {
     obstacles_text(&status.waiting_for)
 }
 
-fn obstacles_text(obstacles: &[Obstacle]) -> String {
+pub fn obstacles_text(obstacles: &[Obstacle]) -> String {
     Vec::from_iter(obstacles.iter().map(Obstacle::to_string)).join("; ")
 }
 

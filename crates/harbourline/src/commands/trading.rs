@@ -5,6 +5,8 @@ mod instruct;
 mod instructions;
 mod issue;
 mod mandate;
+mod offer;
+mod offers;
 mod redeem;
 mod submit;
 
@@ -15,6 +17,10 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Offer to deliver or receive securities, under your own reference
+    Offer(offer::Arguments),
+    /// List, show, amend or cancel offers, and see those that await you
+    Offers(offers::Arguments),
     /// Hand in a whole trade
     Submit(submit::Arguments),
     /// Create cash, bonds or fund units
@@ -34,6 +40,8 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> Result<ExitCode, Failure> {
         match self {
+            Self::Offer(arguments) => offer::run(arguments, output),
+            Self::Offers(arguments) => offers::run(arguments, output),
             Self::Submit(arguments) => submit::run(arguments, output),
             Self::Issue(arguments) => issue::run(arguments, output),
             Self::Redeem(arguments) => redeem::run(arguments, output),

@@ -25,6 +25,7 @@ mod instructions;
 mod instruments;
 mod lagging;
 mod mandates;
+mod offers;
 mod proxy;
 mod python;
 mod quotas;

@@ -50,7 +50,7 @@ fn with_list<T>(names: Vec<ListedName>, work: impl FnOnce() -> T) -> (T, Vec<Lis
 }
 
 #[inline]
-pub(super) fn are_detached() -> bool {
+pub(crate) fn are_detached() -> bool {
     DETACHED.with_borrow(Option::is_some)
 }
 

@@ -38,7 +38,11 @@ pub async fn follow_updates(
     let party = caller.reading(&body.party)?;
     let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
     shared.ask(|snapshot| Ok(snapshot.check_hosts(&party)?))?;
-    let wanted = Subscription { allegements: body.allegements, instructions: body.instructions };
+    let wanted = Subscription {
+        allegements: body.allegements,
+        instructions: body.instructions,
+        offers: body.offers,
+    };
     let follower = Follower::new(shared, caller, Parties::from_iter([party]), after, wanted)?;
     Ok(follower.into_stream(|mut pages, offset| match pages.pop() {
         Some((_, page)) => batch(page),
@@ -52,7 +56,11 @@ pub async fn follow_all_updates(
     body: v1::FollowAllUpdatesRequest,
 ) -> Result<UpdateStream<v1::AllUpdatesBatch>, Problem> {
     let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
-    let wanted = Subscription { allegements: body.allegements, instructions: body.instructions };
+    let wanted = Subscription {
+        allegements: body.allegements,
+        instructions: body.instructions,
+        offers: body.offers,
+    };
     let parties = caller.claims.read.clone();
     Ok(Follower::new(shared, caller, parties, after, wanted)?.into_stream(|pages, offset| {
         let of_party = |(party, page): (Party, _)| v1::PartyBatch {
@@ -69,6 +77,7 @@ fn batch(page: UpdatePage) -> v1::UpdateBatch {
         offset: page.through.0,
         allegements: convert_all(page.allegements),
         instructions: convert_all(page.instructions),
+        offers: convert_all(page.offers),
     }
 }
 
@@ -100,7 +109,9 @@ impl Follower {
             caller.unsent.admit(PARTY_BYTES * named.len())?;
         }
         Ok(Self {
-            listener: shared.signals.listen_to_parties(&parties, wanted.instructions),
+            listener: shared
+                .signals
+                .listen_to_parties(&parties, wanted.instructions || wanted.offers),
             shared: shared.clone(),
             caller,
             parties,
@@ -147,8 +158,12 @@ impl Follower {
         let pages = self.read(limit).await?;
         let mut changes = pages.iter().flat_map(|(_, page)| &page.instructions);
         let is_hold = |it: &Obstacle| matches!(it, Obstacle::Hold(_));
-        if changes
-            .any(|it| it.state == InstructionState::Cancelled || it.waiting_for.iter().any(is_hold))
+        let is_amended =
+            |(_, page): &(_, UpdatePage)| page.offers.iter().any(|it| it.controls.revision > 0);
+        if pages.iter().any(is_amended)
+            || changes.any(|it| {
+                it.state == InstructionState::Cancelled || it.waiting_for.iter().any(is_hold)
+            })
         {
             Box::pin(self.shared.keep_retractions()).await?;
         }

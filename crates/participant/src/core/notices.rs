@@ -142,6 +142,7 @@ impl Step<'_> {
                 {
                     self.on_account(ends, *replica, *has_withdrawn, delivery.timestamp)?;
                 }
+                Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }
         }

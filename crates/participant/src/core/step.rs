@@ -6,6 +6,7 @@
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
+//! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
@@ -31,7 +32,9 @@ use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::scheduler::Scheduler;
 use crate::state::cache::Cache;
-use crate::state::schema::{KeyFate, LAST_DELIVERY, LocalVerdict, POSITION, Resource};
+use crate::state::schema::{
+    InstructionKey, KeyFate, LAST_DELIVERY, LocalVerdict, POSITION, Resource,
+};
 use crate::{Context, overload};
 
 const CHANGES_PER_DELIVERY: usize = 6;
@@ -61,6 +64,8 @@ pub struct Step<'a> {
     pub questions: &'a mut Vec<Question>,
     /// Resources whose waiters are due another look.
     pub changed: BTreeSet<Resource>,
+    /// Those that may belong to offers, which have yet to follow them.
+    pub changed_instructions: BTreeSet<InstructionKey>,
     pub effects: Effects,
 }
 
@@ -83,6 +88,7 @@ impl Step<'_> {
             if self.gap.is_some() {
                 return Ok(());
             }
+            self.review_offers(delivery.timestamp)?;
         }
         Ok(self.pass_time(|alarm| alarm <= batch.through.offset)?)
     }
@@ -151,6 +157,7 @@ impl Step<'_> {
                 self.time_out(requested_at, alarm)?;
             }
             self.review()?;
+            self.review_offers(alarm)?;
         }
         self.expire(has_passed)
     }

@@ -164,6 +164,12 @@ impl Look {
         if let Some(ticket) = &ticket {
             let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
             if let Some(silent) = needed.find(|it| congestion.is_silent(**it)) {
+                if match_state.has_match_to_bind()
+                    && let Some((answer, work)) =
+                        snapshot.do_chore(match_state, FollowUp::Allege, rng)?
+                {
+                    return offer(answer, work, None, rng);
+                }
                 return Ok(Finding::Silent(*silent, ticket.clone()));
             }
             if refusals.must_wait(&ticket.needed_members) {

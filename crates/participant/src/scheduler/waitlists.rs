@@ -14,6 +14,7 @@ use ledger::{Leg, Offset};
 use store::{Read, StoreError};
 
 use crate::Context;
+use crate::matching::largest_part;
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::high_needs;
 use crate::state::schema::{
@@ -232,7 +233,8 @@ impl Waitlists {
             list.waiting.serve(&place);
             let (party, _) = resource.account().expect("nothing waits for a label");
             let case = (party.clone(), place.key);
-            self.begin_turn(&case, (resource, place.need), now);
+            let promise = largest_part(db, &case)?.unwrap_or((resource, place.need));
+            self.begin_turn(&case, promise, now);
             return Ok(Some(case));
         }
         self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());

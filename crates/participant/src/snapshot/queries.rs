@@ -5,6 +5,7 @@ pub(crate) mod holdings;
 pub(crate) mod instructions;
 pub(crate) mod lookup;
 pub(crate) mod merged_stream;
+pub(crate) mod offers;
 pub(crate) mod receipts;
 pub(crate) mod registry;
 pub(crate) mod update_page;

@@ -7,6 +7,7 @@ pub(crate) mod dedup;
 pub(crate) mod follow_up;
 pub(crate) mod mandates;
 pub(crate) mod notices;
+pub(crate) mod offers;
 pub(crate) mod reminders;
 pub(crate) mod request;
 pub(crate) mod trade_command;

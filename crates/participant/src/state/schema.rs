@@ -9,6 +9,7 @@ mod directory;
 mod instructions;
 mod mandates;
 mod names;
+mod offers;
 mod overloads;
 mod recovery;
 mod requests;
@@ -23,8 +24,8 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset,
-    Party, Term, TradeKey,
+    Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms,
+    OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -42,6 +43,10 @@ pub use self::instructions::{
 };
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Dictionary, Names, Number};
+pub use self::offers::{
+    Advice, AllegedOffer, Bond, Disclosure, OfferAllowance, OfferCounts, OfferId, OfferKey,
+    OfferLink, OfferRecord, Pairing, Serial, Stance,
+};
 pub use self::overloads::{Bottleneck, Episode};
 pub use self::recovery::{Accounts, KeyFate};
 pub use self::requests::{Draw, LocalTrade, LocalVerdict, PendingRequest};
@@ -49,6 +54,7 @@ pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
+use crate::state::book::BookPage;
 use crate::state::directory::Renumbering;
 use crate::state::table::Table;
 
@@ -209,6 +215,28 @@ pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
 pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
 /// The last such offset, so that a client that keeps up costs no scan.
 pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
+
+/// The offers that the parties here have made. A row is also the claim on its reference, so none is ever pruned.
+pub const OFFERS: Table<OfferKey, OfferRecord> = Table::new(b'0');
+pub const REFERENCES: Table<(Party, Reference), Serial> = Table::new(b'1');
+/// The instructions that those have filed.
+pub const OFFER_LINKS: Table<InstructionKey, OfferLink> = Table::new(b'2');
+/// The unmatched offers of others, by the party against which each is alleged.
+pub const ALLEGED_OFFERS: Table<OfferKey, AllegedOffer> = Table::new(b'3');
+/// The same, by that party and then the other.
+pub const ALLEGED_OFFER_SERIALS: Table<(Party, Party, OfferId), Serial> = Table::new(b'4');
+pub const OFFER_ALLOWANCES: Table<MemberId, OfferAllowance> = Table::new(b'5');
+/// The offers that are open or alleged.
+pub const OPEN_OFFERS: Table<OfferKey, ()> = Table::new(b'6');
+/// Those that owe their counterparties an advice.
+pub const UNTOLD_OFFERS: Table<OfferKey, ()> = Table::new(b'7');
+/// The pages of each book of unmatched offers, by their numbers.
+pub const BOOK_PAGES: Table<(u128, u64), BookPage> = Table::new(b'8');
+/// The changes of each party's offers, numbered from 0.
+pub const OFFER_CHANGES: Table<(Party, u64), OfferStatus> = Table::new(b'9');
+pub const OFFER_COUNTS: Table<Party, OfferCounts> = Table::new(b':');
+/// How many of those changes have been pruned, and the offset of the last one that was.
+pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');
 
 pub fn read_epochs(db: &dyn Read) -> Result<EpochHistory, StoreError> {
     Ok(EPOCHS.get(db, &EPOCHS_KEY)?.unwrap_or_default())

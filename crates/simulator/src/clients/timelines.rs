@@ -16,7 +16,8 @@ use crate::environment::{Breach, Checked, Environment, require};
 use crate::nodes::{Nodes, ParticipantNode};
 use crate::tally::Group;
 
-const CHANGES: Subscription = Subscription { allegements: false, instructions: true };
+const CHANGES: Subscription =
+    Subscription { allegements: false, instructions: true, offers: false };
 
 #[derive(Default)]
 pub struct Timelines {

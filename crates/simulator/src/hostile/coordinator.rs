@@ -31,16 +31,21 @@ impl Cover {
 }
 
 impl Hostile {
-    /// What a submission in the log hands to it as a coordinator.
-    pub fn contributions_in(&self, sender: MemberId, submission: &Submission) -> Vec<Contribution> {
+    pub(super) fn notices_in(&self, sender: MemberId, submission: &Submission) -> Vec<Notice> {
         let delivery = submission.delivery_to(self.keyring.me(), sender, Timestamp::ZERO);
         let delivery = delivery.filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
-        let notices =
-            delivery.and_then(|it| Notice::open(&it, &self.keyring, &self.registry.directory).ok());
-        let sides = notices.into_iter().flatten().filter_map(|notice| match notice {
-            Notice::Contribution(side) => Some(side),
-            _ => None,
-        });
+        delivery
+            .and_then(|it| Notice::open(&it, &self.keyring, &self.registry.directory).ok())
+            .unwrap_or_default()
+    }
+
+    /// What a submission in the log hands to it as a coordinator.
+    pub fn contributions_in(&self, sender: MemberId, submission: &Submission) -> Vec<Contribution> {
+        let sides =
+            self.notices_in(sender, submission).into_iter().filter_map(|notice| match notice {
+                Notice::Contribution(side) => Some(side),
+                _ => None,
+            });
         sides.collect()
     }
 

@@ -23,7 +23,7 @@ use super::{Loss, Process};
 use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, narrate, require};
-use crate::hostile::{Aim, Cover, Hostile};
+use crate::hostile::{Aim, Cover, Hostile, Target};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 
@@ -40,6 +40,8 @@ pub struct HostileNode {
     floods_at: Option<Duration>,
     /// For the trades that it coordinates, until every side has instructed.
     contributions: BTreeMap<TradeKey, Vec<Contribution>>,
+    /// The offers that honest parties have made to it.
+    targets: Vec<Target>,
 }
 
 impl HostileNode {
@@ -58,7 +60,15 @@ impl HostileNode {
             (env.consortium.keys(Self::MEMBER).clone(), &env.consortium.registry);
         let hostile = Hostile::new(Self::MEMBER, keys, registry.clone(), env.dice.0.random());
         let floods_at = env.scenario.has_flood.then(|| env.dice.up_to(env.scenario.calm_at));
-        Self { process, hostile, link: None, seen: 0, floods_at, contributions: BTreeMap::new() }
+        Self {
+            process,
+            hostile,
+            link: None,
+            seen: 0,
+            floods_at,
+            contributions: BTreeMap::new(),
+            targets: Vec::new(),
+        }
     }
 
     /// What each honest party grants it at the start, if anything.
@@ -110,6 +120,7 @@ impl HostileNode {
         let (log, mut submissions) = (&env.witness.log, Vec::new());
         for it in &log.submissions[self.seen..] {
             submissions.extend(self.hostile.see(it.timestamp, it.sender, &it.submission));
+            self.hostile.note_offers(&mut self.targets, it.sender, &it.submission);
             for side in self.hostile.contributions_in(it.sender, &it.submission) {
                 if side.key.id.as_str().starts_with(Self::RULED_OUT) && !side.leaves.is_empty() {
                     env.tally.count(Group::Attacks, "an attempt before its date or on hold");
@@ -126,6 +137,11 @@ impl HostileNode {
         let is_whole = |sides: &[Contribution]| matches!(sides[0].ties, Ties::Sides { count, .. } if count == sides.len());
         for (_, sides) in self.contributions.extract_if(.., |_, sides| is_whole(sides)) {
             submissions.push(tamper(env, &mut self.hostile, sides));
+        }
+        if !self.targets.is_empty() && env.dice.chance(30) {
+            let (name, attack) = self.hostile.harass(&env.dice.pick(&self.targets), now);
+            env.tally.count(Group::Attacks, name);
+            submissions.push(attack);
         }
         if env.dice.chance(ATTACK_PERCENT) {
             let attack = env.dice.pick(&env.scenario.attacks);

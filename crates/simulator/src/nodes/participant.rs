@@ -627,7 +627,14 @@ impl ParticipantNode {
                 self.restore(env, through);
             }
             Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
-            Some(Event::Abandoned(ranges)) => reading.core.on_abandoned(ranges),
+            Some(Event::Abandoned(ranges)) => {
+                if env.scenario.offer_count > 0 && !ranges.is_empty() {
+                    let kept = env.witness.retractions.get(&member_of(self.node.participant));
+                    reading.core.account_for(ranges.clone(), self.node.replica);
+                    reading.core.repeat(kept.cloned().unwrap_or_default(), Timestamp::ZERO);
+                }
+                reading.core.on_abandoned(ranges)
+            }
             Some(Event::Broken(StreamError::Abandoned(range))) => {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());
                 env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
@@ -707,6 +714,11 @@ impl ParticipantNode {
             super::merged_streams::check(core, before, &effects.touched)?;
         }
         self.touched.extend(effects.touched);
+        env.witness
+            .retractions
+            .entry(member_of(self.node.participant))
+            .or_default()
+            .extend(effects.retractions);
         let now = env.schedule.uptime(self.process);
         core.on_congestion(link.congestion());
         let mut send = |submission, work| {

@@ -19,7 +19,7 @@ use stream::AdmissionRequest;
 
 use super::Stage;
 
-fn parse<T: FromStr<Err: Debug>>(text: &str) -> T {
+pub(super) fn parse<T: FromStr<Err: Debug>>(text: &str) -> T {
     text.parse().unwrap_or_else(|error| panic!("cannot read `{text}`: {error:?}"))
 }
 
@@ -274,7 +274,7 @@ impl Stage {
     /// Every change of the party's instructions that the node has left.
     pub fn changes(&self, asker: &str) -> Vec<InstructionChange> {
         let (asker, wanted) =
-            (party(asker), Subscription { allegements: false, instructions: true });
+            (party(asker), Subscription { allegements: false, instructions: true, offers: false });
         let (mut changes, mut after) = (Vec::new(), Offset::ZERO);
         while after < self.now() {
             let news = self

@@ -8,7 +8,7 @@ use ledger::{Code, Offset, Problem};
 use serde_json::{Value, json};
 
 use crate::calls::instructions::{allegement_json, allegement_text, change_json, change_text};
-use crate::calls::{Caller, render};
+use crate::calls::{Caller, offers, render};
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -31,23 +31,33 @@ pub struct Arguments {
     /// Also show each change of state of the party's own instructions
     #[arg(long)]
     instructions: bool,
+    /// Also show each change of the party's offers, and of those that await it
+    #[arg(long)]
+    offers: bool,
     #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { after, follow, instructions, caller } = arguments;
+    let Arguments { after, follow, instructions, offers, caller } = arguments;
     caller.call(async |connection| {
         let present = connection.client.offset().await?;
-        let mut batches = match instructions {
-            true => connection.client.follow_instructions(connection.party()?, Offset(after)),
-            false => connection.client.follow_with_allegements(connection.party()?, Offset(after)),
+        let mut batches = match (instructions, offers) {
+            (true, true) => connection.client.follow_everything(connection.party()?, Offset(after)),
+            (false, true) => connection.client.follow_offers(connection.party()?, Offset(after)),
+            (true, false) => {
+                connection.client.follow_instructions(connection.party()?, Offset(after))
+            }
+            (false, false) => {
+                connection.client.follow_with_allegements(connection.party()?, Offset(after))
+            }
         };
         if follow {
             while let Some(batch) = batches.try_next().await? {
                 if !batch.updates.is_empty()
                     || !batch.allegements.is_empty()
                     || !batch.instructions.is_empty()
+                    || !batch.offers.is_empty()
                 {
                     print(&batch, "", output)?;
                 }
@@ -58,6 +68,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             updates: Vec::new(),
             allegements: Vec::new(),
             instructions: Vec::new(),
+            offers: Vec::new(),
             offset: present.min(Offset(after)),
         };
         // An `after` in the future is put to the node too, which waits for it or refuses it.
@@ -70,6 +81,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             all.updates.extend(batch.updates);
             all.allegements.extend(batch.allegements);
             all.instructions.extend(batch.instructions);
+            all.offers.extend(batch.offers);
             all.offset = batch.offset;
         }
         let count = all.updates.len();
@@ -81,14 +93,16 @@ fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failur
     let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it)));
     let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it)));
     let changes = batch.instructions.iter().map(|it| (it.offset, change_text(it)));
-    let mut news = Vec::from_iter(outcomes.chain(alleged).chain(changes));
+    let offered = batch.offers.iter().map(|it| (it.offset, offers::change_text(it)));
+    let mut news = Vec::from_iter(outcomes.chain(alleged).chain(changes).chain(offered));
     news.sort_by_key(|(offset, _)| *offset);
     let text: String = news.into_iter().map(|(_, text)| text + "\n").collect();
     let allegements = Value::from_iter(batch.allegements.iter().map(allegement_json));
     let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
     let instructions = Value::from_iter(batch.instructions.iter().map(change_json));
+    let offers = Value::from_iter(batch.offers.iter().map(offers::offer_json));
     output.print_or_end(
         text + footer,
-        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements, "instructions": instructions }),
+        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements, "instructions": instructions, "offers": offers }),
     )
 }

@@ -41,7 +41,7 @@ impl Step<'_> {
             leg.has_side(from) && leg.has_side(to) && self.context.directory.confirmers(leg).is_ok()
         };
         let has_earlier = ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from));
-        if !self.is_addressed_here(case, term, delivery)
+        if !self.is_addressed_here(case, term, delivery.timestamp)
             || from == to
             || has_earlier && timing.is_none()
             || legs.len() > MAX_LEGS
@@ -51,7 +51,8 @@ impl Step<'_> {
             return Ok(());
         }
         let bytes = legs.iter().map(|leg| LEG_BYTES + leg.memo.as_str().len() as u32).sum::<u32>();
-        let charge = self.charge(case, from, ROW_BYTES + bytes, delivery)?;
+        let charge =
+            self.charge(case, from, ROW_BYTES + bytes, (delivery.sender, delivery.timestamp))?;
         let (row, mut asks) = ((case.clone(), from.clone()), *asks);
         if has_earlier {
             let earlier = self.indexed(&row)?;
@@ -83,13 +84,13 @@ impl Step<'_> {
         case: &InstructionKey,
         from: &Party,
         term: Term,
-        delivery: &Delivery,
+        (sender, now): (MemberId, Offset),
     ) -> Result<(), StoreError> {
-        if !self.is_addressed_here(case, term, delivery) || *from == case.0 {
+        if !self.is_addressed_here(case, term, now) || *from == case.0 {
             return Ok(());
         }
         let key = (case.clone(), from.clone());
-        let charge = self.charge(case, from, ROW_BYTES, delivery)?;
+        let charge = self.charge(case, from, ROW_BYTES, (sender, now))?;
         if !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)? {
             return Ok(());
         }
@@ -99,7 +100,7 @@ impl Step<'_> {
             return Ok(());
         }
         earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
-        let (at, legs, is_shown) = (delivery.timestamp, Vec::new(), earlier.is_some());
+        let (at, legs, is_shown) = (now, Vec::new(), earlier.is_some());
         let (names_sides, asks, is_withdrawn) = (false, false, true);
         let alleged = Alleged {
             at,
@@ -138,15 +139,10 @@ impl Step<'_> {
         self.amend(&key.0, now, |life| life.lapsed.extend(asked_for))
     }
 
-    fn is_addressed_here(
-        &self,
-        (to, key): &InstructionKey,
-        term: Term,
-        delivery: &Delivery,
-    ) -> bool {
+    fn is_addressed_here(&self, (to, key): &InstructionKey, term: Term, now: Offset) -> bool {
         self.context.hosts(to)
             && self.context.directory.host(&key.submitter).is_ok()
-            && delivery.timestamp <= term.end()
+            && now <= term.end()
     }
 
     /// Nothing for what a party here has asked for, by naming the sender in an instruction of its own.
@@ -155,9 +151,8 @@ impl Step<'_> {
         case: &InstructionKey,
         from: &Party,
         bytes: u32,
-        delivery: &Delivery,
+        (sender, now): (MemberId, Offset),
     ) -> Result<(MemberId, u32), StoreError> {
-        let (sender, now) = (delivery.sender, delivery.timestamp);
         let is_asked_for =
             sender == self.context.me() || MatchState::awaits(&self.db, case, from, now)?;
         Ok((sender, if is_asked_for { 0 } else { bytes }))

@@ -30,7 +30,7 @@ use crate::notice::{CoordinatorSignal, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
     CHANGES, DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
-    LocalTrade, REFUSALS, Role, Side, TRADES, Timer, Timing,
+    LocalTrade, OfferLink, REFUSALS, Role, Side, TRADES, Timer, Timing,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -244,7 +244,12 @@ impl Step<'_> {
             life.is_cancelling |= now <= life.term.end()
         })?;
         for party in to {
-            self.file_withdrawal(&(party.clone(), key.clone()), from, term, delivery)?;
+            self.file_withdrawal(
+                &(party.clone(), key.clone()),
+                from,
+                term,
+                (delivery.sender, now),
+            )?;
         }
         Ok(())
     }
@@ -306,6 +311,7 @@ impl Step<'_> {
                 && trade.authority == Authority::Instructions
                 && trade.waits() == life.term.retries()
             {
+                life.side = self.expect_part(&case, trade.legs())?.or(life.side);
                 claims.is_barred |= side != life.side;
                 claims.is_postponed |= self.must_postpone(&case.0, &life, trade, now)?;
                 claims.agreed.insert(case.0.clone());
@@ -481,6 +487,9 @@ impl Step<'_> {
         self.scheduler.set(case, next.map(|(due, _)| due.max(now)));
         self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
+        if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
+            self.changed_instructions.insert(case.clone());
+        }
         Ok(())
     }
 }

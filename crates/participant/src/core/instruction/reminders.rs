@@ -15,6 +15,7 @@ use store::{Read, StoreError};
 use stream::{MemberId, Submission};
 
 use crate::core::Step;
+use crate::core::offer::outbox::AdviceOutbox;
 use crate::state::schema::{InstructionKey, MandateKey, UNTOLD_CANCELLATIONS, UNTOLD_REVOCATIONS};
 use crate::{CallError, Context, LedgerSnapshot};
 
@@ -28,6 +29,7 @@ pub struct Reminders {
     /// The last round found no rows.
     is_idle: bool,
     has_news: bool,
+    pub advices: AdviceOutbox,
 }
 
 impl Reminders {
@@ -48,7 +50,8 @@ impl Reminders {
             .and_then(|snapshot| Ok((snapshot.offset(), snapshot.reminders()?)))
         {
             Ok((sent_at, reminders)) => {
-                *self = Self { sent_at, is_idle: reminders.is_empty(), has_news: false };
+                (self.sent_at, self.is_idle, self.has_news) =
+                    (sent_at, reminders.is_empty(), false);
                 Ok(reminders)
             }
             Err(CallError::Problem(_)) => Ok(Vec::new()),

@@ -9,7 +9,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{Amendment, Instrument, MandateTerms, Offset, Party, Revocation, TradeKey};
+use ledger::{
+    Amendment, Instrument, MandateTerms, Offer, Offset, Party, Reference, Revocation, TradeKey,
+};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 use stream::{Abandoned, Submission};
@@ -19,7 +21,8 @@ use crate::core::recovery::lost_history::Accounting;
 use crate::snapshot::submissions::amend::Amending;
 use crate::snapshot::{Cancelling, Withdrawal};
 use crate::state::schema::{
-    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, MANDATES, MandateKey, Timer, hosted_parties,
+    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, MANDATES, MandateKey, OFFERS, OPEN_OFFERS,
+    Timer, hosted_parties,
 };
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
 
@@ -50,6 +53,8 @@ enum Consent {
     Instruction(TradeKey),
     /// A hold or an earlier deadline. It is repeated even if the lost history went on to undo it.
     Restricted(TradeKey, Amendment),
+    /// The same for an offer, and whether it is a request to cancel.
+    Offer(Reference, (Amendment, bool)),
 }
 
 impl Effects {
@@ -86,6 +91,16 @@ impl Effects {
     ) {
         let of = Consent::Restricted(key.clone(), to);
         self.retractions.push(Retraction { at, party: party.clone(), of });
+    }
+
+    pub(crate) fn note_offer_change(
+        &mut self,
+        offer: &Offer,
+        change: (Amendment, bool),
+        at: Offset,
+    ) {
+        let of = Consent::Offer(offer.reference.clone(), change);
+        self.retractions.push(Retraction { at, party: offer.terms.party.clone(), of });
     }
 
     pub fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
@@ -220,6 +235,11 @@ fn all_consent(
             all.note_cancellation(&party, &key, now);
         }
     }
+    for row in OPEN_OFFERS.with_prefix(db, &()) {
+        if let Some(record) = OFFERS.get(db, &row?.0)? {
+            all.note_offer_change(&record.offer, (Amendment::default(), true), now);
+        }
+    }
     Ok(all.retractions.into_iter().collect())
 }
 
@@ -233,6 +253,9 @@ impl Retraction {
         let snapshot = LedgerSnapshot::new(db, context)?;
         let (grantee, instruments) = match &self.of {
             Consent::Mandates { grantee, instruments } => (grantee, instruments),
+            Consent::Offer(reference, lost) => {
+                return snapshot.offer_retraction(&self.party, reference, *lost);
+            }
             Consent::Restricted(key, lost) => {
                 let life = INSTRUCTION_RECORDS.get(db, &(self.party.clone(), key.clone()))?;
                 let owed = life.and_then(|it| lost.restriction(it.controls(), it.term.end()));

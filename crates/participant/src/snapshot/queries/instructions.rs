@@ -23,7 +23,7 @@ const KEYS_PER_PAGE: usize = 4096;
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 
 /// Whether the leader has struck a member off.
-type IsSilent<'a> = &'a dyn Fn(MemberId) -> bool;
+pub(super) type IsSilent<'a> = &'a dyn Fn(MemberId) -> bool;
 
 /// One page of a party's instructions.
 pub struct InstructionQuery {
@@ -152,7 +152,7 @@ impl LedgerSnapshot<'_> {
     }
 
     /// To what the log says, this adds the nodes that are silent.
-    fn obstacles(
+    pub(super) fn obstacles(
         &self,
         match_state: &MatchState,
         is_silent: IsSilent,

@@ -1,16 +1,15 @@
 //! One batch of a party's stream: its updates, its allegements and its instructions' changes, all
 //! complete through one offset.
 
-use ledger::{Allegement, InstructionChange, Offset, Party, Update};
+use ledger::{Allegement, InstructionChange, OfferStatus, Offset, Party, Update};
 use store::StoreError;
 
 use crate::snapshot::queries::history;
 use crate::snapshot::queries::instructions::{BATCH_BYTES, allegement, rough_bytes};
 use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::changes::Change;
 use crate::state::pool::first_where;
-use crate::state::schema::{
-    ALLEGED_AT, ALLEGEMENTS, CHANGE_COUNTS, CHANGES, CHANGES_PRUNED, LAST_ALLEGED_AT,
-};
+use crate::state::schema::{ALLEGED_AT, ALLEGEMENTS, LAST_ALLEGED_AT};
 
 /// A batch ends with the offset at which it has this many changes.
 const BATCH_CHANGES: usize = 2048;
@@ -20,10 +19,11 @@ const BATCH_CHANGES: usize = 2048;
 pub struct Subscription {
     pub allegements: bool,
     pub instructions: bool,
+    pub offers: bool,
 }
 
 impl Subscription {
-    pub const ALL: Self = Self { allegements: true, instructions: true };
+    pub const ALL: Self = Self { allegements: true, instructions: true, offers: true };
 }
 
 #[derive(PartialEq)]
@@ -31,6 +31,7 @@ pub struct UpdatePage {
     pub updates: Vec<Update>,
     pub allegements: Vec<Allegement>,
     pub instructions: Vec<InstructionChange>,
+    pub offers: Vec<OfferStatus>,
     pub through: Offset,
 }
 
@@ -41,20 +42,22 @@ impl UpdatePage {
 
     /// The offset of each thing on the page, and about how many bytes it takes.
     pub(super) fn entries(&self) -> impl Iterator<Item = (Offset, usize)> {
-        let Self { updates, allegements, instructions, through: _ } = self;
+        let Self { updates, allegements, instructions, offers, through: _ } = self;
         (updates.iter().map(|it| (it.offset, history::rough_bytes(it))))
             .chain(allegements.iter().map(|it| (it.offset, 1 + rough_bytes(&it.legs))))
             .chain(instructions.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
+            .chain(offers.iter().map(|it| (it.offset, BATCH_BYTES / BATCH_CHANGES)))
     }
 
     /// Drops what comes after `offset`. The page is then complete until just before the first of that.
     pub fn cut(&mut self, offset: Offset) {
         let later = self.entries().map(|(at, _)| at).filter(|at| *at > offset);
         let Some(first_dropped) = later.min() else { return };
-        let Self { updates, allegements, instructions, through } = self;
+        let Self { updates, allegements, instructions, offers, through } = self;
         updates.retain(|it| it.offset <= offset);
         allegements.retain(|it| it.offset <= offset);
         instructions.retain(|it| it.offset <= offset);
+        offers.retain(|it| it.offset <= offset);
         *through = Offset(first_dropped.0 - 1).min(*through);
     }
 }
@@ -78,44 +81,49 @@ impl LedgerSnapshot<'_> {
             let (found, reached) = self.changes(party, after, until.min(through))?;
             (instructions, through) = (found, through.min(reached));
         }
+        let mut offers = Vec::new();
+        if wanted.offers {
+            let (found, reached) = self.changes(party, after, until.min(through))?;
+            (offers, through) = (found, through.min(reached));
+        }
         if wanted.allegements {
             // A party with no other news is searched further, or every batch would ask about it again.
-            let is_idle = updates.is_empty() && instructions.is_empty();
+            let is_idle = updates.is_empty() && instructions.is_empty() && offers.is_empty();
             let until = if is_idle { through } else { until.min(through) };
             let (found, reached) = self.allegements(party, after, until)?;
             (allegements, through) = (found, through.min(reached));
         }
-        let mut page = UpdatePage { updates, allegements, instructions, through };
+        let mut page = UpdatePage { updates, allegements, instructions, offers, through };
         page.cut(through);
         Ok(page)
     }
 
     /// Returns the changes from `after` to `until`, and the offset up to which they are complete. It
     /// searches from the newest, so a client that keeps up costs a few point reads.
-    fn changes(
+    fn changes<C: Change>(
         &self,
         party: &Party,
         after: Offset,
         until: Offset,
-    ) -> Answer<(Vec<InstructionChange>, Offset)> {
-        let (pruned, earliest) = CHANGES_PRUNED.get(self.db, party)?.unwrap_or_default();
+    ) -> Answer<(Vec<C>, Offset)> {
+        let (pruned, earliest) = C::PRUNED.get(self.db, party)?.unwrap_or_default();
         if after < earliest {
             return Err(self.context.history_pruned(earliest.max(self.own_horizon)).into());
         }
         let read = |number| {
-            let change = CHANGES.get(self.db, &(party.clone(), number))?;
-            change.ok_or_else(|| StoreError::Damaged("an instruction's change is gone".into()))
+            let change = C::ROWS.get(self.db, &(party.clone(), number))?;
+            change.ok_or_else(|| StoreError::Damaged("a change is gone".into()))
         };
-        let end = CHANGE_COUNTS.get(self.db, party)?.unwrap_or_default();
-        let mut found = Vec::<InstructionChange>::new();
-        for number in first_where(pruned..end, |it| Ok(read(it)?.offset > after))?..end {
+        let end = C::count(self.db, party)?;
+        let mut found = Vec::<C>::new();
+        for number in first_where(pruned..end, |it| Ok(read(it)?.offset() > after))?..end {
             let change = read(number)?;
-            if change.offset <= self.own_horizon {
+            if change.offset() <= self.own_horizon {
                 return Err(self.context.history_pruned(self.own_horizon).into());
             }
-            match found.last().map(|last| last.offset) {
-                _ if until < change.offset => return Ok((found, Offset(change.offset.0 - 1))),
-                Some(reached) if found.len() >= BATCH_CHANGES && reached < change.offset => {
+            match found.last().map(C::offset) {
+                _ if until < change.offset() => return Ok((found, Offset(change.offset().0 - 1))),
+                Some(reached) if found.len() >= BATCH_CHANGES && reached < change.offset() => {
                     return Ok((found, reached));
                 }
                 _ => found.push(change),

@@ -4,7 +4,7 @@
 //! gets in, the refusals alone would make the rest late.
 
 use commit::codec::encode;
-use ledger::{Code, Coordination, Instruction, Problem, Term, TradeKey};
+use ledger::{Code, Coordination, Instruction, Offer, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::Sealed;
 use stream::{AdmissionError, AdmissionRequest, DedupKey, MemberId, Work};
@@ -47,6 +47,21 @@ pub fn of_coordination(
     let recipients = hosts.chain([context.me(), MemberId::MEDIATOR]).collect();
     let work = work_of_notice(&it.key, term);
     term.retries().then(|| AdmissionRequest { recipients, mark: hash(it), work })
+}
+
+pub fn of_offer(offer: &Offer, context: &Context) -> Option<AdmissionRequest> {
+    let mut recipients = vec![MemberId::MEDIATOR];
+    for leg in offer.terms.legs(0, offer.terms.quantity.get())? {
+        recipients.extend(context.directory.confirmers(&leg).ok()?);
+    }
+    let mark = hash(&(&offer.terms.party, &offer.reference));
+    Some(AdmissionRequest { recipients, mark, work: work_of_offer(offer) })
+}
+
+/// Two offers share no id, so they get the same rank from the terms on which they must agree.
+pub(crate) fn work_of_offer(Offer { terms, settle_by, .. }: &Offer) -> Work {
+    let shared = (terms.deliverer(), terms.receiver(), &terms.instrument, terms.quantity);
+    Work::Waiting { rank: hash(&shared).0[0], settle_by: *settle_by }
 }
 
 pub(crate) fn work_of_notice(key: &TradeKey, term: Term) -> Work {

@@ -8,7 +8,7 @@ use crate::Notice;
 use crate::matching::MatchState;
 use crate::snapshot::queries::instructions::unknown;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
-use crate::state::schema::{InstructionRecord, Timing};
+use crate::state::schema::Timing;
 
 pub enum Amending {
     /// The instruction is as the amendment asks, and no attempt that it would have stopped is in flight.
@@ -33,6 +33,7 @@ impl LedgerSnapshot<'_> {
         self.check_allows_controls()?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
         let match_state = match_state.ok_or_else(|| unknown(party, key))?;
+        match_state.check_has_no_offer()?;
         let (life, controls) = (&match_state.life, match_state.life.controls());
         let Term::SettleBy(settle_by) = life.term else {
             let rule = "Only an instruction with a settle-by time can be amended";
@@ -45,7 +46,7 @@ impl LedgerSnapshot<'_> {
                 return Err(too_late(InstructionState::Settled).into());
             }
             Some(state) if state.is_final() && !is_met => return Err(too_late(state).into()),
-            _ => check_revision(life, amendment, is_met)?,
+            _ => check_revision(controls.revision, amendment, is_met)?,
         }
         Ok(match fate {
             Some(InstructionState::InFlight) if is_met && holds => Amending::AwaitsOutcome,
@@ -106,12 +107,11 @@ impl LedgerSnapshot<'_> {
 }
 
 /// The next revision passes if it is as the amendment asks, since the call may be a retry.
-fn check_revision(
-    life: &InstructionRecord,
+pub(crate) fn check_revision(
+    revision: u32,
     amendment: &Amendment,
     is_met: bool,
 ) -> Result<(), Problem> {
-    let revision = life.controls().revision;
     match amendment.if_revision {
         Some(named) if named != revision && !(is_met && revision.checked_sub(1) == Some(named)) => {
             let message = format!(

@@ -26,6 +26,7 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(party)?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
         let match_state = match_state.ok_or_else(|| unknown(party, key))?;
+        match_state.check_has_no_offer()?;
         let life = &match_state.life;
         Ok(match self.fate(life)? {
             Some(

@@ -79,7 +79,8 @@ impl LedgerSnapshot<'_> {
         let (key, life) = (match_state.case.1.clone(), &match_state.life);
         let coordination =
             Coordination { key, sides: life.coordinates.iter().flatten().cloned().collect() };
-        Ok(self.assemble(&coordination, life.term, rng)?.map(|request| {
+        let own = match_state.least_side().filter(|_| match_state.pays_directly());
+        Ok(self.assemble(&coordination, life.term, own.as_deref(), rng)?.map(|request| {
             // The first has the id's own tag, so that it cannot cross a trade under mandates.
             let later =
                 life.attempts.last().map(|last| ("attempt", &coordination.key, last.requested_at));
@@ -101,7 +102,10 @@ impl LedgerSnapshot<'_> {
             Term::Once(end) => Term::Once(end.min(self.default_expiry())),
             waits => waits,
         };
-        let notices = [(self.context.me(), notice), self.contribute(side, term, rng)?];
+        let notices = match self.release_of_part(match_state, rng)? {
+            Some(notices) => notices,
+            None => vec![(self.context.me(), notice), self.contribute(side, term, rng)?],
+        };
         let extended_at = life.control.as_ref().map_or(Offset::ZERO, |it| it.extended_at);
         let subject =
             ("release", case, life.attempts.len(), life.released, life.recalls, extended_at);

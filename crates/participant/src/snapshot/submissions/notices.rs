@@ -71,10 +71,19 @@ impl LedgerSnapshot<'_> {
         term: Term,
         rng: &mut impl CryptoRng,
     ) -> Answer<(MemberId, Notice)> {
+        let coordinator = self.context.directory.host(&side.key.submitter)?;
+        Ok((coordinator, Notice::Contribution(self.contribution(side, term, rng)?)))
+    }
+
+    pub(crate) fn contribution(
+        &self,
+        side: &Instruction,
+        term: Term,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Contribution> {
         let (keyring, directory) = (&self.context.keyring, &self.context.directory);
         let release = term.retries().then(|| self.release());
-        let contribution = Contribution::new(side, term.end(), release, keyring, directory, rng)?;
-        Ok((directory.host(&side.key.submitter)?, Notice::Contribution(contribution)))
+        Ok(Contribution::new(side, term.end(), release, keyring, directory, rng)?)
     }
 
     /// The sequencer takes one such word about a trade in a second.

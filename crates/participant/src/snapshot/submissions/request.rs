@@ -1,6 +1,6 @@
 //! From sealed views to the request that the sequencer gets.
 
-use ledger::{Code, Coordination, Party, Problem, Term, TradeKey};
+use ledger::{Code, Coordination, Instruction, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Draft, Opened, Sealed};
 use store::StoreError;
@@ -11,15 +11,20 @@ use crate::snapshot::{Answer, LedgerSnapshot, check_size};
 use crate::state::schema::PARCELS;
 
 impl LedgerSnapshot<'_> {
-    /// `None` while a side has no contribution that could serve.
+    /// `None` while a side has no contribution that could serve. The coordinator's `own` side needs none.
     pub(crate) fn assemble(
         &self,
         coordination: &Coordination,
         term: Term,
+        own: Option<&Instruction>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Option<Submission>> {
         let (mut sides, mut expires_at) = (Vec::new(), term.end());
         for party in &coordination.sides {
+            if let Some(own) = own.filter(|it| it.party == *party) {
+                sides.push(self.contribution(own, term, rng)?);
+                continue;
+            }
             let side = contribution(self.db, &coordination.key, party, term, self.offset)?;
             let Some(side) = side else { return Ok(None) };
             expires_at = expires_at.min(side.expires_at);

@@ -306,15 +306,8 @@ impl LedgerSnapshot<'_> {
             Task::Instruct(it, term, controls) => {
                 Some(self.instruction_notice(it, *term, *controls, rng)?)
             }
-            // It would join the queue, and must have time to spare at the end of that.
-            Task::Coordinate(_, Term::SettleBy(settle_by))
-                if self.context.backlog > settle_by.since(self.offset) / 8 =>
-            {
-                return Err(
-                    admission::refusal(AdmissionError::Overloaded(AFTER_A_BACKLOG), rng).into()
-                );
-            }
             &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
+                self.check_backlog(settle_by, rng)?;
                 let notice = Notice::Coordination { coordination: it.clone(), settle_by };
                 Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
             }
@@ -335,7 +328,7 @@ impl LedgerSnapshot<'_> {
                     return progress(TradeState::Pending, recall.transpose()?, false)
                         .map(|progress| Progress { awaited, ..progress });
                 }
-                self.assemble(it, *term, rng)?
+                self.assemble(it, *term, None, rng)?
             }
         };
         if let Some(submission) = &mut send {
@@ -343,6 +336,18 @@ impl LedgerSnapshot<'_> {
             trade_command.sent_until = Some(submission.expires_at);
         }
         progress(TradeState::Pending, send, false)
+    }
+
+    /// A new coordination would join the queue of attempts, and must have time to spare at the end of that.
+    pub(crate) fn check_backlog(
+        &self,
+        settle_by: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Problem> {
+        if self.context.backlog > settle_by.since(self.offset) / 8 {
+            return Err(admission::refusal(AdmissionError::Overloaded(AFTER_A_BACKLOG), rng));
+        }
+        Ok(())
     }
 
     /// The notice that closes the trade command's id. Ask for it only at a ledger snapshot that has just found the trade command

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::state::schema::Resource;
+use crate::state::schema::Serial;
 use crate::state::schema::controls::{ControlRecord, Timing, WaitKey, trailing};
 use crate::state::table::Key;
 
@@ -28,6 +29,8 @@ pub enum Timer {
     /// Here the case's party is the side, which may be on any node.
     Contribution,
     HeldCoordination,
+    Offer(Serial),
+    AllegedOffer(Serial),
 }
 
 impl Key for Timer {
@@ -37,6 +40,8 @@ impl Key for Timer {
             Self::AllegementFrom(party) => (1u8, party.clone()).write(bytes),
             Self::Contribution => 2u8.write(bytes),
             Self::HeldCoordination => 3u8.write(bytes),
+            Self::Offer(serial) => (4u8, *serial).write(bytes),
+            Self::AllegedOffer(serial) => (5u8, *serial).write(bytes),
         }
     }
 
@@ -46,6 +51,8 @@ impl Key for Timer {
             1 => Party::read(bytes).map(Self::AllegementFrom),
             2 => Some(Self::Contribution),
             3 => Some(Self::HeldCoordination),
+            4 => Serial::read(bytes).map(Self::Offer),
+            5 => Serial::read(bytes).map(Self::AllegedOffer),
             _ => None,
         }
     }

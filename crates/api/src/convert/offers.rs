@@ -1,0 +1,251 @@
+//! Offers.
+
+use ledger::{
+    Amount, Controls, NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms,
+    Offset, Problem,
+};
+
+use super::controls::{given_offset, parse_priority};
+use super::instructions::{state, state_fields};
+use super::trades::key;
+use super::{convert_all, garbled, invalid, optional, or_empty, try_convert_all};
+use crate::v1;
+use crate::v1::instruction_status::State;
+
+impl From<OfferDirection> for v1::Direction {
+    fn from(direction: OfferDirection) -> Self {
+        match direction {
+            OfferDirection::Deliver => Self::Deliver,
+            OfferDirection::Receive => Self::Receive,
+        }
+    }
+}
+
+fn direction(direction: v1::Direction) -> Result<OfferDirection, Problem> {
+    match direction {
+        v1::Direction::Deliver => Ok(OfferDirection::Deliver),
+        v1::Direction::Receive => Ok(OfferDirection::Receive),
+        v1::Direction::Unspecified => {
+            Err(invalid("The `direction` is `DIRECTION_DELIVER` or `DIRECTION_RECEIVE`"))
+        }
+    }
+}
+
+fn optional_amount(units: u64) -> Result<Option<Amount>, Problem> {
+    (units > 0).then(|| Amount::new(units)).transpose()
+}
+
+/// A request and an answer have the same names for the terms.
+macro_rules! terms {
+    ($message:ident) => {{
+        let (currency, amount) =
+            (optional(&$message.currency)?, optional_amount($message.cash_amount)?);
+        if currency.is_some() != amount.is_some() {
+            return Err(invalid("Give both `currency` and `cash_amount`, or neither"));
+        }
+        OfferTerms {
+            party: $message.party.parse()?,
+            direction: direction($message.direction())?,
+            counterparty: $message.counterparty.parse()?,
+            instrument: $message.instrument.parse()?,
+            quantity: Amount::new($message.quantity)?,
+            cash: currency.zip(amount),
+        }
+    }};
+}
+
+impl From<&Offer> for v1::MakeOfferRequest {
+    fn from(offer @ Offer { terms, controls, .. }: &Offer) -> Self {
+        Self {
+            party: terms.party.to_string(),
+            reference: offer.reference.to_string(),
+            direction: v1::Direction::from(terms.direction).into(),
+            counterparty: terms.counterparty.to_string(),
+            instrument: terms.instrument.to_string(),
+            quantity: terms.quantity.get(),
+            settle_by: offer.settle_by.0,
+            currency: or_empty(terms.currency()),
+            cash_amount: terms.cash_amount(),
+            tolerance: offer.tolerance,
+            min_partial: offer.min_partial.map_or(0, Amount::get),
+            settle_from: controls.settle_from.unwrap_or_default().0,
+            hold: controls.is_held,
+            priority: v1::Priority::from(controls.priority).into(),
+            ..Self::default()
+        }
+    }
+}
+
+impl TryFrom<v1::MakeOfferRequest> for Offer {
+    type Error = Problem;
+
+    fn try_from(request: v1::MakeOfferRequest) -> Result<Self, Problem> {
+        for (field, account, party) in [
+            ("account", &request.account, &request.party),
+            ("counterparty_account", &request.counterparty_account, &request.counterparty),
+        ] {
+            if !account.is_empty() && account != party {
+                let what =
+                    format!("There are no sub-accounts, so `{field}` must be its party's name");
+                return Err(invalid(&what));
+            }
+        }
+        if request.netting {
+            return Err(invalid("This release does not support `netting`"));
+        }
+        Ok(Self {
+            reference: request.reference.parse()?,
+            terms: terms!(request),
+            tolerance: request.tolerance,
+            min_partial: optional_amount(request.min_partial)?,
+            settle_by: given_offset(request.settle_by)
+                .ok_or_else(|| invalid("An offer needs `settle_by`"))?,
+            controls: Controls {
+                settle_from: given_offset(request.settle_from),
+                is_held: request.hold,
+                priority: parse_priority(request.priority)?,
+                revision: 0,
+            },
+        })
+    }
+}
+
+impl From<OfferStatus> for v1::Offer {
+    fn from(status: OfferStatus) -> Self {
+        let OfferStatus { terms, controls, .. } = status;
+        let (state, problem) = state_fields(status.state);
+        let settlements = status.settlements.iter().map(|key| v1::Settlement {
+            submitter: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+        });
+        Self {
+            offset: status.offset.0,
+            party: terms.party.to_string(),
+            reference: or_empty(status.reference),
+            direction: v1::Direction::from(terms.direction).into(),
+            counterparty: terms.counterparty.to_string(),
+            instrument: terms.instrument.to_string(),
+            quantity: terms.quantity.get(),
+            settle_by: status.settle_by.0,
+            currency: or_empty(terms.currency()),
+            cash_amount: terms.cash_amount(),
+            tolerance: status.tolerance,
+            min_partial: status.min_partial.map_or(0, Amount::get),
+            account: terms.party.to_string(),
+            counterparty_account: terms.counterparty.to_string(),
+            settle_from: controls.settle_from.unwrap_or_default().0,
+            hold: controls.is_held,
+            netting: false,
+            priority: v1::Priority::from(controls.priority).into(),
+            state: state.into(),
+            problem,
+            waiting_for: convert_all(status.waiting_for),
+            revision: controls.revision,
+            failing: status.is_failing,
+            cancel_requested: status.is_cancel_requested,
+            settled_quantity: status.settled_quantity,
+            settled_cash: status.settled_cash,
+            settlements: settlements.collect(),
+            near_misses: convert_all(status.near_misses),
+            number: status.number,
+            withdrawn: status.is_withdrawn,
+        }
+    }
+}
+
+impl TryFrom<v1::Offer> for OfferStatus {
+    type Error = Problem;
+
+    fn try_from(offer: v1::Offer) -> Result<Self, Problem> {
+        let settlements = offer.settlements.iter().map(|it| key(&it.submitter, &it.trade_id));
+        Ok(Self {
+            offset: Offset(offer.offset),
+            number: offer.number,
+            reference: optional(&offer.reference)?,
+            terms: terms!(offer),
+            tolerance: offer.tolerance,
+            min_partial: optional_amount(offer.min_partial)?,
+            settle_by: Offset(offer.settle_by),
+            controls: Controls {
+                settle_from: given_offset(offer.settle_from),
+                is_held: offer.hold,
+                priority: parse_priority(offer.priority)?,
+                revision: offer.revision,
+            },
+            state: state(offer.state(), offer.problem.as_ref())?,
+            is_failing: offer.failing,
+            is_cancel_requested: offer.cancel_requested,
+            is_withdrawn: offer.withdrawn,
+            settled_quantity: offer.settled_quantity,
+            settled_cash: offer.settled_cash,
+            settlements: settlements.collect::<Result<_, _>>()?,
+            waiting_for: try_convert_all(offer.waiting_for)?,
+            // A field that only a newer node compares must not stop a reader.
+            near_misses: offer.near_misses.into_iter().flat_map(NearMiss::try_from).collect(),
+        })
+    }
+}
+
+impl From<NearMiss> for v1::NearMiss {
+    fn from(miss: NearMiss) -> Self {
+        let (field, theirs) = match miss {
+            NearMiss::Counterparty(party) => ("counterparty", party.to_string()),
+            NearMiss::Direction(it) => ("direction", v1::Direction::from(it).as_str_name().into()),
+            NearMiss::Instrument(instrument) => ("instrument", instrument.to_string()),
+            NearMiss::Quantity(quantity) => ("quantity", quantity.to_string()),
+            NearMiss::Currency(currency) => ("currency", or_empty(currency)),
+            NearMiss::CashAmount(amount) => ("cash_amount", amount.to_string()),
+            NearMiss::SettleFrom(time) => ("settle_from", time.unwrap_or_default().0.to_string()),
+        };
+        Self { field: field.into(), theirs }
+    }
+}
+
+impl TryFrom<v1::NearMiss> for NearMiss {
+    type Error = Problem;
+
+    fn try_from(v1::NearMiss { field, theirs }: v1::NearMiss) -> Result<Self, Problem> {
+        let number = || theirs.parse().map_err(|_| garbled("near miss"));
+        Ok(match field.as_str() {
+            "counterparty" => Self::Counterparty(theirs.parse()?),
+            "direction" => Self::Direction(direction(
+                v1::Direction::from_str_name(&theirs).unwrap_or_default(),
+            )?),
+            "instrument" => Self::Instrument(theirs.parse()?),
+            "quantity" => Self::Quantity(Amount::new(number()?)?),
+            "currency" => Self::Currency(optional(&theirs)?),
+            "cash_amount" => Self::CashAmount(Amount::new(number()?)?),
+            "settle_from" => Self::SettleFrom(given_offset(number()?)),
+            _ => return Err(garbled("near miss")),
+        })
+    }
+}
+
+impl From<&OfferFilter> for v1::ListOffersRequest {
+    fn from(filter: &OfferFilter) -> Self {
+        Self {
+            include_finished: filter.include_finished,
+            counterparty: or_empty(filter.counterparty.as_ref()),
+            state: filter.state.map_or(State::Unspecified, |it| state_fields(it).0).into(),
+            due_from: filter.due_from.unwrap_or_default().0,
+            due_before: filter.due_before.unwrap_or_default().0,
+            ..Self::default()
+        }
+    }
+}
+
+impl TryFrom<&v1::ListOffersRequest> for OfferFilter {
+    type Error = Problem;
+
+    fn try_from(request: &v1::ListOffersRequest) -> Result<Self, Problem> {
+        let wanted =
+            State::try_from(request.state).map_err(|_| invalid("The `state` is not known"))?;
+        Ok(Self {
+            include_finished: request.include_finished,
+            counterparty: optional(&request.counterparty)?,
+            state: state(wanted, None).ok(),
+            due_from: given_offset(request.due_from),
+            due_before: given_offset(request.due_before),
+        })
+    }
+}

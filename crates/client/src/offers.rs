@@ -1,0 +1,120 @@
+//! Making, changing and listing offers.
+
+use std::time::Duration;
+
+use api::{try_convert_all, v1};
+use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Party, Problem, Reference};
+
+use crate::client::rpc;
+use crate::doubt::Doubt;
+use crate::span::{has_span, mark};
+use crate::{AsOf, Client, Wait};
+
+impl Client {
+    /// Answers once the offer is in the log, or with [`Wait::ForOutcome`] once it has ended. It is safe to
+    /// repeat, so store the offer before you make it.
+    pub async fn make_offer(&self, offer: &Offer, wait: Wait) -> Result<OfferStatus, Problem> {
+        let request = v1::MakeOfferRequest { wait: wait != Wait::No, ..offer.into() };
+        let doubt = Doubt::default();
+        self.accept_offer(self.change(request, &doubt, rpc!(make_offer)).await, &doubt)
+    }
+
+    /// The same, with a settle-by time that is `span` from now. A repeat keeps the time of the first call.
+    pub async fn make_offer_within(
+        &self,
+        offer: &Offer,
+        span: Duration,
+        wait: Wait,
+    ) -> Result<OfferStatus, Problem> {
+        let offer = Offer { settle_by: mark(self.now().await?.plus(span), span), ..offer.clone() };
+        match self.make_offer(&offer, wait).await {
+            Err(Problem { standing_deadline: Some(it), .. }) if has_span(it, span) => {
+                self.make_offer(&Offer { settle_by: it.at, ..offer }, wait).await
+            }
+            answer => answer,
+        }
+    }
+
+    pub async fn offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+    ) -> Result<OfferStatus, Problem> {
+        let request = v1::GetOfferRequest {
+            party: party.to_string(),
+            reference: reference.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+        };
+        let offer = self.call(request, rpc!(get_offer)).await?;
+        self.observe(offer.offset);
+        offer.try_into()
+    }
+
+    /// Every page, newest first. Each status has its own offset, and the answer's is the last of those.
+    pub async fn offers(
+        &self,
+        party: &Party,
+        filter: &OfferFilter,
+    ) -> Result<AsOf<Vec<OfferStatus>>, Problem> {
+        let mut request =
+            v1::ListOffersRequest { party: party.to_string(), page_size: 1000, ..filter.into() };
+        let mut all = Vec::new();
+        loop {
+            request.min_offset = self.floor().unwrap_or_default().0;
+            let page = self.call(request.clone(), rpc!(list_offers)).await?;
+            let offset = self.observe(page.offset);
+            all.extend(try_convert_all::<_, OfferStatus>(page.offers)?);
+            request.page_token = page.next_page_token;
+            if request.page_token.is_empty() {
+                return Ok(AsOf { offset, value: all });
+            }
+        }
+    }
+
+    /// Cancels an offer that is unmatched. One that has matched is put on hold, and is cancelled once the
+    /// counterparty asks too. It is safe to repeat.
+    pub async fn cancel_offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+    ) -> Result<OfferStatus, Problem> {
+        let request = v1::CancelOfferRequest {
+            party: party.to_string(),
+            reference: reference.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+        };
+        let doubt = Doubt::default();
+        self.accept_offer(self.change(request, &doubt, rpc!(cancel_offer)).await, &doubt)
+    }
+
+    /// Lifting the hold also withdraws the party's request to cancel.
+    pub async fn amend_offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+        amendment: Amendment,
+    ) -> Result<OfferStatus, Problem> {
+        let request = v1::AmendOfferRequest {
+            party: party.to_string(),
+            reference: reference.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+            hold: v1::Hold::from(amendment.hold).into(),
+            priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
+            settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
+            if_revision: amendment.if_revision,
+        };
+        let doubt = Doubt::default();
+        self.accept_offer(self.change(request, &doubt, rpc!(amend_offer)).await, &doubt)
+    }
+
+    fn accept_offer(
+        &self,
+        answer: Result<v1::Offer, Problem>,
+        doubt: &Doubt,
+    ) -> Result<OfferStatus, Problem> {
+        let subject = "Make the same call again, or read the offer, to find out where it stands.";
+        let offer = answer.map_err(|last| doubt.explain(last, subject))?;
+        self.observe(offer.offset);
+        offer.try_into()
+    }
+}

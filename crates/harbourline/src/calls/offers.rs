@@ -1,0 +1,116 @@
+//! Offers, as text for people. Scripts get the API's own JSON.
+
+use api::v1;
+use ledger::{InstructionState, NearMiss, OfferStatus, OfferTerms, Priority};
+use serde_json::Value;
+
+use super::instructions::{obstacles_text, state_text};
+use super::render::date;
+use crate::output::table;
+
+pub fn offer_json(status: &OfferStatus) -> Value {
+    let json = json_api::to_json(&v1::Offer::from(status.clone()));
+    serde_json::from_slice(&json).expect("it has just been written")
+}
+
+pub fn list_text(offers: &[OfferStatus]) -> String {
+    let mut rows = table(["reference", "terms", "from", "state", "settled", "waiting for"]);
+    for it in offers {
+        rows.add_row([
+            it.reference
+                .as_ref()
+                .map(|it| it.as_str().escape_debug().to_string())
+                .unwrap_or_default(),
+            terms_text(&it.terms),
+            it.controls.settle_from.map(date).unwrap_or_default(),
+            standing_text(it),
+            it.settled_quantity.to_string(),
+            obstacles_text(&it.waiting_for),
+        ]);
+    }
+    rows.to_string()
+}
+
+/// One line, for a stream.
+pub fn change_text(status: &OfferStatus) -> String {
+    let (terms, offset) = (terms_text(&status.terms), status.offset);
+    let Some(reference) = &status.reference else {
+        let verb = if status.is_withdrawn { "no longer awaits" } else { "awaits" };
+        return format!(
+            "{} {verb} an offer to {terms}, at offset {offset}.",
+            status.terms.counterparty
+        );
+    };
+    format!(
+        "Offer {:?}, to {terms}, is {} at offset {offset}.",
+        reference.as_str(),
+        standing_text(status)
+    )
+}
+
+pub fn status_text(status: &OfferStatus) -> String {
+    let (mut lines, OfferStatus { terms, controls, .. }) = (vec![change_text(status)], status);
+    if !status.waiting_for.is_empty() {
+        lines.push(format!("It is waiting for {}.", obstacles_text(&status.waiting_for)));
+    }
+    if !status.state.is_final() {
+        let from = controls.settle_from.map(|it| format!("from {} ", date(it))).unwrap_or_default();
+        let parts = status.min_partial.map(|it| format!(", in parts of at least {it}"));
+        lines.push(format!(
+            "It can settle {from}until {}{}.",
+            date(status.settle_by),
+            parts.unwrap_or_default()
+        ));
+        if controls.revision > 0 || controls.priority != Priority::Normal {
+            lines.push(format!(
+                "Its priority is {}, at revision {}.",
+                controls.priority, controls.revision
+            ));
+        }
+    }
+    lines.extend(status.near_misses.iter().map(near_miss_text));
+    if status.settled_quantity > 0 {
+        let paid = terms.currency().map(|it| format!(" for {} {it}", status.settled_cash));
+        let trades = Vec::from_iter(status.settlements.iter().map(|it| it.id.as_str())).join(", ");
+        let (quantity, paid) = (status.settled_quantity, paid.unwrap_or_default());
+        lines.push(format!(
+            "{quantity} {} settled{paid}, in {trades} of {}.",
+            terms.instrument,
+            terms.receiver()
+        ));
+    }
+    lines.join("\n")
+}
+
+fn standing_text(status: &OfferStatus) -> String {
+    match status.state {
+        InstructionState::Pending if status.is_failing => "failing".into(),
+        state => state_text(state),
+    }
+}
+
+fn terms_text(
+    terms @ OfferTerms { quantity, instrument, counterparty, .. }: &OfferTerms,
+) -> String {
+    let way = if terms.delivers() { "to" } else { "from" };
+    let cash = terms.cash.as_ref().map(|(currency, amount)| format!("for {amount} {currency}"));
+    let cash = cash.as_deref().unwrap_or("free of payment");
+    format!("{} {quantity} {instrument} {way} {counterparty} {cash}", terms.direction.as_str())
+}
+
+fn near_miss_text(miss: &NearMiss) -> String {
+    let difference = match miss {
+        NearMiss::Counterparty(party) => format!("comes from {party}"),
+        NearMiss::Direction(direction) => format!("is also to {}", direction.as_str()),
+        NearMiss::Instrument(instrument) => format!("has the instrument {instrument}"),
+        NearMiss::Quantity(quantity) => format!("has the quantity {quantity}"),
+        NearMiss::Currency(Some(currency)) => format!("has the currency {currency}"),
+        NearMiss::Currency(None) => "is free of payment".into(),
+        NearMiss::CashAmount(amount) => format!("has the cash amount {amount}"),
+        NearMiss::SettleFrom(Some(time)) => {
+            format!("settles from {}", super::dates::exact_time(*time))
+        }
+        NearMiss::SettleFrom(None) => "has no settlement date".into(),
+    };
+    format!("An alleged offer would match, but it {difference}.")
+}

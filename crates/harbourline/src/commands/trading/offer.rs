@@ -1,0 +1,124 @@
+//! `harbourline offer`: offers to deliver or to receive securities, under the party's own reference.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use client::Wait;
+use ledger::{
+    Amount, Code, InstructionState, Instrument, Offer, OfferDirection, OfferTerms, Offset, Party,
+    Problem, Reference,
+};
+
+use crate::calls::dates::{ControlArgs, When};
+use crate::calls::offers::{offer_json, status_text};
+use crate::calls::{Caller, amount};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Two offers match if they name each other and agree on the instrument, the quantity, the currency and
+--settle-from, and on the cash within the receiver's --tolerance. The nodes then settle the trade.
+The same command is safe to repeat. `harbourline offers` shows, amends and cancels an offer.
+
+Examples:
+  harbourline offer deliver 100 XS0001 --to bank-a --for '9950 EUR' --reference S-1 --settle-within 1h --as bank-b
+  harbourline offer receive 100 XS0001 --from bank-b --for '9950 EUR' --reference P/77 \\
+      --settle-from 2027-03-02 --settle-by 2027-03-05 --as bank-a")]
+pub struct Arguments {
+    #[command(subcommand)]
+    direction: Direction,
+}
+
+#[derive(clap::Subcommand)]
+enum Direction {
+    /// Deliver securities, and receive any cash
+    Deliver {
+        /// The party that receives them
+        #[arg(long, value_name = "PARTY")]
+        to: Party,
+        #[command(flatten)]
+        details: Details,
+    },
+    /// Receive securities, and pay any cash
+    Receive {
+        /// The party that delivers them
+        #[arg(long, value_name = "PARTY")]
+        from: Party,
+        #[command(flatten)]
+        details: Details,
+    },
+}
+
+#[derive(clap::Args)]
+struct Details {
+    /// How much, in the instrument's smallest unit
+    #[arg(value_parser = amount)]
+    quantity: Amount,
+    /// The securities
+    instrument: Instrument,
+    /// The price of the whole, such as '9950 EUR' [default: free of payment]
+    #[arg(long = "for", value_parser = cash, value_name = "CASH")]
+    cash: Option<(Instrument, Amount)>,
+    /// Your own name for the offer, which no other member learns. Each can be used once
+    #[arg(long, allow_hyphen_values = true)]
+    reference: Reference,
+    /// By how much the deliverer's cash may differ from yours. The deliverer's is paid
+    #[arg(long, default_value_t = 0, value_name = "AMOUNT")]
+    tolerance: u64,
+    /// Let it settle in parts of at least this quantity, if the counterparty allows parts too
+    #[arg(long, value_parser = amount, value_name = "QUANTITY")]
+    min_partial: Option<Amount>,
+    /// It expires at this time in UTC, or at the close of this date
+    #[arg(long, value_name = "WHEN", required_unless_present = "settle_within")]
+    settle_by: Option<When>,
+    /// It expires after this long
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
+    #[arg(conflicts_with = "settle_by")]
+    settle_within: Option<Duration>,
+    #[command(flatten)]
+    controls: ControlArgs,
+    /// Answer only once it has ended, and fail unless it has settled
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+fn cash(text: &str) -> Result<(Instrument, Amount), Problem> {
+    let unfit = || Problem::new(Code::InvalidRequest, "Cash reads 'AMOUNT CURRENCY', in quotes");
+    let (units, currency) = text.split_once(' ').ok_or_else(unfit)?;
+    Ok((currency.parse()?, amount(units)?))
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let (direction, counterparty, details) = match arguments.direction {
+        Direction::Deliver { to, details } => (OfferDirection::Deliver, to, details),
+        Direction::Receive { from, details } => (OfferDirection::Receive, from, details),
+    };
+    let Details { quantity, instrument, cash, reference, tolerance, min_partial, .. } = details;
+    let wait = if details.wait { Wait::ForOutcome } else { Wait::No };
+    details.caller.call(async |connection| {
+        let (client, party) = (&connection.client, connection.party()?.clone());
+        let terms = OfferTerms { party, direction, counterparty, instrument, quantity, cash };
+        let controls = details.controls.resolve(client).await?;
+        let settle_by = match details.settle_by {
+            Some(when) => when.end(client).await?,
+            None => Offset::ZERO,
+        };
+        let offer = Offer { reference, terms, tolerance, min_partial, settle_by, controls };
+        let status = match details.settle_within {
+            Some(span) => client.make_offer_within(&offer, span, wait).await?,
+            None => client.make_offer(&offer, wait).await?,
+        };
+        output.print(status_text(&status), offer_json(&status))?;
+        let code = match status.state {
+            InstructionState::Failed(code) => code,
+            InstructionState::Expired => Code::Expired,
+            InstructionState::Cancelled => Code::Cancelled,
+            _ => return Ok(()),
+        };
+        let message = "The offer has ended. To settle what is left of it, take a new reference.";
+        Err(Problem { message: message.into(), ..code.into() }.into())
+    })
+}

@@ -1,0 +1,95 @@
+//! The calls that make, change and list offers.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, v1};
+use ledger::{Offer, OfferStatus, Problem};
+use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, admission};
+
+use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::{Caller, reach};
+use crate::shared::Shared;
+
+const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
+
+pub async fn make_offer(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::MakeOfferRequest,
+) -> Result<OfferStatus, Problem> {
+    caller.acting_for(&body.party)?;
+    let (waits, offer, timeline) = (body.wait, Offer::try_from(body)?, shared.timeline()?);
+    timeline.deadline("`settle_by`", offer.settle_by)?;
+    offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
+    shared.glance(|context| admission::of_offer(&offer, context))?;
+    let status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
+    report(shared, status).await
+}
+
+pub async fn get_offer(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetOfferRequest,
+) -> Result<OfferStatus, Problem> {
+    let (party, reference) = (caller.reading(&body.party)?, body.reference.parse()?);
+    reach(shared, &caller, body.min_offset).await?;
+    let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
+    report(shared, status).await
+}
+
+pub async fn list_offers(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListOffersRequest,
+) -> Result<v1::ListOffersResponse, Problem> {
+    let query = OfferQuery {
+        party: caller.reading(&body.party)?,
+        filter: (&body).try_into()?,
+        first: page_start(&body.page_token)?,
+        page_size: PAGE_SIZES.choose(body.page_size),
+    };
+    shared.timeline()?.lower_bound("`due_from`", query.filter.due_from.unwrap_or_default())?;
+    let node = shared.clone();
+    let list =
+        move |snapshot: &LedgerSnapshot, _| snapshot.offers(&query, &|it| node.is_silent(it));
+    reach(shared, &caller, body.min_offset).await?;
+    let (offset, (page, next)) =
+        caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
+    shared.keep_retractions().await?;
+    Ok(v1::ListOffersResponse {
+        offset: offset.0,
+        offers: convert_all(page),
+        next_page_token: page_token(next).into(),
+    })
+}
+
+pub async fn cancel_offer(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::CancelOfferRequest,
+) -> Result<OfferStatus, Problem> {
+    let command = ChangeOffer::cancel(caller.acting_for(&body.party)?, body.reference.parse()?);
+    reach(shared, &caller, body.min_offset).await?;
+    report(shared, shared.run(&caller.account, command).await?).await
+}
+
+pub async fn amend_offer(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::AmendOfferRequest,
+) -> Result<OfferStatus, Problem> {
+    let (party, timeline) = (caller.acting_for(&body.party)?, shared.timeline()?);
+    let amendment =
+        api::parse_amendment(body.hold, body.priority, body.settle_by, body.if_revision, timeline)?;
+    let command = ChangeOffer::amend(party, body.reference.parse()?, amendment);
+    reach(shared, &caller, body.min_offset).await?;
+    report(shared, shared.run(&caller.account, command).await?).await
+}
+
+/// A client is shown a hold or a cancellation only once the node could repeat it after a lost log.
+async fn report(shared: &Shared, status: OfferStatus) -> Result<OfferStatus, Problem> {
+    if status.controls.revision > 0 {
+        shared.keep_retractions().await?;
+    }
+    Ok(status)
+}

@@ -1,0 +1,256 @@
+//! What this node's parties are told of others' offers, and the matching that follows.
+//!
+//! **Invariant:** the books never hold an offer to receive and an alleged offer to deliver that match, since
+//! whichever comes second looks for the other. A pair leaves the books together, so twins pair one to one.
+//!
+//! **Why a member cannot fill the disk:** only so many of its offers are kept, and only so many are filed
+//! in a day without a match. One that matches at once needs no room. One that finds none is not lost: its
+//! node alleges it again, and does so at once if a party here offers the other side and asks.
+
+use std::time::Duration;
+
+use ledger::{OfferTerms, Offset, Party};
+use store::StoreError;
+
+use crate::core::Step;
+use crate::core::offer::life_cycle::timer;
+use crate::state::book::{Book, BookEntry, MatchingField};
+use crate::state::schema::{
+    ALLEGED_OFFER_SERIALS, ALLEGED_OFFERS, Advice, AllegedOffer, Disclosure, INSTRUCTION_RECORDS,
+    InstructionKey, OFFER_ALLOWANCES, OFFER_LINKS, OPEN_OFFERS, OfferAllowance, OfferKey,
+    OfferRecord, Pairing, TRADES, Timer,
+};
+
+const MAX_KEPT: u32 = 16_384;
+const MAX_UNANSWERED_A_DAY: u32 = 4 * MAX_KEPT;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// The least pause before an unmatched offer is alleged again: if it asks after a dropped one, and if not.
+const ALLEGE_AGAIN_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+
+impl Step<'_> {
+    /// With `asks`, the sender may have had no room for the offer here that would match.
+    pub(super) fn on_advice(
+        &mut self,
+        advice: &Advice,
+        asks: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let terms = &advice.terms;
+        if !self.context.hosts(&terms.counterparty)
+            || terms.party == terms.counterparty
+            || !self.knows_names(terms)
+        {
+            return Ok(());
+        }
+        let name = (terms.counterparty.clone(), terms.party.clone(), advice.id);
+        let earlier = ALLEGED_OFFER_SERIALS.get(&self.db, &name)?.map(|it| (name.0.clone(), it));
+        let case = advice.disclosure.pairing.map(|it| (name.0.clone(), it.trade_key(terms, 1)));
+        let may_pair = match &case {
+            Some(case) => terms.delivers() && self.is_unused(case)?,
+            None => !terms.delivers(),
+        };
+        if !may_pair || advice.settle_by() < now {
+            earlier.iter().try_for_each(|key| self.remove_alleged_offer(key, now).map(drop))?;
+            return case.map_or(Ok(()), |case| self.hear_counterparty(&case, advice, now));
+        }
+        if terms.delivers() && self.pair_with_own(advice, now)? {
+            return earlier.map_or(Ok(()), |key| self.remove_alleged_offer(&key, now).map(drop));
+        }
+        if asks
+            && !terms.delivers()
+            && let Some(key) = self.closest_own(advice)?
+        {
+            self.update_offer(&key, now, |_, record| {
+                record.allege_at = None;
+                Ok(())
+            })?;
+        }
+        if let Some(key) = earlier {
+            let kept = self.alleged_offer(&key)?.advice;
+            if (Advice { revision: advice.revision, ..kept }) == *advice {
+                return Ok(());
+            }
+            self.remove_alleged_offer(&key, now)?;
+        }
+        self.keep_alleged_offer(advice, now)
+    }
+
+    /// The log shows that the counterparty has been told this.
+    pub(super) fn note_advice(
+        &mut self,
+        record: &mut OfferRecord,
+        told: Disclosure,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let age = now.since(record.made_at);
+        let pause = match crate::offer_notice::asks(&self.db, self.context, record, now)? {
+            true => age.max(ALLEGE_AGAIN_AFTER.0),
+            false => (3 * age).max(ALLEGE_AGAIN_AFTER.1),
+        };
+        // An advice that a change has overtaken does not count as the allegement that is due.
+        record.allege_at = (told == record.disclosure()).then(|| now.plus(pause));
+        (record.told, record.told_at) = (told, now);
+        Ok(())
+    }
+
+    /// `case` is the first part of the trade that the advice is about.
+    fn hear_counterparty(
+        &mut self,
+        case: &InstructionKey,
+        advice: &Advice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(link) = OFFER_LINKS.get(&self.db, case)? else { return Ok(()) };
+        self.update_offer(&(case.0.clone(), link.serial), now, |_, record| {
+            if let Some(pairing) = &mut record.pairing
+                && record.offer.terms.counterparty == advice.terms.party
+                && Some(pairing.id) == advice.disclosure.pairing
+                && pairing.their_stance.0 <= advice.revision
+            {
+                pairing.their_stance = (advice.revision, advice.disclosure.stance);
+                pairing.their_min_partial = pairing.their_min_partial.or(advice.min_partial);
+            }
+            Ok(())
+        })
+    }
+
+    /// Pairs an offer to receive with the closest and oldest that has been alleged, if there is one.
+    pub(super) fn pair_with_closest(
+        &mut self,
+        key: &OfferKey,
+        record: &mut OfferRecord,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        let (offer, cash) = (&record.offer, record.offer.terms.cash_amount());
+        let book =
+            Book::of_alleged_offers(&offer.terms, offer.controls.settle_from, MatchingField::Cash);
+        while let Some(found) = book.closest(&self.db, cash)?
+            && found.cash.abs_diff(cash) <= record.offer.tolerance
+        {
+            let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
+            // Its timer may be behind many others.
+            if now <= advice.settle_by() {
+                return self.pair(key, record, &advice, now).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The same, for an offer to deliver that comes second.
+    fn pair_with_own(&mut self, advice: &Advice, now: Offset) -> Result<bool, StoreError> {
+        let mut is_paired = false;
+        while !is_paired && let Some(key) = self.closest_own(advice)? {
+            self.update_offer(&key, now, |step, record| {
+                is_paired = now <= record.offer.settle_by;
+                if is_paired { step.pair(&key, record, advice, now) } else { Ok(()) }
+            })?;
+        }
+        Ok(is_paired)
+    }
+
+    fn closest_own(&self, advice: &Advice) -> Result<Option<OfferKey>, StoreError> {
+        let terms = advice.terms.mirrored();
+        let book = Book::of_own_offers(&terms, advice.settle_from);
+        Ok(book.closest(&self.db, terms.cash_amount())?.map(|it| (terms.party, it.serial)))
+    }
+
+    fn pair(
+        &mut self,
+        key: &OfferKey,
+        record: &mut OfferRecord,
+        theirs: &Advice,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        record.pairing = theirs.disclosure.pairing.map(|id| Pairing {
+            their_min_partial: theirs.min_partial,
+            their_settle_by: theirs.settle_by(),
+            ..Pairing::new(id, &theirs.terms)
+        });
+        self.instruct_remainder(key, record, None, now)
+    }
+
+    fn keep_alleged_offer(&mut self, advice: &Advice, now: Offset) -> Result<(), StoreError> {
+        let (day, mut has_room) = (now.since(Offset::ZERO).as_secs() / DAY.as_secs(), false);
+        let is_own = self.context.hosts(&advice.terms.party);
+        self.update_allowance(&advice.terms.party, |it| {
+            let filed = if it.unanswered.0 == day { it.unanswered.1 } else { 0 };
+            has_room = is_own || it.kept < MAX_KEPT && filed < MAX_UNANSWERED_A_DAY;
+            match has_room {
+                true => (it.kept, it.unanswered) = (it.kept + 1, (day, filed.saturating_add(1))),
+                false => it.dropped_until = it.dropped_until.max(advice.settle_by()),
+            }
+        })?;
+        if !has_room {
+            return Ok(());
+        }
+        let terms = advice.terms.mirrored();
+        let key = self.next_offer_key(&terms.party)?;
+        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
+        for field in MatchingField::ALL {
+            let book = Book::of_alleged_offers(&terms, advice.settle_from, field);
+            book.insert(&mut self.db, entry, u64::MAX)?;
+        }
+        let alleged = AllegedOffer { advice: advice.clone(), alleged_at: now };
+        ALLEGED_OFFERS.insert(&mut self.db, &key, &alleged);
+        OPEN_OFFERS.insert(&mut self.db, &key, &());
+        let name = (terms.party, terms.counterparty, advice.id);
+        ALLEGED_OFFER_SERIALS.insert(&mut self.db, &name, &key.1);
+        self.set_expiry(timer(advice.settle_by(), &key.0, Timer::AllegedOffer(key.1)));
+        self.publish_offer(advice.status(key.1, now, false))
+    }
+
+    pub(crate) fn remove_alleged_offer(
+        &mut self,
+        key: &OfferKey,
+        now: Offset,
+    ) -> Result<Advice, StoreError> {
+        let advice = self.alleged_offer(key)?.advice;
+        let terms = advice.terms.mirrored();
+        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
+        for field in MatchingField::ALL {
+            Book::of_alleged_offers(&terms, advice.settle_from, field)
+                .remove(&mut self.db, entry)?;
+        }
+        ALLEGED_OFFERS.delete(&mut self.db, key);
+        OPEN_OFFERS.delete(&mut self.db, key);
+        ALLEGED_OFFER_SERIALS.delete(&mut self.db, &(terms.party, terms.counterparty, advice.id));
+        self.clear_expiry(&timer(advice.settle_by(), &key.0, Timer::AllegedOffer(key.1)));
+        self.update_allowance(&advice.terms.party, |it| it.kept -= 1)?;
+        self.publish_offer(advice.status(key.1, now, true))?;
+        Ok(advice)
+    }
+
+    pub(super) fn count_match(&mut self, counterparty: &Party) -> Result<(), StoreError> {
+        self.update_allowance(counterparty, |it| {
+            it.unanswered.1 = it.unanswered.1.saturating_sub(1)
+        })
+    }
+
+    fn update_allowance(
+        &mut self,
+        party: &Party,
+        change: impl FnOnce(&mut OfferAllowance),
+    ) -> Result<(), StoreError> {
+        let Ok(member) = self.context.directory.host(party) else { return Ok(()) };
+        let mut allowance = OFFER_ALLOWANCES.get(&self.db, &member)?.unwrap_or_default();
+        change(&mut allowance);
+        OFFER_ALLOWANCES.put(&mut self.db, &member, &allowance);
+        Ok(())
+    }
+
+    fn alleged_offer(&self, key: &OfferKey) -> Result<AllegedOffer, StoreError> {
+        let lost = || StoreError::Damaged("an alleged offer is gone".into());
+        ALLEGED_OFFERS.get(&self.db, key)?.ok_or_else(lost)
+    }
+
+    /// Whether the party has claimed nothing under the id, and the node has met no trade under it.
+    pub(super) fn is_unused(&self, case: &InstructionKey) -> Result<bool, StoreError> {
+        Ok(INSTRUCTION_RECORDS.get(&self.db, case)?.is_none()
+            && TRADES.get(&self.db, &case.1)?.is_none())
+    }
+
+    pub(super) fn knows_names(&self, terms: &OfferTerms) -> bool {
+        let legs = terms.legs(0, terms.quantity.get());
+        legs.iter().flatten().all(|leg| self.context.directory.confirmers(leg).is_ok())
+    }
+}

@@ -1,0 +1,437 @@
+//! The state machine of an offer, which settles through one ordinary instruction after another.
+//!
+//! **Invariant: an offer has at most one open instruction, and that is for what is left of its quantity.**
+//! The next is filed only once the last has a final state, which stays. So the node's votes let an offer
+//! settle once, on its own terms and under its own controls, whatever the counterparty sends.
+//!
+//! A request to cancel is a hold with a flag. Where it lies in the log decides what follows: before the
+//! match binds it cancels the offer, and afterwards it does so only together with the counterparty's request.
+//! An offer whose counterparty has withdrawn is unmatched again, and its next trade has a new id.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use base::version::Feature;
+use ledger::{
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, Offset, Party, Term,
+    TradeKey,
+};
+use seal::Release;
+use store::StoreError;
+use stream::Delivery;
+
+use crate::Topic;
+use crate::core::Step;
+use crate::offer_notice::{OfferChange, OfferNotice};
+use crate::state::book::{Book, BookEntry};
+use crate::state::schema::{
+    Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
+    OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferRecord,
+    Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+};
+
+/// An offer to receive is alleged only if it is still unmatched after this long.
+const ALLEGE_AFTER: Duration = Duration::from_millis(500);
+/// A hostile counterparty could otherwise make an offer use up ids and quota without end.
+const MAX_RESTARTS: u8 = 100;
+
+impl Step<'_> {
+    pub(crate) fn on_offer_notice(
+        &mut self,
+        notice: &OfferNotice,
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
+        let now = delivery.timestamp;
+        let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
+        let is_own = |party| speaks_for(party) && self.context.hosts(party);
+        match notice {
+            _ if !self.context.protocol().allows(Feature::Offers) => Ok(()),
+            OfferNotice::Made { offer, id, release } if is_own(&offer.terms.party) => {
+                self.file_offer(offer, *id, *release, now)
+            }
+            OfferNotice::Changed { key, change, told, barrier } if is_own(&key.0) => {
+                barrier.iter().try_for_each(|nonce| self.pass_barrier(*nonce))?;
+                self.update_offer(key, now, |step, record| {
+                    told.iter().try_for_each(|told| step.note_advice(record, *told, now))?;
+                    step.change_offer(record, change, now)
+                })
+            }
+            OfferNotice::Advised { key, told } if is_own(&key.0) => {
+                self.update_offer(key, now, |step, record| step.note_advice(record, *told, now))
+            }
+            OfferNotice::Advice { advice, asks } if speaks_for(&advice.terms.party) => {
+                self.on_advice(advice, *asks, now)
+            }
+            OfferNotice::Part { from, key, quantity, release } if speaks_for(from) => {
+                self.on_part(from, key, *quantity, *release, now)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The first under a reference stands.
+    fn file_offer(
+        &mut self,
+        offer: &Offer,
+        id: OfferId,
+        release: Option<Release>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let name = (offer.terms.party.clone(), offer.reference.clone());
+        if offer.settle_by < now
+            || offer.check().is_err()
+            || !self.knows_names(&offer.terms)
+            || REFERENCES.get(&self.db, &name)?.is_some()
+        {
+            return Ok(());
+        }
+        let key = self.next_offer_key(&name.0)?;
+        REFERENCES.insert(&mut self.db, &name, &key.1);
+        let mut record = OfferRecord::new(offer.clone(), id, now);
+        let advice = record.advice();
+        if offer.terms.delivers() {
+            self.note_advice(&mut record, advice.disclosure, now)?;
+            self.instruct_remainder(&key, &record, release, now)?;
+        } else {
+            record.allege_at = Some(now.plus(ALLEGE_AFTER));
+        }
+        self.carry_offer_on(&key, None, record, now)?;
+        match offer.terms.delivers() {
+            true => self.on_advice(&advice, false, now),
+            false => Ok(()),
+        }
+    }
+
+    /// It applies only to the revision from which it was made.
+    fn change_offer(
+        &mut self,
+        record: &mut OfferRecord,
+        change: &OfferChange,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let is_next =
+            record.offer.controls.revision.checked_add(1) == Some(change.controls.revision);
+        if !is_next || record.state.is_final() || record.offer.settle_by < now {
+            return Ok(());
+        }
+        if let Some(retraction) = change.retraction(record) {
+            self.effects.note_offer_change(&record.offer, retraction, now);
+        }
+        OfferChange { settle_by: change.settle_by.max(now), ..*change }.apply_to(record);
+        match case_of(record) {
+            Some(case) => self.on_controls_amended(&case, &change.amendment(), now),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn on_offer_timer(&mut self, key: &OfferKey, now: Offset) -> Result<(), StoreError> {
+        self.update_offer(key, now, |_, record| {
+            record.allege_at.take_if(|at| *at <= now);
+            if record.pairing.is_none() && record.offer.settle_by <= now {
+                record.state = InstructionState::Expired;
+            }
+            Ok(())
+        })
+    }
+
+    /// Brings the offers up to date whose instructions have changed. It follows each delivery and each timer.
+    pub(crate) fn review_offers(&mut self, now: Offset) -> Result<(), StoreError> {
+        while let Some(case) = self.changed_instructions.pop_first() {
+            if let Some(link) = OFFER_LINKS.get(&self.db, &case)? {
+                self.update_offer(&(case.0, link.serial), now, |_, _| Ok(()))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn update_offer(
+        &mut self,
+        key: &OfferKey,
+        now: Offset,
+        change: impl FnOnce(&mut Self, &mut OfferRecord) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let Some(before) = OFFERS.get(&self.db, key)? else { return Ok(()) };
+        let mut record = before.clone();
+        change(self, &mut record)?;
+        self.carry_offer_on(key, Some(&before), record, now)
+    }
+
+    fn carry_offer_on(
+        &mut self,
+        key: &OfferKey,
+        before: Option<&OfferRecord>,
+        mut record: OfferRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        while !record.state.is_final() && self.advance_offer(key, &mut record, now)? {}
+        self.save_offer(key, before, record, now)
+    }
+
+    /// Takes one step, and returns whether another may follow.
+    fn advance_offer(
+        &mut self,
+        key: &OfferKey,
+        record: &mut OfferRecord,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        let Some(case) = case_of(record) else {
+            return Ok(!ends_unmatched(record, now) && self.pair_with_closest(key, record, now)?);
+        };
+        let life = match OFFER_LINKS.get(&self.db, &case)? {
+            Some(link) if link.serial == key.1 => INSTRUCTION_RECORDS.get(&self.db, &case)?,
+            _ => None,
+        };
+        let state = match &life {
+            Some(life) => life.state,
+            None if record.offer.settle_by < now => InstructionState::Expired,
+            None => InstructionState::Failed(Code::IdConflict),
+        };
+        if let Some(life) = &life {
+            self.tighten_bond(&case, record, life, now)?;
+        }
+        let pairing = record.pairing.as_ref().expect("it has an instruction");
+        let (bond, (_, their_stance)) = (pairing.bond, pairing.their_stance);
+        let Some(life) = life.filter(|it| !it.state.is_final()) else {
+            match state {
+                InstructionState::Settled => self.count_settlement(key, record, now)?,
+                _ if bond == Bond::Confirmed => record.state = state,
+                _ => self.restart_offer(key, record, state, now)?,
+            }
+            return Ok(true);
+        };
+
+        let has_withdrawn =
+            life.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_)))
+                || their_stance == Stance::Withdrawn
+                || their_stance == Stance::AsksToCancel && bond == Bond::Loose;
+        let is_cancelled =
+            record.is_cancel_requested && (bond == Bond::Loose || their_stance != Stance::Firm);
+        // What is left after a part can match nothing else, so it waits until it is cancelled or expires.
+        let is_free = has_withdrawn && (record.is_cancel_requested || record.delivered() == 0);
+        if !life.is_waiting(now) || !(is_free || is_cancelled) {
+            record.follow(life.state, life.waiting_for);
+            self.consider_split(&case, record, now)?;
+            return Ok(false);
+        }
+        self.amend(&case, now, |life| life.is_cancelling = true)?;
+        if record.is_cancel_requested {
+            record.state = InstructionState::Cancelled;
+            self.announce_withdrawal(record, now)?;
+        } else {
+            self.restart_offer(key, record, InstructionState::Cancelled, now)?;
+        }
+        Ok(true)
+    }
+
+    fn tighten_bond(
+        &mut self,
+        case: &InstructionKey,
+        record: &mut OfferRecord,
+        life: &InstructionRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let bond = match life.state {
+            InstructionState::Pending | InstructionState::Settled => Bond::Confirmed,
+            _ if life.alleged_at.is_some() || !life.attempts.is_empty() => Bond::Bound,
+            _ => return Ok(()),
+        };
+        if !record.is_bound() {
+            self.update_link(case, now, |link| link.is_bound = true)?;
+            self.count_match(&record.offer.terms.counterparty)?;
+            // The receiver's node has taken the offer out of its book.
+            record.told.unmatched.take_if(|_| record.offer.terms.delivers());
+        }
+        record.pairing.iter_mut().for_each(|it| it.bond = it.bond.max(bond));
+        Ok(())
+    }
+
+    /// The offer's instruction has ended in `state`, and nothing has settled.
+    fn restart_offer(
+        &mut self,
+        key: &OfferKey,
+        record: &mut OfferRecord,
+        state: InstructionState,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let terms = record.offer.terms.clone();
+        let is_over = record.offer.settle_by <= now;
+        if !(is_over && terms.delivers()) {
+            self.announce_withdrawal(record, now)?;
+        }
+        if is_over {
+            let has_run_out = state == InstructionState::OVERLOADED;
+            record.state = if has_run_out { state } else { InstructionState::Expired };
+            return Ok(());
+        }
+        let next = record.pairing.take().filter(|_| terms.delivers());
+        record.pairing = next.map(|it| Pairing::new(it.id.successor(), &terms));
+        (record.restarts, record.allege_at) = (record.restarts + 1, None);
+        record
+            .follow(InstructionState::Unmatched, vec![Obstacle::NotInstructed(terms.counterparty)]);
+        match ends_unmatched(record, now) {
+            true => Ok(()),
+            false => self.instruct_remainder(key, record, None, now),
+        }
+    }
+
+    /// Tells the counterparty that the offer's instruction is over. An issuer must also reserve
+    /// nothing more on a deliverer's word, whereas a receiver's parcels never leave its node.
+    fn announce_withdrawal(&mut self, record: &OfferRecord, now: Offset) -> Result<(), StoreError> {
+        let Some((case, pairing)) = case_of(record).zip(record.pairing.as_ref()) else {
+            return Ok(());
+        };
+        let terms = &record.offer.terms;
+        let issuer = self.context.directory.issuer(&terms.instrument).ok();
+        let to =
+            issuer.filter(|_| terms.delivers()).into_iter().chain([terms.counterparty.clone()]);
+        let to = BTreeSet::from_iter(to);
+        let until = record.offer.settle_by.max(pairing.their_settle_by);
+        self.owe_cancellation(&case, Term::SettleBy(until), &to);
+        // The outbox serves other nodes only. This does nothing unless the counterparty is on this one.
+        let theirs = (terms.counterparty.clone(), case.1);
+        self.file_withdrawal(&theirs, &case.0, Term::SettleBy(until), (self.context.me(), now))
+    }
+
+    /// Files the instruction for all that is left, and a receiver's coordination with it. If the id is
+    /// taken or the time is over, the offer has no link to it.
+    pub(super) fn instruct_remainder(
+        &mut self,
+        key: &OfferKey,
+        record: &OfferRecord,
+        release: Option<Release>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(instruction) = record.instruction(record.remainder()) else { return Ok(()) };
+        let Offer { terms, settle_by, controls, .. } = &record.offer;
+        let case = (terms.party.clone(), instruction.key.clone());
+        if *settle_by < now {
+            return self.announce_refusal(&case, &[terms.counterparty.clone()].into(), now);
+        }
+        if !self.is_unused(&case)? {
+            return Ok(());
+        }
+        let link = OfferLink { serial: key.1, is_bound: record.is_bound(), part: None };
+        OFFER_LINKS.put(&mut self.db, &case, &link);
+        self.file_instruction(&instruction, Term::SettleBy(*settle_by), *controls, release, now)?;
+        if terms.delivers() {
+            return Ok(());
+        }
+        let sides = [terms.party.clone(), terms.counterparty.clone()].into();
+        self.file_coordination(&Coordination { key: instruction.key, sides }, *settle_by, now)
+    }
+
+    pub(super) fn update_link(
+        &mut self,
+        case: &InstructionKey,
+        now: Offset,
+        change: impl FnOnce(&mut OfferLink),
+    ) -> Result<(), StoreError> {
+        let Some(before) = OFFER_LINKS.get(&self.db, case)? else { return Ok(()) };
+        let mut link = before.clone();
+        change(&mut link);
+        if link == before {
+            return Ok(());
+        }
+        OFFER_LINKS.put(&mut self.db, case, &link);
+        self.reconsider(case, now)
+    }
+
+    /// Every change that a party can see is written here, with the book, the timer and the outbox that follow from it.
+    fn save_offer(
+        &mut self,
+        key: &OfferKey,
+        before: Option<&OfferRecord>,
+        mut record: OfferRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        // The counterparty's node lets an alleged offer expire by itself.
+        record.told.unmatched.take_if(|(until, _)| *until <= now && record.state.is_final());
+        if before == Some(&record) {
+            return Ok(());
+        }
+        let Offer { terms, tolerance, controls, reference, .. } = &record.offer;
+        let book = || Book::of_own_offers(terms, controls.settle_from);
+        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
+        match (before.is_some_and(is_in_book), is_in_book(&record)) {
+            (false, true) if terms.delivers() => book().insert(&mut self.db, entry, u64::MAX)?,
+            (false, true) => book().insert(&mut self.db, entry, *tolerance)?,
+            (true, false) => book().remove(&mut self.db, entry)?,
+            _ => {}
+        }
+        match (before.is_some_and(|it| !it.state.is_final()), !record.state.is_final()) {
+            (false, true) => OPEN_OFFERS.insert(&mut self.db, key, &()),
+            (true, false) => OPEN_OFFERS.delete(&mut self.db, key),
+            _ => {}
+        }
+        let (old, new) = (before.and_then(next_timer), next_timer(&record));
+        if old != new {
+            old.into_iter()
+                .for_each(|at| self.clear_expiry(&timer(at, &key.0, Timer::Offer(key.1))));
+            new.into_iter().for_each(|at| self.set_expiry(timer(at, &key.0, Timer::Offer(key.1))));
+        }
+        if record.owes_advice() {
+            UNTOLD_OFFERS.put(&mut self.db, key, &());
+            self.reminders.advices.push(key, now);
+        } else if before.is_some_and(OfferRecord::owes_advice) {
+            UNTOLD_OFFERS.delete(&mut self.db, key);
+        }
+        let status = record.status(key.1, now);
+        if before.is_none_or(|it| it.status(key.1, now) != status) {
+            self.effects.touched.push(Topic::Offer(key.0.clone(), reference.clone()));
+            self.publish_offer(status)?;
+        }
+        OFFERS.put(&mut self.db, key, &record);
+        Ok(())
+    }
+
+    pub(super) fn next_offer_key(&mut self, party: &Party) -> Result<OfferKey, StoreError> {
+        let mut counts = OFFER_COUNTS.get(&self.db, party)?.unwrap_or_default();
+        counts.offers += 1;
+        OFFER_COUNTS.put(&mut self.db, party, &counts);
+        Ok((party.clone(), Serial(counts.offers)))
+    }
+
+    /// Adds a change to its party's stream.
+    pub(super) fn publish_offer(&mut self, status: OfferStatus) -> Result<(), StoreError> {
+        let party = status.terms.party.clone();
+        let mut counts = OFFER_COUNTS.get(&self.db, &party)?.unwrap_or_default();
+        OFFER_CHANGES.put(&mut self.db, &(party.clone(), counts.changes), &status);
+        counts.changes += 1;
+        OFFER_COUNTS.put(&mut self.db, &party, &counts);
+        self.effects.touched.push(Topic::Instructions(party));
+        Ok(())
+    }
+}
+
+pub(super) fn case_of(record: &OfferRecord) -> Option<InstructionKey> {
+    record.trade_key().map(|key| (record.offer.terms.party.clone(), key))
+}
+
+/// An offer's timer has its serial, so the trade in its key means nothing.
+pub(super) fn timer(at: Offset, party: &Party, timer: Timer) -> Expiry {
+    let key = TradeKey { submitter: party.clone(), id: "-".parse().expect("it is well spelt") };
+    (at, (party.clone(), key), timer)
+}
+
+/// Ends an offer that has no open instruction, unless it can still be matched.
+fn ends_unmatched(record: &mut OfferRecord, now: Offset) -> bool {
+    if record.is_cancel_requested {
+        record.state = InstructionState::Cancelled;
+    } else if record.offer.settle_by < now {
+        record.state = InstructionState::Expired;
+    } else if record.restarts >= MAX_RESTARTS {
+        record.state = InstructionState::Failed(Code::InstructionMismatch);
+    }
+    record.state.is_final()
+}
+
+/// An offer to deliver leaves its book until it has been alleged again, so that each question finds another twin.
+fn is_in_book(record: &OfferRecord) -> bool {
+    record.seeks_match() && (record.allege_at.is_some() || !record.offer.terms.delivers())
+}
+
+fn next_timer(record: &OfferRecord) -> Option<Offset> {
+    let own = record.pairing.as_ref().map_or(Some(record.offer.settle_by), |it| it.split_at);
+    let times = own.into_iter().chain(record.allege_at.filter(|_| record.seeks_match()));
+    times.min().filter(|_| !record.state.is_final())
+}

@@ -1,0 +1,67 @@
+//! What an offer changes in the assessment of the instruction that it has filed.
+
+use std::borrow::Cow;
+
+use ledger::{Code, Instruction, Offset, Problem};
+use store::{Read, StoreError};
+
+use crate::Context;
+use crate::matching::{MatchState, lacks, needs_of};
+use crate::state::schema::{InstructionKey, OFFER_LINKS, OfferLink, Shortfall};
+
+pub fn offer_link(db: &dyn Read, case: &InstructionKey) -> Result<Option<OfferLink>, StoreError> {
+    match case.1.id.as_str().starts_with(OfferLink::ID_PREFIX) {
+        true => OFFER_LINKS.get(db, case),
+        false => Ok(None),
+    }
+}
+
+/// A deliverer that may release a part waits for the least, and its turn may take as much as this.
+pub fn largest_part(db: &dyn Read, case: &InstructionKey) -> Result<Option<Shortfall>, StoreError> {
+    if case.0 == case.1.submitter || offer_link(db, case)?.is_none_or(|it| it.part.is_none()) {
+        return Ok(None);
+    }
+    Ok(MatchState::read(db, case)?.and_then(|it| needs_of(&case.0, it.legs()).into_iter().next()))
+}
+
+impl MatchState {
+    /// The receiver of an offer logs no release. Its node puts its legs straight into the request.
+    pub fn pays_directly(&self) -> bool {
+        self.offer.is_some() && self.case.0 == self.case.1.submitter
+    }
+
+    /// Whether its allegement would bind a match that nothing has bound yet.
+    pub fn has_match_to_bind(&self) -> bool {
+        self.pays_directly() && self.life.alleged_at.is_none()
+    }
+
+    /// The party's side of the least trade that it may take part in now.
+    pub fn least_side(&self) -> Option<Cow<'_, Instruction>> {
+        let side = self.side.as_ref()?;
+        Some(match self.offer.as_ref().and_then(|it| it.part.clone()) {
+            Some(legs) => Cow::Owned(Instruction { legs, ..side.clone() }),
+            None => Cow::Borrowed(side),
+        })
+    }
+
+    /// What it waits for, given what it lacks of the whole and the place in a waitlist that it keeps.
+    pub(super) fn shortfall(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        (of_whole, kept): (Option<Shortfall>, Option<Shortfall>),
+        now: Offset,
+    ) -> Result<Option<Shortfall>, StoreError> {
+        let Some(Cow::Owned(part)) = self.least_side() else { return Ok(of_whole.or(kept)) };
+        Ok(match kept {
+            Some(_) => needs_of(&part.party, part.legs.iter()).into_iter().next().or(kept),
+            None => lacks(db, context, &part, self.life.controls().priority, now)?.pop(),
+        })
+    }
+
+    /// A call about the instruction alone would get round the rule that cancelling takes both sides.
+    pub fn check_has_no_offer(&self) -> Result<(), Problem> {
+        let what = "This instruction belongs to an offer, so use `AmendOffer` or `CancelOffer`";
+        self.offer.as_ref().map_or(Ok(()), |_| Err(Problem::new(Code::InvalidRequest, what)))
+    }
+}

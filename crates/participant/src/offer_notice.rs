@@ -1,0 +1,91 @@
+//! What participants tell each other, and themselves, about offers.
+
+use ledger::{Amendment, Controls, Offer, Offset, Party, TradeKey};
+use seal::Release;
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
+
+use crate::state::schema::{Advice, Disclosure, OFFER_ALLOWANCES, OfferId, OfferKey, OfferRecord};
+use crate::{Context, Notice};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum OfferNotice {
+    /// From a party's host to itself. An offer to deliver goes with its advice, unless this node hosts the
+    /// counterparty too, and with its contribution if it has a release.
+    Made { offer: Offer, id: OfferId, release: Option<Release> },
+    /// From a party's host to itself. `told` is what the advice that goes with it discloses.
+    /// It also serves as its call's read barrier.
+    Changed { key: OfferKey, change: OfferChange, told: Option<Disclosure>, barrier: Option<u64> },
+    /// From a party's host to its counterparty's. With `asks`, it wants the matching offer alleged again.
+    Advice { advice: Advice, asks: bool },
+    /// From a party's host to itself, with an advice that it owed.
+    Advised { key: OfferKey, told: Disclosure },
+    /// From a deliverer's host to itself and to the receiver's, with its contribution for that quantity.
+    Part { from: Party, key: TradeKey, quantity: u64, release: Release },
+}
+
+impl From<OfferNotice> for Notice {
+    fn from(notice: OfferNotice) -> Self {
+        Self::Offer(notice.into())
+    }
+}
+
+/// All of an offer that its party can change, as it is to be from the revision in `controls` on.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferChange {
+    pub controls: Controls,
+    pub settle_by: Offset,
+    pub is_cancel_requested: bool,
+}
+
+impl OfferChange {
+    /// `None` if the offer is like that already. Lifting the hold withdraws a request to cancel.
+    pub(crate) fn new(record: &OfferRecord, amendment: &Amendment, cancels: bool) -> Option<Self> {
+        let Offer { controls, settle_by, .. } = record.offer;
+        let standing =
+            Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested };
+        let hold = cancels || amendment.hold.unwrap_or(controls.is_held);
+        let priority = amendment.priority.unwrap_or(controls.priority);
+        let change = Self {
+            controls: Controls { is_held: hold, priority, ..controls },
+            settle_by: amendment.settle_by.unwrap_or(settle_by),
+            is_cancel_requested: cancels || hold && record.is_cancel_requested,
+        };
+        (change != standing).then_some(change)
+    }
+
+    /// The amendment that leads to it, whatever an instruction has now.
+    pub(crate) fn amendment(self) -> Amendment {
+        let (hold, priority) = (Some(self.controls.is_held), Some(self.controls.priority));
+        Amendment { hold, priority, settle_by: Some(self.settle_by), if_revision: None }
+    }
+
+    /// What it takes back of the party's consent, if anything, and whether it is a request to cancel.
+    pub(crate) fn retraction(self, record: &OfferRecord) -> Option<(Amendment, bool)> {
+        let restriction =
+            self.amendment().restriction(record.offer.controls, record.offer.settle_by);
+        let cancels = self.is_cancel_requested && !record.is_cancel_requested;
+        (cancels || restriction.is_some()).then(|| (restriction.unwrap_or_default(), cancels))
+    }
+
+    pub(crate) fn apply_to(self, record: &mut OfferRecord) {
+        (record.offer.controls, record.offer.settle_by) = (self.controls, self.settle_by);
+        record.is_cancel_requested = self.is_cancel_requested;
+    }
+}
+
+/// Whether this is an offer to receive, and the node may have had no room for the one that matches it.
+pub(crate) fn asks(
+    db: &dyn Read,
+    context: &Context,
+    record: &OfferRecord,
+    now: Offset,
+) -> Result<bool, StoreError> {
+    let terms = &record.offer.terms;
+    match context.directory.host(&terms.counterparty) {
+        Ok(host) if !terms.delivers() => {
+            Ok(OFFER_ALLOWANCES.get(db, &host)?.is_some_and(|it| now <= it.dropped_until))
+        }
+        _ => Ok(false),
+    }
+}

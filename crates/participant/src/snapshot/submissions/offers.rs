@@ -1,0 +1,172 @@
+//! The messages that make an offer, change it, tell its counterparty of it and release a part of it.
+
+use base::version::Feature;
+use ledger::{Amendment, Code, Offer, Offset, Party, Priority, Problem, Reference, Term};
+use rand::CryptoRng;
+use stream::{DedupKey, MemberId, Submission};
+
+use crate::Notice;
+use crate::matching::{MatchState, may_release_at_once};
+use crate::offer_notice::{OfferChange, OfferNotice, asks};
+use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
+use crate::state::high_needs;
+use crate::state::schema::{HOLDINGS, OFFERS, OfferId, OfferKey, OfferRecord, Resource, Timing};
+
+impl LedgerSnapshot<'_> {
+    pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), Problem> {
+        self.check_hosts(&offer.terms.party)?;
+        if !self.context.protocol().allows(Feature::Offers) {
+            let what = "Offers need the ledger's upgrade to format 5, which its governors make";
+            return Err(Problem::new(Code::InvalidRequest, what));
+        }
+        offer.check()?;
+        let legs = offer.terms.legs(0, offer.terms.quantity.get());
+        legs.iter().flatten().try_for_each(|leg| self.context.directory.confirmers(leg).map(drop))
+    }
+
+    /// One submission carries a deliverer's offer, its advice and, if it is due and funded, its release.
+    pub(crate) fn offer_notice(
+        &self,
+        offer: &Offer,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Submission> {
+        let (party, me) = (&offer.terms.party, self.context.me());
+        let id = OfferId(self.dedup_key(&("offer id", party, &offer.reference)).0);
+        let record = OfferRecord::new(offer.clone(), id, self.offset);
+        let (mut others, mut release) = (Vec::new(), None);
+        if let Some(side) = record.instruction(record.remainder()) {
+            others.extend(Some(self.advice(&record)?).filter(|(host, _)| *host != me));
+            let term = Term::SettleBy(offer.settle_by);
+            if may_release_at_once(
+                self.db,
+                self.context,
+                &side,
+                (term, offer.controls),
+                self.offset,
+            )? {
+                release = Some(self.release());
+                others.push(self.contribute(&side, term, rng)?);
+            }
+        }
+        let made = (me, OfferNotice::Made { offer: offer.clone(), id, release }.into());
+        let subject = offer_subject(party, &offer.reference);
+        Ok(self.notices([made].into_iter().chain(others), &subject, offer.settle_by)?)
+    }
+
+    pub(crate) fn offer_tag(&self, party: &Party, reference: &Reference) -> DedupKey {
+        self.dedup_key(&offer_subject(party, reference))
+    }
+
+    /// The advice goes with the change, so that both nodes see a request to cancel, and its end, at the
+    /// same offset. The sequencer takes one change of each revision.
+    pub(crate) fn offer_change(
+        &self,
+        key: &OfferKey,
+        record: &OfferRecord,
+        mut change: OfferChange,
+        barrier: Option<u64>,
+    ) -> Answer<Withdrawal> {
+        let revision = record.offer.controls.revision.checked_add(1);
+        let worn_out = || Problem::new(Code::TooLarge, "The offer has had too many amendments");
+        change.controls.revision = revision.ok_or_else(worn_out)?;
+        let mut changed = record.clone();
+        change.apply_to(&mut changed);
+        let notice = |told| OfferNotice::Changed { key: key.clone(), change, told, barrier }.into();
+        let told = changed.owes_advice().then(|| changed.disclosure());
+        let others = match told {
+            Some(_) => vec![self.advice(&changed)?],
+            None if record.offer.settle_by < change.settle_by => self.extension(&changed)?,
+            None => Vec::new(),
+        };
+        let whole = self.notices(
+            [(self.context.me(), notice(told))].into_iter().chain(others),
+            &("offer change", key, revision),
+            record.offer.settle_by,
+        )?;
+        match change.retraction(record) {
+            Some(_) => self.withdrawal(whole, notice(None)),
+            None => Ok(Withdrawal { whole, alone: None }),
+        }
+    }
+
+    /// An extension takes its allegement along, or the counterparty might end at the old deadline after all.
+    fn extension(&self, record: &OfferRecord) -> Answer<Vec<(MemberId, Notice)>> {
+        let Offer { terms, controls, settle_by, .. } = &record.offer;
+        let case =
+            record.trade_key().filter(|_| record.is_bound()).map(|it| (terms.party.clone(), it));
+        let found = case.map(|it| MatchState::read(self.db, &it)).transpose()?.flatten();
+        let Some(found @ MatchState { side: Some(side), .. }) = &found else {
+            return Ok(Vec::new());
+        };
+        let timing = Timing {
+            settle_from: controls.settle_from,
+            is_held: controls.is_held,
+            as_of: Offset::MAX,
+        };
+        self.allegement_notices(side, found, Term::SettleBy(*settle_by), Some(timing))
+    }
+
+    /// Makes a change again that the log has lost. It is `None` if there is nothing left to take back.
+    pub(crate) fn offer_retraction(
+        &self,
+        party: &Party,
+        reference: &Reference,
+        (lost, cancels): (Amendment, bool),
+    ) -> Answer<Option<Withdrawal>> {
+        let is_open = |it: &OfferRecord| !it.state.is_final() && self.offset < it.offer.settle_by;
+        let found = self.find_offer(party, reference)?.filter(|(_, record)| is_open(record));
+        let Some((key, record)) = found else { return Ok(None) };
+        let owed =
+            lost.restriction(record.offer.controls, record.offer.settle_by).unwrap_or_default();
+        let change = OfferChange::new(&record, &owed, cancels);
+        change.map(|it| self.offer_change(&key, &record, it, None)).transpose()
+    }
+
+    pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {
+        let Some(record) = OFFERS.get(self.db, key)?.filter(OfferRecord::owes_advice) else {
+            return Ok(None);
+        };
+        let told = record.disclosure();
+        let own = (self.context.me(), OfferNotice::Advised { key: key.clone(), told }.into());
+        let subject = ("advice", key, record.told_at, told);
+        Ok(Some(self.notices([own, self.advice(&record)?], &subject, Offset::MAX)?))
+    }
+
+    fn advice(&self, record: &OfferRecord) -> Answer<(MemberId, Notice)> {
+        let host = self.context.directory.host(&record.offer.terms.counterparty)?;
+        let asks = asks(self.db, self.context, record, self.offset)?;
+        Ok((host, OfferNotice::Advice { advice: record.advice(), asks }.into()))
+    }
+
+    /// The notices that release as much as a deliverer has. `None` unless it may deliver a part.
+    pub(crate) fn release_of_part(
+        &self,
+        MatchState { case, life, offer, .. }: &MatchState,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Option<Vec<(MemberId, Notice)>>> {
+        let Some(link) = offer.as_ref().filter(|it| it.part.is_some()) else { return Ok(None) };
+        let Some(record) = OFFERS.get(self.db, &(case.0.clone(), link.serial))? else {
+            return Ok(None);
+        };
+        let account = (case.0.clone(), record.offer.terms.instrument.clone());
+        let held = HOLDINGS.get(self.db, &account)?.map_or(0, |it| it.pooled.amount);
+        let kept = match record.offer.controls.priority {
+            Priority::High => 0,
+            _ => high_needs::sum(self.db, self.context, &Resource::Funds(account), self.offset)?,
+        };
+        let free = u64::try_from(held.saturating_sub(kept)).unwrap_or(u64::MAX);
+        let (quantity, release) = (free.min(record.remainder()), self.release());
+        let Some(side) = record.instruction(quantity) else { return Ok(None) };
+        let mut notices = self.to_hosts([&case.1.submitter], |_| {
+            OfferNotice::Part { from: case.0.clone(), key: case.1.clone(), quantity, release }
+                .into()
+        })?;
+        notices.push(self.contribute(&side, life.term, rng)?);
+        Ok(Some(notices))
+    }
+}
+
+/// Rival offers of one party and reference have one subject, so that only one is sequenced.
+fn offer_subject(party: &Party, reference: &Reference) -> impl serde::Serialize {
+    ("offer", party, reference)
+}

@@ -1,0 +1,308 @@
+//! Books of unmatched offers: B-trees of intervals, whose pages are rows of the store.
+//!
+//! A book holds the offers that agree on all terms but their cash, in order of that and then of age.
+//! Each entry has the range of amounts that it accepts, and each branch the union of those below it.
+//! So the closest acceptable entry is found in a few point reads, however many twins or prices there
+//! are. A scan of the store would have to cross the tombstone of every offer that has matched.
+//!
+//! Pages are split when they are full, and removed when they are empty. They are never merged.
+
+use commit::codec::encode;
+use ledger::{OfferTerms, Offset};
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError, Transaction};
+
+use crate::state::schema::{BOOK_PAGES, Serial};
+
+const MAX_SLOTS: usize = 32;
+const ROOT: u64 = 0;
+
+/// A hash of what its entries have in common.
+#[derive(Clone, Copy)]
+pub struct Book(u128);
+
+/// A field on which two offers must agree.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MatchingField {
+    Counterparty,
+    Direction,
+    Instrument,
+    Quantity,
+    Currency,
+    Cash,
+    SettleFrom,
+}
+
+impl MatchingField {
+    pub const ALL: [Self; 7] = [
+        Self::Cash,
+        Self::Quantity,
+        Self::SettleFrom,
+        Self::Instrument,
+        Self::Currency,
+        Self::Direction,
+        Self::Counterparty,
+    ];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BookEntry {
+    pub cash: u64,
+    pub serial: Serial,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct BookPage {
+    slots: Vec<BookSlot>,
+    /// In the root, this is the highest number that a page of the book has had.
+    last_page: u64,
+}
+
+/// An entry, or the summary of a page below.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct BookSlot {
+    first: BookEntry,
+    accepts: (u64, u64),
+    page: Option<u64>,
+}
+
+impl BookPage {
+    /// `None` for a page that is empty.
+    fn summary(&self, number: u64) -> Option<BookSlot> {
+        let ranges = self.slots.iter().map(|slot| slot.accepts);
+        let accepts = ranges.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+        Some(BookSlot { first: self.slots[0].first, accepts, page: Some(number) })
+    }
+
+    /// How many slots begin at or before `entry`.
+    fn rank(&self, entry: BookEntry) -> usize {
+        self.slots.partition_point(|slot| slot.first <= entry)
+    }
+
+    /// The slot under which `entry` belongs, and its page, unless this is a leaf.
+    fn branch(&self, entry: BookEntry) -> Option<(usize, u64)> {
+        let index = self.rank(entry).saturating_sub(1);
+        Some((index, self.slots.get(index)?.page?))
+    }
+}
+
+impl Book {
+    /// The party's own offers that have these terms, but for the amount of cash.
+    pub fn of_own_offers(terms: &OfferTerms, settle_from: Option<Offset>) -> Self {
+        Self::of(terms, settle_from, None)
+    }
+
+    /// The offers alleged against the party that would match these terms of its own, but for the amount
+    /// of cash and that field. An alleged offer is in one book for each field, so a near miss costs no search.
+    pub fn of_alleged_offers(
+        terms: &OfferTerms,
+        settle_from: Option<Offset>,
+        but_for: MatchingField,
+    ) -> Self {
+        Self::of(terms, settle_from, Some(but_for))
+    }
+
+    fn of(terms: &OfferTerms, settle_from: Option<Offset>, but_for: Option<MatchingField>) -> Self {
+        let counts = |field| but_for != Some(field);
+        let hash = blake3::hash(&encode(&(
+            (&terms.party, but_for.is_some()),
+            counts(MatchingField::Counterparty).then_some(&terms.counterparty),
+            counts(MatchingField::Direction).then_some(terms.direction),
+            counts(MatchingField::Instrument).then_some(&terms.instrument),
+            counts(MatchingField::Quantity).then_some(terms.quantity),
+            counts(MatchingField::Currency).then_some(terms.currency()),
+            counts(MatchingField::SettleFrom).then_some(settle_from),
+        )));
+        Self(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
+    }
+
+    pub fn insert(
+        self,
+        db: &mut Transaction,
+        entry: BookEntry,
+        tolerance: u64,
+    ) -> Result<(), StoreError> {
+        let accepts = (entry.cash.saturating_sub(tolerance), entry.cash.saturating_add(tolerance));
+        self.edit(db, entry, |leaf| {
+            leaf.slots.insert(leaf.rank(entry), BookSlot { first: entry, accepts, page: None })
+        })
+    }
+
+    pub fn remove(self, db: &mut Transaction, entry: BookEntry) -> Result<(), StoreError> {
+        self.edit(db, entry, |leaf| leaf.slots.retain(|slot| slot.first != entry))
+    }
+
+    /// Of the entries that accept `cash`, the one whose own amount is closest, and then the oldest.
+    pub fn closest(self, db: &dyn Read, cash: u64) -> Result<Option<BookEntry>, StoreError> {
+        let Some(root) = BOOK_PAGES.get(db, &(self.0, ROOT))? else { return Ok(None) };
+        let oldest_from = |least| BookEntry { cash: least, serial: Serial(0) };
+        let above = self.first_from(db, &root, oldest_from(cash), cash)?;
+        if above.is_some_and(|it| it.cash == cash) {
+            return Ok(above);
+        }
+        let below = match self.last_through(db, &root, oldest_from(cash), cash)? {
+            Some(newest) => self.first_from(db, &root, oldest_from(newest.cash), cash)?,
+            None => None,
+        };
+        Ok(above.into_iter().chain(below).min_by_key(|it| (it.cash.abs_diff(cash), it.serial)))
+    }
+
+    fn first_from(
+        self,
+        db: &dyn Read,
+        page: &BookPage,
+        from: BookEntry,
+        cash: u64,
+    ) -> Result<Option<BookEntry>, StoreError> {
+        for slot in accepting(&page.slots[page.rank(from).saturating_sub(1)..], cash) {
+            let found = match slot.page {
+                Some(number) => self.first_from(db, &self.page(db, number)?, from, cash)?,
+                None => Some(slot.first).filter(|it| from <= *it),
+            };
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    fn last_through(
+        self,
+        db: &dyn Read,
+        page: &BookPage,
+        through: BookEntry,
+        cash: u64,
+    ) -> Result<Option<BookEntry>, StoreError> {
+        for slot in accepting(&page.slots[..page.rank(through)], cash).rev() {
+            let found = match slot.page {
+                Some(number) => self.last_through(db, &self.page(db, number)?, through, cash)?,
+                None => Some(slot.first),
+            };
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Changes the leaf to which `entry` belongs, and then mends the pages above it.
+    fn edit(
+        self,
+        db: &mut Transaction,
+        entry: BookEntry,
+        change: impl FnOnce(&mut BookPage),
+    ) -> Result<(), StoreError> {
+        let mut page = BOOK_PAGES.get(db, &(self.0, ROOT))?.unwrap_or_default();
+        let (mut path, mut last_page) = (Vec::new(), page.last_page);
+        while let Some((index, number)) = page.branch(entry) {
+            path.push((std::mem::replace(&mut page, self.page(db, number)?), index, number));
+        }
+        change(&mut page);
+        while let Some((mut parent, index, number)) = path.pop() {
+            parent.slots.splice(index..=index, self.save(db, number, page, &mut last_page));
+            page = parent;
+        }
+        if page.slots.len() > MAX_SLOTS {
+            last_page += 1;
+            page = BookPage { slots: self.save(db, last_page, page, &mut last_page), last_page };
+        }
+        self.save(db, ROOT, BookPage { last_page, ..page }, &mut last_page);
+        Ok(())
+    }
+
+    /// Writes the page as none, one or two, and returns their summaries.
+    fn save(
+        self,
+        db: &mut Transaction,
+        number: u64,
+        mut page: BookPage,
+        last_page: &mut u64,
+    ) -> Vec<BookSlot> {
+        let mut upper = Vec::new();
+        if page.slots.len() > MAX_SLOTS {
+            *last_page += 1;
+            let half = BookPage { slots: page.slots.split_off(MAX_SLOTS / 2), last_page: 0 };
+            upper = self.save(db, *last_page, half, last_page);
+        }
+        match page.slots.is_empty() {
+            true => BOOK_PAGES.delete(db, &(self.0, number)),
+            false => BOOK_PAGES.put(db, &(self.0, number), &page),
+        }
+        page.summary(number).into_iter().chain(upper).collect()
+    }
+
+    fn page(self, db: &dyn Read, number: u64) -> Result<BookPage, StoreError> {
+        let lost = || StoreError::Damaged("a page of a book of offers is gone".into());
+        BOOK_PAGES.get(db, &(self.0, number))?.ok_or_else(lost)
+    }
+}
+
+fn accepting(slots: &[BookSlot], cash: u64) -> impl DoubleEndedIterator<Item = &BookSlot> {
+    slots.iter().filter(move |slot| (slot.accepts.0..=slot.accepts.1).contains(&cash))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::borrow::Cow;
+    use std::cell::Cell;
+    use std::ops::Range;
+
+    use proptest::prelude::*;
+    use store::{MemoryStore, Rows, Store};
+
+    use super::*;
+
+    const BOOK: Book = Book(7);
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(16))]
+        #[test]
+        fn a_book_finds_what_a_search_of_all_its_entries_finds(
+            made in prop::collection::vec((0..300u64, 0..12u64), 0..1500),
+            wanted in prop::collection::vec(0..320u64, 1500),
+        ) {
+            let store = MemoryStore::default();
+            let (mut db, mut all) = (Transaction::new(store.snapshot()), Vec::new());
+            for (number, cash) in wanted.into_iter().enumerate() {
+                for (serial, (cash, tolerance)) in (0..).zip(&made).skip(5 * number).take(5) {
+                    let entry = BookEntry { cash: *cash, serial: Serial(serial) };
+                    BOOK.insert(&mut db, entry, *tolerance).unwrap();
+                    all.push((entry, *tolerance));
+                }
+                let accepting = all.iter().filter(|(it, within)| it.cash.abs_diff(cash) <= *within);
+                let best = accepting.map(|it| it.0).min_by_key(|it| (it.cash.abs_diff(cash), it.serial));
+                prop_assert_eq!(BOOK.closest(&db, cash).unwrap(), best);
+                all.retain(|(it, _)| Some(*it) != best);
+                best.into_iter().for_each(|it| BOOK.remove(&mut db, it).unwrap());
+            }
+            all.into_iter().for_each(|(it, _)| BOOK.remove(&mut db, it).unwrap());
+            prop_assert_eq!(BOOK_PAGES.with_prefix(&db, &()).count(), 0);
+        }
+    }
+
+    struct Counting<'a>(&'a dyn Read, Cell<usize>);
+
+    impl Read for Counting<'_> {
+        fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+            self.1.update(|reads| reads + 1);
+            self.0.get(key)
+        }
+
+        fn scan(&self, _: Range<Vec<u8>>) -> Rows<'_> {
+            panic!("a book takes point reads only")
+        }
+    }
+
+    #[test]
+    fn the_one_tolerant_offer_among_very_many_is_found_in_a_few_reads() {
+        let store = MemoryStore::default();
+        let mut db = Transaction::new(store.snapshot());
+        let entry = |number| BookEntry { cash: 2 * number, serial: Serial(number) };
+        for number in 0..50_000 {
+            BOOK.insert(&mut db, entry(number), if number == 9 { u64::MAX } else { 0 }).unwrap();
+        }
+        let counting = Counting(&db, Cell::new(0));
+        assert_eq!(BOOK.closest(&counting, 70_001), Ok(Some(entry(9))));
+        assert!(counting.1.get() <= 20, "{} reads", counting.1.get());
+    }
+}

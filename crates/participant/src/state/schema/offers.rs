@@ -1,0 +1,387 @@
+//! The rows of offers.
+
+use commit::codec::encode;
+use ledger::{
+    Amount, Controls, Instruction, InstructionState, Leg, Obstacle, Offer, OfferStatus, OfferTerms,
+    Offset, Party, TradeKey,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::state::table::Key;
+
+/// A trade settles in at most so many parts. The last of them is all that is left.
+const MAX_PARTS: u8 = 100;
+
+/// A party on this node, and the number of an offer that it has made or has had alleged against it.
+pub type OfferKey = (Party, Serial);
+
+/// Counts a party's offers from 1. As a key it sorts the newest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+impl Key for Serial {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (!self.0).write(bytes)
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(!u64::read(bytes)?))
+    }
+}
+
+/// What other nodes know an offer by. It is a keyed hash, so that they cannot test a guess at its reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OfferId(pub [u8; 16]);
+
+impl OfferId {
+    pub fn successor(self) -> Self {
+        Self(*blake3::hash(&self.0).as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// The trade for a part, counted from 1. Its id is hashed with the deliverer's name, so that no
+    /// deliverer can have the receiver claim an id that is in use for anything else.
+    pub fn trade_key(self, terms: &OfferTerms, part: u8) -> TradeKey {
+        let hash = blake3::hash(&encode(&(terms.deliverer(), self))).to_hex();
+        let id = match part {
+            1 => format!("{}{}", OfferLink::ID_PREFIX, &hash[..24]),
+            _ => format!("{}{}.{part}", OfferLink::ID_PREFIX, &hash[..24]),
+        };
+        TradeKey { submitter: terms.receiver().clone(), id: id.parse().expect("it is well spelt") }
+    }
+}
+
+impl Key for OfferId {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        u128::from_be_bytes(self.0).write(bytes)
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(u128::read(bytes)?.to_be_bytes()))
+    }
+}
+
+/// A party's own offer.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferRecord {
+    /// With its amendments.
+    pub offer: Offer,
+    pub id: OfferId,
+    pub made_at: Offset,
+    /// The settle-by time and the controls with which it was made, which a repeat of that call gives.
+    pub made_with: (Offset, Controls),
+    pub state: InstructionState,
+    /// What its instruction is waiting for.
+    pub waiting_for: Vec<Obstacle>,
+    pub is_cancel_requested: bool,
+    /// An offer to deliver has one from the start, and an offer to receive once its node has paired it.
+    pub pairing: Option<Pairing>,
+    /// How many of its pairings have come to nothing.
+    pub restarts: u8,
+    /// What the log shows that the counterparty was last told, and when.
+    pub told: Disclosure,
+    pub told_at: Offset,
+    /// When it is next alleged, if it is still unmatched. `None` means now.
+    pub allege_at: Option<Offset>,
+}
+
+/// The trade that an offer is to settle in, or the series of its parts.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pairing {
+    pub id: OfferId,
+    pub bond: Bond,
+    /// The deliverer's amount.
+    pub cash: Option<Amount>,
+    pub their_min_partial: Option<Amount>,
+    pub their_settle_by: Offset,
+    /// With the revision of the counterparty's offer.
+    pub their_stance: (u32, Stance),
+    /// How many parts have settled, and their quantity.
+    pub parts: u8,
+    pub delivered: u64,
+    /// The quantity of the latest attempt, unless that was all that is left.
+    pub attempted: Option<u64>,
+    /// When a deliverer that is short may begin to release a part.
+    pub split_at: Option<Offset>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bond {
+    /// Either side can cancel alone.
+    Loose,
+    /// The receiver's first attempt or its allegement is in the log.
+    Bound,
+    /// The counterparty is known to be bound too.
+    Confirmed,
+}
+
+/// Whether a party stands by its trade.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    #[default]
+    Firm,
+    AsksToCancel,
+    Withdrawn,
+}
+
+/// The part of an [`Advice`] that changes during an offer's life.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disclosure {
+    pub pairing: Option<OfferId>,
+    /// While the offer awaits a match: its settle-by time, and whether it is on hold.
+    pub unmatched: Option<(Offset, bool)>,
+    pub stance: Stance,
+}
+
+/// All that a counterparty is told of an offer. Each advice replaces the one before.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    pub id: OfferId,
+    /// As the party that made the offer sees them.
+    pub terms: OfferTerms,
+    pub settle_from: Option<Offset>,
+    pub min_partial: Option<Amount>,
+    pub revision: u32,
+    pub disclosure: Disclosure,
+}
+
+/// Another party's offer that awaits a match.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AllegedOffer {
+    pub advice: Advice,
+    pub alleged_at: Offset,
+}
+
+/// How many offers a party has had, own and alleged, and how many changes of those.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct OfferCounts {
+    pub offers: u64,
+    pub changes: u64,
+}
+
+/// What one member's offers have cost this node.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct OfferAllowance {
+    /// How many are kept as alleged.
+    pub kept: u32,
+    /// A day, and how many were filed on it beyond the number that have matched.
+    pub unanswered: (u64, u32),
+    /// The last settle-by time of those for which there was no room.
+    pub dropped_until: Offset,
+}
+
+/// What the life cycle of an instruction must know of the offer that has filed it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferLink {
+    pub serial: Serial,
+    pub is_bound: bool,
+    /// For a deliverer, the least part that it may release now. For a receiver, the part that has been released.
+    pub part: Option<Vec<Leg>>,
+}
+
+impl OfferLink {
+    /// No other instruction can have a link, so those cost no read.
+    pub const ID_PREFIX: &str = "offer-";
+}
+
+impl Pairing {
+    pub fn new(id: OfferId, terms: &OfferTerms) -> Self {
+        Self {
+            id,
+            bond: Bond::Loose,
+            cash: terms.cash.as_ref().map(|(_, amount)| *amount),
+            their_min_partial: None,
+            their_settle_by: Offset::ZERO,
+            their_stance: (0, Stance::Firm),
+            parts: 0,
+            delivered: 0,
+            attempted: None,
+            split_at: None,
+        }
+    }
+}
+
+impl OfferRecord {
+    pub fn new(offer: Offer, id: OfferId, made_at: Offset) -> Self {
+        Self {
+            id,
+            made_at,
+            made_with: (offer.settle_by, offer.controls),
+            state: InstructionState::Unmatched,
+            waiting_for: vec![Obstacle::NotInstructed(offer.terms.counterparty.clone())],
+            is_cancel_requested: false,
+            pairing: offer.terms.delivers().then(|| Pairing::new(id, &offer.terms)),
+            restarts: 0,
+            told: Disclosure::default(),
+            told_at: Offset::ZERO,
+            allege_at: None,
+            offer,
+        }
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.pairing.as_ref().is_some_and(|it| it.bond >= Bond::Bound)
+    }
+
+    /// Whether it is open to any offer of the counterparty.
+    pub fn seeks_match(&self) -> bool {
+        let is_free =
+            if self.offer.terms.delivers() { !self.is_bound() } else { self.pairing.is_none() };
+        is_free && !self.state.is_final()
+    }
+
+    /// Its own terms, with the deliverer's cash.
+    pub fn agreed_terms(&self) -> OfferTerms {
+        let mut terms = self.offer.terms.clone();
+        if let Some(pairing) = &self.pairing {
+            terms.cash = terms.currency().cloned().zip(pairing.cash);
+        }
+        terms
+    }
+
+    pub fn delivered(&self) -> u64 {
+        self.pairing.as_ref().map_or(0, |it| it.delivered)
+    }
+
+    pub fn remainder(&self) -> u64 {
+        self.offer.terms.quantity.get() - self.delivered()
+    }
+
+    /// The id under which the next part is to settle.
+    pub fn trade_key(&self) -> Option<TradeKey> {
+        self.pairing.as_ref().map(|it| it.id.trade_key(&self.offer.terms, it.parts + 1))
+    }
+
+    /// The party's side of a trade for so much of what is left.
+    pub fn instruction(&self, quantity: u64) -> Option<Instruction> {
+        let legs = self.agreed_terms().legs(self.delivered(), quantity)?;
+        let party = self.offer.terms.party.clone();
+        Some(Instruction { party, key: self.trade_key()?, legs, sides: None })
+    }
+
+    /// The least quantity that may settle next, if that is less than the remainder.
+    pub fn least_part(&self) -> Option<u64> {
+        let pairing = self.pairing.as_ref().filter(|it| it.parts + 1 < MAX_PARTS)?;
+        let minimum = self.offer.min_partial?.max(pairing.their_min_partial?);
+        let least = self.agreed_terms().least_part(pairing.delivered, minimum);
+        (least < self.remainder()).then_some(least)
+    }
+
+    /// What the counterparty should know.
+    pub fn disclosure(&self) -> Disclosure {
+        let stance = match (self.state, self.is_cancel_requested) {
+            (InstructionState::Cancelled, _) => Stance::Withdrawn,
+            (_, true) => Stance::AsksToCancel,
+            (_, false) => Stance::Firm,
+        };
+        let unmatched = (self.seeks_match() && stance == Stance::Firm)
+            .then_some((self.offer.settle_by, self.offer.controls.is_held));
+        Disclosure { pairing: self.pairing.as_ref().map(|it| it.id), unmatched, stance }
+    }
+
+    pub fn advice(&self) -> Advice {
+        let Offer { terms, min_partial, controls, .. } = self.offer.clone();
+        let Controls { settle_from, revision, .. } = controls;
+        let (id, disclosure) = (self.id, self.disclosure());
+        Advice { id, terms, settle_from, min_partial, revision, disclosure }
+    }
+
+    /// Whether the counterparty lacks something that it cannot work out for itself.
+    pub fn owes_advice(&self) -> bool {
+        let (told, known) = (self.told, self.disclosure());
+        let knows_pairing = told.pairing == known.pairing;
+        let was_firm = !knows_pairing || told.stance == Stance::Firm;
+        let may_go_on = !self.state.is_final() || known.stance == Stance::Withdrawn;
+        match (told.unmatched, known.unmatched) {
+            (_, Some(_)) if self.allege_at.is_none() => true,
+            (Some(_), _) => told.unmatched != known.unmatched,
+            _ if known.pairing.is_none() || !may_go_on => false,
+            _ if was_firm != (known.stance == Stance::Firm) => true,
+            // The deliverer has yet to learn the receiver's `min_partial`.
+            _ => {
+                !knows_pairing
+                    && self.state == InstructionState::Pending
+                    && self.least_part().is_some()
+            }
+        }
+    }
+
+    /// Takes over the state of its instruction, which is open. That of a remainder begins as unmatched.
+    pub fn follow(&mut self, state: InstructionState, waiting_for: Vec<Obstacle>) {
+        (self.state, self.waiting_for) = (state, waiting_for);
+        if state == InstructionState::Unmatched && self.delivered() > 0 {
+            self.state = InstructionState::Pending;
+            self.waiting_for.retain(|it| !matches!(it, Obstacle::NotInstructed(_)));
+            self.waiting_for.extend(self.waiting_for.is_empty().then_some(Obstacle::Others));
+        }
+    }
+
+    pub fn status(&self, serial: Serial, offset: Offset) -> OfferStatus {
+        let Offer { reference, terms, tolerance, min_partial, settle_by, controls } =
+            self.offer.clone();
+        let (mut waiting_for, mut settlements) = (self.waiting_for.clone(), Vec::new());
+        if let Some(pairing) = &self.pairing {
+            let they_ask = pairing.their_stance.1 == Stance::AsksToCancel;
+            let asks = [(self.is_cancel_requested, &terms.party), (they_ask, &terms.counterparty)];
+            let askers = asks.into_iter().filter_map(|(asks, party)| asks.then_some(party));
+            waiting_for.extend(askers.cloned().map(Obstacle::CancelRequested));
+            settlements.extend((1..=pairing.parts).map(|it| pairing.id.trade_key(&terms, it)));
+        }
+        if self.state.is_final() {
+            waiting_for.clear();
+        }
+        OfferStatus {
+            offset,
+            number: serial.0,
+            reference: Some(reference),
+            terms,
+            tolerance,
+            min_partial,
+            settle_by,
+            controls,
+            state: self.state,
+            waiting_for,
+            is_failing: false,
+            is_cancel_requested: self.is_cancel_requested,
+            is_withdrawn: false,
+            settled_quantity: self.delivered(),
+            settled_cash: self.agreed_terms().cash_for(self.delivered()),
+            settlements,
+            near_misses: Vec::new(),
+        }
+    }
+}
+
+impl Advice {
+    /// It is zero unless the offer awaits a match.
+    pub fn settle_by(&self) -> Offset {
+        self.disclosure.unmatched.map_or(Offset::ZERO, |(settle_by, _)| settle_by)
+    }
+
+    /// As the party to which it is addressed sees it.
+    pub fn status(&self, serial: Serial, offset: Offset, is_withdrawn: bool) -> OfferStatus {
+        let terms = self.terms.mirrored();
+        let is_held = self.disclosure.unmatched.is_some_and(|(_, hold)| hold);
+        let mut waiting_for = vec![Obstacle::NotInstructed(terms.party.clone())];
+        waiting_for.extend(is_held.then(|| Obstacle::Hold(terms.counterparty.clone())));
+        waiting_for.retain(|_| !is_withdrawn);
+        OfferStatus {
+            offset,
+            number: serial.0,
+            reference: None,
+            terms,
+            tolerance: 0,
+            min_partial: self.min_partial,
+            settle_by: self.settle_by(),
+            controls: Controls { settle_from: self.settle_from, ..Controls::default() },
+            state: InstructionState::Alleged,
+            waiting_for,
+            is_failing: false,
+            is_cancel_requested: false,
+            is_withdrawn,
+            settled_quantity: 0,
+            settled_cash: 0,
+            settlements: Vec::new(),
+            near_misses: Vec::new(),
+        }
+    }
+}

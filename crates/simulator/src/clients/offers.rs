@@ -1,0 +1,347 @@
+//! Desks that trade by offers. They have parties and instruments of their own on the participants' nodes,
+//! since nobody knows beforehand which offers will pair, or in which parts they will settle.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledger::{
+    Amendment, Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Offer,
+    OfferDirection, OfferStatus, OfferTerms, Offset, Party, Priority, Problem, Term, TradeKey,
+};
+use participant::{ChangeOffer, MakeOffer, SubmitCommand};
+use seal::{Directory, Listing};
+use workload::trace::ParticipantId;
+
+use super::{Event, is_running};
+use crate::consortium::member_of;
+use crate::dice::{micros, millis};
+use crate::environment::{Checked, Environment, narrate, require};
+use crate::nodes::calls::Call;
+use crate::nodes::{HostileNode, Nodes, ParticipantNode};
+use crate::scenario::Scenario;
+use crate::witness::offers::Record;
+
+const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
+const SECURITY: &str = "NOTE";
+const CURRENCY: &str = "COIN";
+/// The hostile member issues this, so that it can always pay.
+const SCRIP: &str = "SCRIP";
+
+/// There is one on each participant, and a second on the first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Desk(usize);
+
+impl Desk {
+    pub fn all(scenario: &Scenario) -> Vec<Self> {
+        (0..=scenario.twins.len()).filter(|_| scenario.offer_count > 0).map(Self).collect()
+    }
+
+    pub fn party(self) -> Party {
+        name(&format!("desk-{}", self.0))
+    }
+
+    pub fn host(self, scenario: &Scenario) -> ParticipantId {
+        ParticipantId((self.0 % scenario.twins.len()) as u32)
+    }
+
+    pub fn list_in(directory: &mut Directory, scenario: &Scenario) {
+        let desks = Self::all(scenario);
+        directory.parties.extend(desks.iter().map(|it| (it.party(), member_of(it.host(scenario)))));
+        let hostile = (scenario.has_hostile_member() && !desks.is_empty()).then(HostileNode::party);
+        let issuers = desks.iter().take(2).map(|it| it.party()).chain(hostile);
+        for (instrument, issuer) in [SECURITY, CURRENCY, SCRIP].into_iter().zip(issuers) {
+            let kind =
+                if instrument == SECURITY { InstrumentKind::Bond } else { InstrumentKind::Cash };
+            directory.instruments.insert(name(instrument), Listing { kind, issuer });
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Desks {
+    scripts: Vec<Script>,
+    pub record: Record,
+}
+
+/// One desk's calls about one thing. Each is made until it is answered, and then comes the pause before the next.
+struct Script {
+    desk: Desk,
+    tasks: VecDeque<(Task, Duration)>,
+    call: Option<DeskCall>,
+}
+
+#[derive(Debug)]
+enum Task {
+    Instruct(Instruction),
+    Coordinate(Coordination),
+    Make(Offer),
+    Amend(Offer, Amendment),
+    Cancel(Offer),
+}
+
+enum DeskCall {
+    Fund(Call<SubmitCommand>),
+    Make(Call<MakeOffer>),
+    Change(Call<ChangeOffer>),
+}
+
+impl Desks {
+    /// Issues so much to every desk that some of its offers can settle, and some cannot.
+    pub fn fund(&mut self, env: &mut Environment) {
+        for desk in Desk::all(env.scenario) {
+            for (issuer, instrument, units) in
+                [(Desk(0), SECURITY, env.dice.pick(&[9, 17, 150])), (Desk(1), CURRENCY, 2_500)]
+            {
+                let leg =
+                    Leg::transfer(issuer.party(), desk.party(), name(instrument), amount(units));
+                let legs = vec![Leg { kind: LegKind::Issue { contracts: 1 }, ..leg }];
+                let id = name(&format!("funds-{}", self.scripts.len()));
+                let key = TradeKey { submitter: issuer.party(), id };
+                for side in [issuer].into_iter().chain((desk != issuer).then_some(desk)) {
+                    let (key, legs) = (key.clone(), legs.clone());
+                    let task =
+                        Task::Instruct(Instruction { party: side.party(), key, legs, sides: None });
+                    self.begin(env, side, [(task, Duration::ZERO)].into(), Duration::ZERO);
+                }
+                let task = Task::Coordinate(Coordination {
+                    key,
+                    sides: [issuer.party(), desk.party()].into(),
+                });
+                self.begin(env, issuer, [(task, Duration::ZERO)].into(), Duration::ZERO);
+            }
+        }
+    }
+
+    /// Some offers of one quantity: a pair, twins, a lone one, a near miss, or one to the hostile member.
+    pub fn plan(&mut self, env: &mut Environment) {
+        let mut desks = Desk::all(env.scenario);
+        let [seller, buyer] = [(); 2].map(|()| desks.swap_remove(env.dice.below(desks.len())));
+        let quantity = 20 + self.record.next_quantity();
+        let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
+        let settle_from =
+            env.dice.chance(20).then(|| now.plus(env.dice.span(millis(5), millis(3_000))));
+        let price = env.dice.pick(&[0, 7, 9 * quantity + 5, 9 * quantity + 5]);
+        let is_hostile = env.scenario.has_hostile_member() && env.dice.chance(40);
+        let partial_percent = env.dice.pick(&[0, 50, 100]);
+        let (deliveries, receipts) =
+            env.dice.pick(&[(1, 1), (1, 1), (1, 1), (2, 2), (1, 2), (3, 2)]);
+        let sides =
+            [(seller, buyer, OfferDirection::Deliver), (buyer, seller, OfferDirection::Receive)];
+        for (desk, other, direction) in
+            [vec![sides[0]; deliveries], vec![sides[1]; receipts]].concat()
+        {
+            let (instrument, currency) = match (is_hostile, direction) {
+                (false, _) => (SECURITY, CURRENCY),
+                (true, OfferDirection::Deliver) => (SECURITY, SCRIP),
+                (true, OfferDirection::Receive) => (SCRIP, CURRENCY),
+            };
+            let terms = OfferTerms {
+                party: desk.party(),
+                direction,
+                counterparty: if is_hostile { HostileNode::party() } else { other.party() },
+                instrument: name(instrument),
+                quantity: amount(quantity),
+                cash: (price > 0)
+                    .then(|| (name(currency), amount(price + env.dice.pick(&[0, 0, 0, 1, 3])))),
+            };
+            let reference = name(&format!("réf/{} <&>", self.scripts.len()));
+            let mut offer =
+                Offer::new(reference, terms, some_deadline(env, settle_from.unwrap_or(now)));
+            offer.tolerance = if price > 0 { env.dice.pick(&[0, 2, 2]) } else { 0 };
+            offer.min_partial =
+                env.dice.chance(partial_percent).then(|| amount(env.dice.pick(&[2, 15])));
+            (offer.controls.settle_from, offer.controls.is_held) =
+                (settle_from, env.dice.chance(20));
+            let (tasks, delay) = (second_thoughts(env, offer, now), some_pause(env));
+            self.begin(env, desk, tasks, delay);
+        }
+    }
+
+    /// Holds or cancels an offer that has been made, as a desk may do just before a disaster.
+    pub fn retract_something(&mut self, env: &mut Environment) {
+        let idle =
+            self.scripts.iter().filter(|it| it.tasks.is_empty()).count() == self.scripts.len();
+        if let Some((desk, offer)) = idle.then(|| self.record.any_offer(&mut env.dice)).flatten() {
+            let task = if env.dice.chance(50) {
+                Task::Cancel(offer)
+            } else {
+                Task::Amend(offer, hold(true))
+            };
+            self.begin(env, desk, [(task, Duration::ZERO)].into(), Duration::ZERO);
+        }
+    }
+
+    fn begin(
+        &mut self,
+        env: &mut Environment,
+        desk: Desk,
+        tasks: VecDeque<(Task, Duration)>,
+        delay: Duration,
+    ) {
+        Event::DeskCall(self.scripts.len()).after(env, delay);
+        self.scripts.push(Script { desk, tasks, call: None });
+    }
+
+    /// A desk waits for its call, or gives up and makes it again at either twin.
+    pub fn call(&mut self, env: &mut Environment, nodes: &mut Nodes, index: usize) -> Checked {
+        let script = &mut self.scripts[index];
+        let Some((task, pause)) = script.tasks.front() else { return Ok(()) };
+        let waiting = script.call.take().filter(|it| it.is_alive(env) && env.dice.chance(90));
+        let twins = nodes.twins(script.desk.host(env.scenario));
+        let process = waiting.as_ref().map_or_else(|| env.dice.pick(&twins), DeskCall::process);
+        let mut patience = env.dice.span(millis(1), millis(100));
+        if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
+            let mut call = waiting.map_or_else(|| task.begin(env, node), |it| Ok(Ok(it)))?;
+            match call.as_mut().map_or_else(|it| Ok(Err(it.clone())), |it| it.poll(env, node))? {
+                Ok(None) => script.call = call.ok(),
+                Err(problem) if problem.retryable() => {}
+                answer => {
+                    narrate!(env, "{task:?} is answered with {answer:?}");
+                    match answer {
+                        Ok(status) => status
+                            .flatten()
+                            .into_iter()
+                            .for_each(|it| self.record.note(script.desk, it)),
+                        Err(problem) => {
+                            let is_lost = problem.code == Code::UnknownOffer
+                                && env.witness.log.has_had_a_disaster();
+                            require!(
+                                is_lost || task.may_meet(problem.code),
+                                "{task:?} met {problem}"
+                            );
+                            if matches!(task, Task::Make(_)) {
+                                script.tasks.clear();
+                                return Ok(());
+                            }
+                        }
+                    }
+                    patience = *pause;
+                    script.tasks.pop_front();
+                }
+            }
+        }
+        Event::DeskCall(index).after(env, patience);
+        Ok(())
+    }
+
+    pub fn unanswered(&self) -> Option<String> {
+        let (task, _) = self.scripts.iter().find_map(|it| it.tasks.front())?;
+        Some(format!("an answer to {task:?}"))
+    }
+}
+
+impl Task {
+    fn begin(
+        &self,
+        env: &Environment,
+        node: &ParticipantNode,
+    ) -> Checked<Result<DeskCall, Problem>> {
+        let fund = |it| DeskCall::Fund(Call::new(env, node.process, SubmitCommand::new(it, false)));
+        let change = |it| Ok(DeskCall::Change(Call::new(env, node.process, it)));
+        let term = Term::SettleBy(Offset::MAX);
+        Ok(match self {
+            Self::Instruct(side) => node.ask(|it| it.instruct(side.clone(), term))?.map(fund),
+            Self::Coordinate(sides) => node.ask(|it| it.coordinate(sides.clone(), term))?.map(fund),
+            Self::Make(offer) => Ok(DeskCall::Make(Call::new(
+                env,
+                node.process,
+                MakeOffer::new(offer.clone(), false),
+            ))),
+            Self::Amend(it, amendment) => {
+                change(ChangeOffer::amend(it.terms.party.clone(), it.reference.clone(), *amendment))
+            }
+            Self::Cancel(it) => {
+                change(ChangeOffer::cancel(it.terms.party.clone(), it.reference.clone()))
+            }
+        })
+    }
+
+    /// Its time may have passed while the node was away, or its offer may have ended.
+    fn may_meet(&self, code: Code) -> bool {
+        match self {
+            Self::Instruct(_) | Self::Coordinate(_) => code == Code::Cancelled,
+            Self::Make(_) => code == Code::Expired,
+            Self::Amend(_, it) if it.settle_by.is_some() && code == Code::InvalidRequest => true,
+            Self::Amend(..) | Self::Cancel(_) => code == Code::TooLate,
+        }
+    }
+}
+
+impl DeskCall {
+    fn process(&self) -> usize {
+        match self {
+            Self::Fund(call) => call.process,
+            Self::Make(call) => call.process,
+            Self::Change(call) => call.process,
+        }
+    }
+
+    fn is_alive(&self, env: &Environment) -> bool {
+        match self {
+            Self::Fund(call) => call.is_alive(env),
+            Self::Make(call) => call.is_alive(env),
+            Self::Change(call) => call.is_alive(env),
+        }
+    }
+
+    /// The answer is `None` while it waits, and has no status if it is not about an offer.
+    fn poll(
+        &mut self,
+        env: &mut Environment,
+        node: &mut ParticipantNode,
+    ) -> Checked<Result<Option<Option<OfferStatus>>, Problem>> {
+        Ok(match self {
+            Self::Fund(call) => call.poll(env, node)?.map(|it| it.map(|_| None)),
+            Self::Make(call) => call.poll(env, node)?.map(|it| it.map(Some)),
+            Self::Change(call) => call.poll(env, node)?.map(|it| it.map(Some)),
+        })
+    }
+}
+
+/// Making the offer, and whatever its desk then does about it.
+fn second_thoughts(env: &mut Environment, offer: Offer, now: Offset) -> VecDeque<(Task, Duration)> {
+    let mut tasks = vec![Task::Make(offer.clone())];
+    for _ in 0..env.dice.pick(&[0, 0, 1, 1, 3]) {
+        let settle_by = Some(some_deadline(env, offer.controls.settle_from.unwrap_or(now)));
+        let priority = Some(env.dice.pick(&[Priority::High, Priority::Low]));
+        let amend = |amendment| Task::Amend(offer.clone(), amendment);
+        tasks.push(match env.dice.below(7) {
+            0 => amend(hold(true)),
+            1 => amend(hold(false)),
+            2 => amend(Amendment { settle_by, ..Amendment::default() }),
+            3 => amend(Amendment { priority, ..Amendment::default() }),
+            _ => Task::Cancel(offer.clone()),
+        });
+    }
+    if env.dice.chance(if offer.controls.is_held { 60 } else { 15 }) {
+        tasks.push(Task::Amend(offer, hold(false)));
+    }
+    tasks.into_iter().map(|task| (task, some_pause(env))).collect()
+}
+
+fn hold(is_on: bool) -> Amendment {
+    Amendment { hold: Some(is_on), ..Amendment::default() }
+}
+
+fn some_deadline(env: &mut Environment, due: Offset) -> Offset {
+    due.plus(if env.dice.chance(15) {
+        env.dice.span(millis(5), millis(4_000))
+    } else {
+        FOR_THE_DAY
+    })
+}
+
+/// Most are short enough for a call to cross the match, or the first attempt.
+fn some_pause(env: &mut Environment) -> Duration {
+    let round_trip = 4 * (env.scenario.network_delay + env.scenario.disk_delay);
+    let longest = if env.dice.chance(30) { millis(2_500) } else { 3 * round_trip + micros(10) };
+    env.dice.up_to(longest)
+}
+
+fn name<T: std::str::FromStr<Err = Problem>>(text: &str) -> T {
+    text.parse().expect("it is well spelt")
+}
+
+fn amount(units: u64) -> Amount {
+    Amount::new(units).expect("it is in range")
+}

@@ -1,0 +1,305 @@
+//! Holds the desks' offers to their promises, by what the API shows and with arithmetic of its own.
+
+use std::collections::BTreeMap;
+
+use ledger::{
+    InstructionState as State, Instrument, Offer, OfferFilter, OfferStatus, Offset, Outcome, Party,
+    Priority, TradeKey, Update,
+};
+use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Subscription};
+
+use crate::clients::Desk;
+use crate::dice::Dice;
+use crate::environment::{Breach, Checked, Environment, require};
+use crate::nodes::{HostileNode, Nodes, ParticipantNode};
+use crate::tally::Group;
+
+/// What the desks have been told.
+#[derive(Default)]
+pub struct Record {
+    /// The offers of one plan have one quantity, by which the two sides of a trade find each other here.
+    quantities: u64,
+    /// The last answer about each offer.
+    answers: Vec<(Desk, OfferStatus)>,
+}
+
+/// One party's stream, from a replay of the whole log.
+#[derive(Default)]
+struct History {
+    changes: BTreeMap<u64, Vec<OfferStatus>>,
+    commits: BTreeMap<TradeKey, Update>,
+}
+
+impl Record {
+    pub fn next_quantity(&mut self) -> u64 {
+        self.quantities += 1;
+        self.quantities
+    }
+
+    pub fn note(&mut self, desk: Desk, status: OfferStatus) {
+        self.answers.retain(|(_, it)| it.reference != status.reference);
+        self.answers.push((desk, status));
+    }
+
+    pub fn any_offer(&self, dice: &mut Dice) -> Option<(Desk, Offer)> {
+        let (desk, status) = (!self.answers.is_empty()).then(|| dice.pick(&self.answers))?;
+        Some((desk, Offer::new(status.reference?, status.terms, status.settle_by)))
+    }
+
+    pub fn judge(&self, env: &mut Environment, nodes: &Nodes) -> Checked {
+        let mut lives = Vec::new();
+        for desk in Desk::all(env.scenario) {
+            let history = History::of(env, replicas(env, nodes, desk)[0], &desk.party())?;
+            let own = history.changes.values().filter(|it| it[0].reference.is_some());
+            let mut settled = Vec::new();
+            for life in own {
+                check_life(life, &history.commits)?;
+                settled.extend(last(life).settlements.iter());
+                lives.push(life.clone());
+            }
+            settled.sort();
+            require!(
+                settled.iter().copied().eq(history.commits.keys()),
+                "the offers of {} account for {settled:?}, and not for {:?}",
+                desk.party(),
+                history.commits.keys()
+            );
+        }
+        for life in &lives {
+            check_against_the_other_side(life, &lives)?;
+            count(env, life);
+        }
+        for (_, told) in &self.answers {
+            let Some(end) =
+                lives.iter().map(|it| last(it)).find(|it| it.reference == told.reference)
+            else {
+                require!(env.witness.log.has_had_a_disaster(), "{told:?} has been lost");
+                continue;
+            };
+            // Nothing lifts the hold that a desk was last told of, even if the log that had it is lost.
+            let is_stopped = end.settled_quantity <= told.settled_quantity
+                && (end.controls.is_held || end.state.is_final());
+            let was_stopped =
+                told.controls.is_held && !matches!(told.state, State::InFlight | State::Settled);
+            require!(is_stopped || !was_stopped, "{told:?} went on to {end:?}");
+        }
+        Ok(())
+    }
+}
+
+impl History {
+    fn of(env: &Environment, node: &ParticipantNode, party: &Party) -> Checked<Self> {
+        let core = node.unpruned(env)?;
+        let (db, mut history) = (core.state().snapshot(), Self::default());
+        let mut read = || {
+            let (snapshot, mut after) = (LedgerSnapshot::new(&*db, core.context())?, Offset::ZERO);
+            while after < snapshot.offset() {
+                let news = snapshot.news(
+                    party,
+                    after,
+                    Subscription { offers: true, ..Default::default() },
+                )?;
+                for change in news.offers {
+                    history.changes.entry(change.number).or_default().push(change);
+                }
+                let commits = news.updates.into_iter().filter(|it| {
+                    it.outcome == Outcome::Committed
+                        && !it.trade_id.as_str().starts_with("funds-")
+                        && it.legs.iter().any(|leg| leg.has_side(party))
+                });
+                for update in commits {
+                    let key = TradeKey {
+                        submitter: update.submitter.clone(),
+                        id: update.trade_id.clone(),
+                    };
+                    assert!(history.commits.insert(key, update).is_none(), "an id committed twice");
+                }
+                after = news.through;
+            }
+            Ok(())
+        };
+        read().map_err(|error: CallError| Breach(error.to_string()))?;
+        Ok(history)
+    }
+}
+
+fn last(life: &[OfferStatus]) -> &OfferStatus {
+    life.last().expect("it has been made")
+}
+
+/// Each settlement is on the offer's terms, and within the controls that it had at the time.
+fn check_life(life: &[OfferStatus], commits: &BTreeMap<TradeKey, Update>) -> Checked {
+    let (end, mut delivered, mut paid) = (last(life), 0, 0);
+    let (terms, whole) = (&end.terms, end.terms.quantity.get());
+    require!(!life.iter().rev().skip(1).any(|it| it.state.is_final()), "{end:?} follows its end");
+    for key in &end.settlements {
+        let update = commits.get(key).ok_or_else(|| Breach(format!("{end:?} has no commit")))?;
+        let moved = |from: &Party, to: &Party, instrument: Option<&Instrument>| {
+            let legs = update.legs.iter().filter(|leg| (&leg.sender, &leg.receiver) == (from, to));
+            legs.filter(|leg| Some(&leg.instrument) == instrument)
+                .map(|leg| leg.amount.get())
+                .sum::<u64>()
+        };
+        let quantity = moved(terms.deliverer(), terms.receiver(), Some(&terms.instrument));
+        delivered += quantity;
+        paid += moved(terms.receiver(), terms.deliverer(), terms.currency());
+        let slack = if terms.delivers() { 0 } else { end.tolerance };
+        let [least, most] = [terms.cash_amount() - slack, terms.cash_amount() + slack];
+        require!(
+            update.legs.len() == 1 + usize::from(terms.cash.is_some())
+                && (least * delivered / whole..=most * delivered / whole).contains(&paid)
+                && (delivered == whole
+                    || delivered < whole && end.min_partial.is_some_and(|it| it.get() <= quantity)),
+            "{end:?} settled on other terms: {update:?}"
+        );
+        let then = life.iter().rfind(|it| it.offset < update.requested_at);
+        require!(
+            then.is_some_and(|it| !it.controls.is_held
+                && (it.controls.settle_from.unwrap_or_default()..=it.settle_by)
+                    .contains(&update.requested_at)),
+            "{then:?} settled against its controls: {update:?}"
+        );
+    }
+    require!(
+        (delivered, paid, delivered == whole)
+            == (end.settled_quantity, end.settled_cash, end.state == State::Settled),
+        "{delivered} settled for {paid}, and the offer shows {end:?}"
+    );
+    require!(end.state != State::Cancelled || end.is_cancel_requested, "nobody cancelled {end:?}");
+    Ok(())
+}
+
+/// Twins pair one to one, and nobody gets out of a match alone.
+fn check_against_the_other_side(life: &[OfferStatus], lives: &[Vec<OfferStatus>]) -> Checked {
+    let end = last(life);
+    if end.terms.counterparty == HostileNode::party() {
+        return Ok(());
+    }
+    let others = Vec::from_iter(lives.iter().filter(|it| are_opposite(&it[0], end)));
+    require!(
+        end.settlements.is_empty()
+            || others.iter().any(|it| last(it).settlements == end.settlements),
+        "no one offer is the other side of {end:?}"
+    );
+    require!(
+        !matches!(end.state, State::Failed(_)) || end.state == State::OVERLOADED,
+        "{end:?} has failed"
+    );
+    let has_run_out = |it: &[OfferStatus]| it.iter().any(|it| it.settle_by <= end.offset);
+    require!(
+        end.state != State::Expired || has_run_out(life) || others.iter().any(|it| has_run_out(it)),
+        "{end:?} has expired early"
+    );
+    let has_asked = |it: &[OfferStatus]| it.iter().any(|it| it.is_cancel_requested);
+    let mut after_match =
+        life.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
+    require!(
+        !after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
+            || has_asked(life) && others.iter().any(|it| has_asked(it)),
+        "a match was undone though only one side asked: {life:?}"
+    );
+    Ok(())
+}
+
+fn are_opposite(one: &OfferStatus, other: &OfferStatus) -> bool {
+    one.terms.quantity == other.terms.quantity && one.terms.party == other.terms.counterparty
+}
+
+fn count(env: &mut Environment, life: &[OfferStatus]) {
+    let (end, had) = (last(life), |state| life.iter().any(|it| it.state == state));
+    env.tally.count(Group::Offers, end.state.as_str());
+    let was_bound = had(State::Pending) || had(State::InFlight);
+    for (name, holds) in [
+        ("settled in parts", end.settlements.len() > 1),
+        (
+            "settled within a tolerance",
+            end.state == State::Settled && end.settled_cash != end.terms.cash_amount(),
+        ),
+        (
+            "settled with the hostile member",
+            end.settled_quantity > 0 && end.terms.counterparty == HostileNode::party(),
+        ),
+        ("cancelled by both sides", end.state == State::Cancelled && had(State::Pending)),
+        ("unmatched again", end.state == State::Unmatched && was_bound),
+    ] {
+        env.tally.add(Group::Offers, name, holds.into());
+    }
+}
+
+/// Describes an offer that the nodes could take further, and have not.
+pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
+    let (mut open, mut held) = (Vec::new(), BTreeMap::new());
+    for desk in Desk::all(env.scenario) {
+        let query = OfferQuery {
+            party: desk.party(),
+            filter: OfferFilter::default(),
+            first: None,
+            page_size: 1000,
+        };
+        let holdings = Holdings { party: desk.party(), instrument: None, as_issuer: false };
+        let read = |it: &LedgerSnapshot| {
+            Ok((it.offers(&query, &|_| false)?.0, it.balances(&holdings, it.offset())?))
+        };
+        let (offers, balances) =
+            replicas(env, nodes, desk)[0].ask(read)?.map_err(|it| Breach(it.to_string()))?;
+        open.extend(offers);
+        held.extend(balances.into_iter().map(|it| ((it.owner, it.instrument), it.amount)));
+    }
+    let is_short = |party: &Party, instrument: &Instrument, need: u64| {
+        let is_kept = open.iter().any(|it| {
+            let pays =
+                if it.terms.delivers() { Some(&it.terms.instrument) } else { it.terms.currency() };
+            (it.state, it.controls.priority) == (State::Pending, Priority::High)
+                && (&it.terms.party, pays) == (party, Some(instrument))
+        });
+        is_kept || held.get(&(party.clone(), instrument.clone())).is_none_or(|it| *it < need)
+    };
+    let is_at_rest = |offer: &OfferStatus| {
+        let in_state =
+            |state| open.iter().filter(move |it| it.state == state && are_opposite(it, offer));
+        let terms = &offer.terms;
+        match offer.state {
+            State::InFlight => false,
+            _ if terms.counterparty == HostileNode::party() => true,
+            State::Alleged => in_state(State::Unmatched).any(|it| it.terms == terms.mirrored()),
+            State::Unmatched => {
+                let matches = |it: &OfferStatus| {
+                    it.terms.cash_amount().abs_diff(terms.cash_amount()) <= it.tolerance
+                };
+                in_state(State::Alleged).any(|it| it.terms == terms.mirrored())
+                    && !(terms.delivers() && in_state(State::Unmatched).any(matches))
+            }
+            _ if !terms.delivers() => in_state(State::Pending).next().is_some(),
+            _ => in_state(State::Pending).any(|other| {
+                let (whole, done) = (terms.quantity.get(), offer.settled_quantity);
+                let cash = |part| terms.cash_amount() * (done + part) / whole - offer.settled_cash;
+                let minimum = offer
+                    .min_partial
+                    .zip(other.min_partial)
+                    .map_or(whole, |it| it.0.max(it.1).get());
+                let mut parts = minimum..whole - done;
+                let least =
+                    parts.find(|it| terms.cash.is_none() || cash(*it) > 0).unwrap_or(whole - done);
+                offer.controls.is_held
+                    || other.controls.is_held
+                    || is_short(&terms.party, &terms.instrument, least)
+                    || terms
+                        .currency()
+                        .is_some_and(|it| is_short(&terms.counterparty, it, cash(whole - done)))
+            }),
+        }
+    };
+    Ok(open.iter().find(|it| !is_at_rest(it)).map(|stuck| {
+        let plan = open.iter().filter(|it| it.terms.quantity == stuck.terms.quantity);
+        format!(
+            "offer {} of {} to go on: {:#?}",
+            stuck.number,
+            stuck.terms.party,
+            Vec::from_iter(plan.map(|it| format!("{it:?}")))
+        )
+    }))
+}
+
+fn replicas<'a>(env: &Environment, nodes: &'a Nodes, desk: Desk) -> Vec<&'a ParticipantNode> {
+    nodes.participants.iter().filter(|it| it.node.participant == desk.host(env.scenario)).collect()
+}

@@ -1,0 +1,438 @@
+//! Offers match on terms, settle once, and are cancelled by the rule that the log's order gives.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use harbourline_simulator::hostile::Target;
+use harbourline_simulator::stage::{Stage, member, offer, party};
+use ledger::InstructionState::{
+    Alleged, Cancelled, Expired, InFlight, Pending, Settled, Unmatched,
+};
+use ledger::{
+    Amendment, Amount, Code, InstructionState, NearMiss, Obstacle, Offer, OfferDirection,
+    OfferFilter, Offset,
+};
+use participant::state::schema::{OfferId, Stance};
+use seal::Change;
+
+const SALE: &str = "a delivers b 10 BOND for 95 EUR";
+const PURCHASE: &str = "b receives a 10 BOND for 95 EUR";
+
+fn market(bonds: &str, cash: &str) -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", bonds);
+    stage.fund("b", cash);
+    stage
+}
+
+fn make(stage: &mut Stage, offers: impl IntoIterator<Item = Offer>) {
+    offers.into_iter().for_each(|it| _ = stage.make_offer(it).unwrap());
+}
+
+fn pass(stage: &mut Stage, millis: u64) {
+    (0..millis / 100).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
+}
+
+fn states(stage: &Stage) -> [InstructionState; 2] {
+    [stage.offer("a", "s").state, stage.offer("b", "p").state]
+}
+
+fn held(mut offer: Offer) -> Offer {
+    offer.controls.is_held = true;
+    offer
+}
+
+fn in_parts(least: u64, offer: Offer) -> Offer {
+    Offer { min_partial: Amount::new(least).ok(), ..offer }
+}
+
+fn hold(is_on: bool) -> Amendment {
+    Amendment { hold: Some(is_on), ..Amendment::default() }
+}
+
+fn alleged(stage: &Stage, against: &str) -> usize {
+    stage.offers(against, OfferFilter { state: Some(Alleged), ..Default::default() }).len()
+}
+
+/// The last offer that has been alleged against `mallory`.
+fn target(stage: &mut Stage) -> Target {
+    let mut targets = Vec::new();
+    for it in stage.log.clone() {
+        stage.hostile().note_offers(&mut targets, it.sender, &it.submission);
+    }
+    targets.pop().unwrap()
+}
+
+#[test]
+fn two_offers_settle_in_either_order_with_fewer_messages_and_bytes_than_two_instructions() {
+    let cost = |stage: &Stage, from: usize| {
+        let bytes = stage.log[from..].iter().map(|it| it.submission.payload_bytes());
+        (bytes.len(), bytes.sum::<usize>())
+    };
+    let mut stage = market("30 BOND", "300 EUR");
+    let (before, hour) = (stage.log.len(), Some(Duration::from_secs(3600)));
+    for side in ["a", "b"] {
+        let trade = harbourline_simulator::stage::trade("b/t", "a pays b 10 BOND, b pays a 95 EUR");
+        stage.instruct_within(hour, side, trade).unwrap();
+    }
+    stage.coordinate_within(hour, "b/t", &["a", "b"]).unwrap();
+    let instructed = cost(&stage, before);
+    for (reference, texts) in [("1", [SALE, PURCHASE]), ("2", [PURCHASE, SALE])] {
+        let before = stage.log.len();
+        make(&mut stage, texts.map(|text| offer(reference, text)));
+        assert_eq!(
+            [stage.offer("a", reference).state, stage.offer("b", reference).state],
+            [Settled; 2]
+        );
+        pass(&mut stage, 3000);
+        let offered = cost(&stage, before);
+        assert!(offered.0 < instructed.0 && offered.1 < instructed.1, "{offered:?} {instructed:?}");
+    }
+    assert_eq!((stage.balance("a", "EUR", "mint"), stage.balance("b", "BOND", "b")), (285, 30));
+}
+
+#[test]
+fn twins_pair_one_to_one_by_the_closest_amount_and_then_by_age_and_the_deliverers_is_paid() {
+    let mut stage = market("50 BOND", "1000 EUR");
+    for (reference, cash) in [("far", 92), ("old", 96), ("young", 94), ("exact", 95)] {
+        make(&mut stage, [offer(reference, &format!("a delivers b 10 BOND for {cash} EUR"))]);
+    }
+    for (reference, paid) in [("exact", 95), ("old", 96), ("young", 94), ("far", 0)] {
+        make(&mut stage, [Offer { tolerance: 2, ..offer(reference, PURCHASE) }]);
+        assert_eq!(stage.offer("b", reference).settled_cash, paid);
+        assert_eq!(
+            stage.offer("b", reference).settlements,
+            stage.offer("a", reference).settlements
+        );
+    }
+    make(
+        &mut stage,
+        [Offer { tolerance: 9, ..offer("lenient", "b receives a 10 BOND for 109 EUR") }],
+    );
+    make(&mut stage, [offer("late", "a delivers b 10 BOND for 100 EUR")]);
+    assert_eq!(stage.offer("b", "lenient").settled_cash, 100);
+    assert_eq!(stage.balance("a", "EUR", "a"), 385);
+}
+
+#[test]
+fn a_near_miss_names_its_one_field_at_both_sides() {
+    let amount = |units| Amount::new(units).unwrap();
+    let mut dated = offer("s", SALE);
+    dated.controls.settle_from = Some(Offset(7));
+    for (theirs, expected) in [
+        (offer("s", "a delivers b 10 BOND for 96 EUR"), Some(NearMiss::CashAmount(amount(96)))),
+        (offer("s", "a delivers b 11 BOND for 95 EUR"), Some(NearMiss::Quantity(amount(11)))),
+        (
+            offer("s", "a delivers b 10 JUNK for 95 EUR"),
+            "JUNK".parse().ok().map(NearMiss::Instrument),
+        ),
+        (
+            offer("s", "a delivers b 10 BOND for 95 JUNK"),
+            Some(NearMiss::Currency("JUNK".parse().ok())),
+        ),
+        (
+            offer("s", "a receives b 10 BOND for 95 EUR"),
+            Some(NearMiss::Direction(OfferDirection::Receive)),
+        ),
+        (offer("s", "c delivers b 10 BOND for 95 EUR"), Some(NearMiss::Counterparty(party("c")))),
+        (dated, Some(NearMiss::SettleFrom(Some(Offset(7))))),
+        (offer("s", "a delivers b 11 BOND for 96 EUR"), None),
+    ] {
+        let (mut stage, is_from_a) =
+            (market("20 BOND", "100 EUR"), theirs.terms.party == party("a"));
+        make(&mut stage, [theirs, offer("p", PURCHASE)]);
+        pass(&mut stage, 600);
+        let ours = stage.offer("b", "p");
+        assert_eq!((ours.state, &ours.near_misses[..]), (Unmatched, expected.as_slice()));
+        assert!(!is_from_a || stage.offer("a", "s").near_misses.len() == ours.near_misses.len());
+    }
+}
+
+#[test]
+fn a_repeat_changes_nothing_and_other_terms_under_the_reference_are_a_conflict() {
+    let mut stage = market("20 BOND", "200 EUR");
+    make(&mut stage, [offer("s", SALE), offer("s", SALE)]);
+    let later = Offer { settle_by: Offset::MAX, ..offer("s", SALE) };
+    assert!(stage.make_offer(later).unwrap_err().standing_deadline.is_some());
+    make(&mut stage, [offer("p", PURCHASE), offer("s", SALE), offer("q", PURCHASE)]);
+    assert_eq!(
+        stage.make_offer(offer("s", "a delivers b 1 BOND")).unwrap_err().code,
+        Code::IdConflict
+    );
+    assert_eq!((stage.balance("b", "BOND", "b"), stage.offer("b", "q").state), (10, Unmatched));
+}
+
+#[test]
+fn an_unmatched_offer_is_cancelled_alone_and_its_allegement_is_withdrawn() {
+    for (first, second, [own, other]) in
+        [(SALE, PURCHASE, ["a", "b"]), (PURCHASE, SALE, ["b", "a"])]
+    {
+        let mut stage = market("10 BOND", "95 EUR");
+        make(&mut stage, [offer("r", first)]);
+        pass(&mut stage, 600);
+        assert_eq!(alleged(&stage, other), 1);
+        assert_eq!(stage.cancel_offer(own, "r").unwrap().unwrap().state, Cancelled);
+        let told = stage.offer_changes(other, Offset::ZERO).unwrap();
+        assert_eq!(Vec::from_iter(told.iter().map(|it| it.is_withdrawn)), [false, true]);
+        make(&mut stage, [offer("r", second)]);
+        assert_eq!((stage.offer(other, "r").state, alleged(&stage, other)), (Unmatched, 0));
+    }
+}
+
+#[test]
+fn a_matched_offer_is_held_by_one_request_and_cancelled_by_two() {
+    for [(first, ours), (second, theirs)] in [[("a", "s"), ("b", "p")], [("b", "p"), ("a", "s")]] {
+        let mut stage = market("10 BOND", "1 EUR");
+        make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)]);
+        let trade = stage.changes(first).pop().unwrap().key;
+        let bypass = stage.cancel(first, &format!("b/{}", trade.id));
+        assert_eq!(bypass.unwrap_err().code, Code::InvalidRequest);
+        assert!(stage.cancel_offer(first, ours).unwrap().unwrap().is_cancel_requested);
+        stage.fund("b", "94 EUR");
+        pass(&mut stage, 1000);
+        assert_eq!(states(&stage), [Pending; 2]);
+        assert!(
+            stage
+                .offer(second, theirs)
+                .waiting_for
+                .contains(&Obstacle::CancelRequested(party(first)))
+        );
+
+        let mut lifted = stage.fork();
+        lifted.amend_offer(first, ours, hold(false)).unwrap();
+        pass(&mut lifted, 1000);
+        assert_eq!(states(&lifted), [Settled; 2]);
+        assert_eq!(lifted.cancel_offer(second, theirs).unwrap_err().code, Code::TooLate);
+
+        stage.cancel_offer(second, theirs).unwrap();
+        assert_eq!((states(&stage), stage.balance("a", "BOND", "a")), ([Cancelled; 2], 10));
+    }
+}
+
+#[test]
+fn a_request_that_was_withdrawn_does_not_count_towards_a_cancellation() {
+    let mut stage = market("1 BOND", "95 EUR");
+    make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)]);
+    stage.cancel_offer("a", "s").unwrap();
+    stage.amend_offer("a", "s", hold(false)).unwrap();
+    stage.cancel_offer("b", "p").unwrap();
+    assert_eq!(states(&stage), [Pending; 2]);
+}
+
+#[test]
+fn a_cancellation_that_reached_one_node_alone_leaves_the_other_offer_free_for_a_twin() {
+    let mut stage = market("10 BOND", "95 EUR");
+    make(&mut stage, [offer("s", SALE)]);
+    stage.have_no_room_for(&["b"]);
+    assert_eq!(stage.cancel_offer("a", "s").unwrap().unwrap().state, Cancelled);
+    stage.have_no_room_for(&[]);
+    make(&mut stage, [offer("p", PURCHASE)]);
+    assert!(stage.changes("b").iter().any(|it| it.state == InFlight));
+    pass(&mut stage, 1500);
+    assert_eq!(states(&stage), [Cancelled, Unmatched]);
+    make(&mut stage, [offer("twin", SALE)]);
+    assert_eq!(states(&stage), [Cancelled, Settled]);
+}
+
+#[test]
+fn a_receiver_that_cancels_or_expires_before_the_match_binds_leaves_the_delivery_free_for_a_twin() {
+    for cancels in [true, false] {
+        let mut stage = market("10 BOND", "95 EUR");
+        stage.keep_back("b", "a");
+        let settle_by = stage.now().plus(Duration::from_millis(300));
+        make(&mut stage, [offer("s", SALE), Offer { settle_by, ..offer("p", PURCHASE) }]);
+        match cancels {
+            true => _ = stage.cancel_offer("b", "p").unwrap(),
+            false => pass(&mut stage, 400),
+        }
+        stage.let_through("b");
+        pass(&mut stage, 1500);
+        assert_eq!(states(&stage), [Unmatched, if cancels { Cancelled } else { Expired }]);
+        make(&mut stage, [offer("twin", PURCHASE)]);
+        assert_eq!((stage.offer("a", "s").state, stage.balance("b", "BOND", "b")), (Settled, 10));
+    }
+}
+
+#[test]
+fn a_match_binds_and_shows_while_an_issuer_is_silent() {
+    let mut stage = market("10 BOND", "95 EUR");
+    stage.silence("mint", true);
+    make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)]);
+    pass(&mut stage, 1000);
+    assert_eq!(states(&stage), [Pending; 2]);
+}
+
+#[test]
+fn offers_wait_for_their_date_and_for_both_holds_and_outlive_a_deadline_that_both_extend() {
+    let mut stage = market("10 BOND", "95 EUR");
+    let [date, settle_by] = [1, 3].map(|it| stage.now().plus(Duration::from_secs(it)));
+    for mut offer in [offer("s", SALE), offer("p", PURCHASE)] {
+        offer.controls.settle_from = Some(date);
+        make(&mut stage, [Offer { settle_by, ..offer }]);
+    }
+    assert_eq!(stage.offer("b", "p").waiting_for, [Obstacle::Date(date)]);
+    let mut undisturbed = stage.fork();
+    pass(&mut undisturbed, 1200);
+    assert_eq!(states(&undisturbed), [Settled; 2]);
+
+    let extension = Amendment { settle_by: Some(Offset::MAX), ..hold(true) };
+    stage.amend_offer("a", "s", extension).unwrap();
+    let mut one_sided = stage.fork();
+    pass(&mut one_sided, 5000);
+    assert_eq!(states(&one_sided), [Expired; 2]);
+
+    let stale = Amendment { if_revision: Some(7), ..extension };
+    assert_eq!(stage.amend_offer("b", "p", stale).unwrap_err().code, Code::IdConflict);
+    stage.amend_offer("b", "p", extension).unwrap();
+    stage.amend_offer("a", "s", hold(false)).unwrap();
+    pass(&mut stage, 5000);
+    assert_eq!(states(&stage), [Pending; 2]);
+    stage.amend_offer("b", "p", hold(false)).unwrap();
+    pass(&mut stage, 200);
+    assert_eq!(states(&stage), [Settled; 2]);
+}
+
+#[test]
+fn two_parties_of_one_node_match_cancel_and_settle_in_parts() {
+    let mut stage = Stage::default();
+    stage.govern(&Change::AddParty { party: party("a2"), host: "a".into() }).unwrap();
+    stage.fund("a", "4 BOND");
+    stage.fund("a2", "95 EUR");
+    for reference in ["cancelled", "kept"] {
+        let texts = ["a delivers a2 10 BOND for 95 EUR", "a2 receives a 10 BOND for 95 EUR"];
+        make(&mut stage, texts.map(|text| in_parts(1, offer(reference, text))));
+    }
+    assert_eq!(stage.cancel_offer("a", "cancelled").unwrap().unwrap().state, Pending);
+    assert_eq!(stage.cancel_offer("a2", "cancelled").unwrap().unwrap().state, Cancelled);
+    pass(&mut stage, 2200);
+    assert_eq!(
+        (stage.offer("a", "cancelled").state, stage.offer("a2", "kept").settled_cash),
+        (Cancelled, 38)
+    );
+}
+
+#[test]
+fn a_hold_or_a_cancellation_that_was_lost_with_the_log_is_made_again() {
+    for (cancels, first, second) in
+        [(true, SALE, PURCHASE), (true, PURCHASE, SALE), (false, PURCHASE, SALE)]
+    {
+        let (mut stage, own) = (market("10 BOND", "95 EUR"), &first[..1]);
+        make(&mut stage, [offer("r", first)]);
+        let mut lost = stage.fork();
+        match cancels {
+            true => lost.cancel_offer(own, "r").unwrap(),
+            false => lost.amend_offer(own, "r", hold(true)).unwrap(),
+        };
+        stage.pause(own);
+        make(&mut stage, [offer("r", second)]);
+        stage.come_back_from(&lost, own);
+        stage.wake(own);
+        pass(&mut stage, 8000);
+        assert!(stage.offer(own, "r").controls.is_held);
+        assert_eq!(stage.balance("b", "BOND", "registrar"), 0);
+    }
+}
+
+#[test]
+fn a_short_deliverer_settles_in_parts_that_add_up_exactly_across_wiped_disks() {
+    let mut stage = market("3 BOND", "95 EUR");
+    make(&mut stage, [in_parts(2, offer("s", SALE)), in_parts(3, offer("p", PURCHASE))]);
+    pass(&mut stage, 1900);
+    assert_eq!(stage.offer("b", "p").settled_quantity, 0);
+    pass(&mut stage, 200);
+    for (more, settled) in [("2 BOND", (3, 28)), ("4 BOND", (9, 85)), ("5 BOND", (10, 95))] {
+        ["a", "b"].into_iter().for_each(|node| stage.restart(node, Default::default()));
+        stage.fund("a", more);
+        pass(&mut stage, 2500);
+        for it in [stage.offer("a", "s"), stage.offer("b", "p")] {
+            assert_eq!((it.settled_quantity, it.settled_cash), settled);
+        }
+    }
+    let ids = Vec::from_iter(stage.offer("a", "s").settlements.iter().map(|it| it.id.to_string()));
+    assert_eq!(ids[1..], [format!("{}.2", ids[0]), format!("{}.3", ids[0])]);
+    assert_eq!((states(&stage), stage.balance("a", "EUR", "mint")), ([Settled; 2], 95));
+}
+
+#[test]
+fn nothing_settles_in_part_unless_both_allow_it_and_the_part_has_some_cash() {
+    let cheap = ["a delivers b 10 BOND for 2 EUR", "b receives a 10 BOND for 2 EUR"];
+    for (least, [sale, purchase]) in
+        [([1, 0], [SALE, PURCHASE]), ([0, 1], [SALE, PURCHASE]), ([1, 1], cheap)]
+    {
+        let mut stage = market("4 BOND", "95 EUR");
+        make(
+            &mut stage,
+            [in_parts(least[0], offer("s", sale)), in_parts(least[1], offer("p", purchase))],
+        );
+        pass(&mut stage, 5000);
+        assert_eq!(states(&stage), [Pending; 2]);
+        assert!(stage.changes("b").iter().all(|it| it.state != InFlight));
+    }
+}
+
+#[test]
+fn a_hostile_receiver_gets_the_securities_only_on_the_offers_terms_and_only_once() {
+    let mut stage = market("20 BOND", "1 EUR");
+    make(&mut stage, [offer("s", "a delivers mallory 10 BOND for 95 JUNK")]);
+    let attempt = |stage: &mut Stage, cash| {
+        let (target, now) = (target(stage), stage.now());
+        let (released, side) = (&target.releases.last().unwrap().0, target.side(1, (10, cash)));
+        let messages =
+            [stage.hostile().confirm(&target), stage.hostile().attempt(released, &side, now)];
+        messages.into_iter().for_each(|it| _ = stage.send(member("mallory"), it));
+        pass(stage, 2000);
+        stage.balance("a", "BOND", "registrar")
+    };
+    assert_eq!([attempt(&mut stage, 94), attempt(&mut stage, 0)], [20, 20]);
+    stage.cancel_offer("a", "s").unwrap();
+    assert_eq!(attempt(&mut stage, 95), 20);
+    stage.amend_offer("a", "s", hold(false)).unwrap();
+    assert_eq!([attempt(&mut stage, 95), attempt(&mut stage, 95)], [10, 10]);
+}
+
+#[test]
+fn a_hostile_deliverer_is_paid_only_for_what_it_delivers_in_parts_that_are_large_enough() {
+    let mut stage = market("1 BOND", "500 EUR");
+    make(&mut stage, [in_parts(4, offer("p", "b receives mallory 10 JUNK for 95 EUR"))]);
+    pass(&mut stage, 600);
+    let target = target(&mut stage);
+    let messages =
+        [stage.hostile().advise(&target, Stance::Firm, 0), stage.hostile().confirm(&target)];
+    messages.into_iter().for_each(|it| _ = stage.send(member("mallory"), it));
+    for (part, quantity, announced, paid) in [
+        (1, 3, 3, 0),
+        (1, 4, 10, 0),
+        (1, 11, 11, 0),
+        (1, 4, 4, 38),
+        (1, 4, 4, 38),
+        (2, 6, 6, 95),
+        (3, 4, 4, 95),
+    ] {
+        let (side, now) = (target.side(part, (quantity, 1)), stage.now());
+        let release = stage.hostile().release(&target, &side, announced, now);
+        stage.send(member("mallory"), release);
+        pass(&mut stage, 2000);
+        assert_eq!(stage.balance("b", "EUR", "mint"), 500 - paid, "{part} {quantity} {announced}");
+    }
+}
+
+#[test]
+fn a_member_cannot_fill_a_node_with_alleged_offers_and_one_that_matches_needs_no_room() {
+    let mut stage = market("1 BOND", "95 EUR");
+    make(&mut stage, [held(offer("p", "b receives mallory 10 JUNK for 95 EUR"))]);
+    pass(&mut stage, 600);
+    let mut target = target(&mut stage);
+    let messages = Vec::from_iter((0..17_000u128).map(|number| {
+        target.advice.id = OfferId(number.to_be_bytes());
+        let advice = stage.hostile().advise(&target, Stance::Firm, 1);
+        stream::Submission { once: None, ..advice }
+    }));
+    stage.send_all(member("mallory"), messages);
+    assert_eq!(alleged(&stage, "b"), 16_384);
+    let messages =
+        [stage.hostile().advise(&target, Stance::Firm, 0), stage.hostile().confirm(&target)];
+    stage.send_all(member("mallory"), messages);
+    assert_eq!(stage.offer("b", "p").state, Pending);
+}
