@@ -18,8 +18,8 @@ use crate::rows::Rows;
 /// The number in `schema.sql`.
 const SCHEMA_VERSION: i32 = 1;
 /// The tables that grow with the party's history.
-const HISTORY: [&str; 6] =
-    ["trades", "legs", "receipts", "instruction_changes", "movements", "gaps"];
+const HISTORY: [&str; 7] =
+    ["trades", "legs", "receipts", "instruction_changes", "offer_changes", "movements", "gaps"];
 
 pub struct Database {
     connection: Connection,
@@ -164,15 +164,20 @@ fn bigint(value: &i64) -> Parameter<'_> {
 async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> {
     // The lock keeps two feeds from creating the tables at once.
     transaction.batch_execute("SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))").await?;
-    let facts = "SELECT current_setting('server_encoding'), EXISTS (
-        SELECT FROM pg_tables WHERE schemaname = 'harbourline' AND tablename = 'version')";
+    let facts = "SELECT current_setting('server_encoding'), ARRAY (
+        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
     let facts = transaction.query_typed_one(facts, &[]).await?;
     // In any other encoding, a counterparty could stop the feed with one letter of a memo.
     if facts.try_get::<_, &str>(0)? != "UTF8" {
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
-    if !facts.try_get::<_, bool>(1)? {
-        transaction.batch_execute(include_str!("schema.sql")).await?;
+    let tables: Vec<&str> = facts.try_get(1)?;
+    for (table, script) in
+        [("version", include_str!("schema.sql")), ("offer_changes", include_str!("offers.sql"))]
+    {
+        if !tables.contains(&table) {
+            transaction.batch_execute(script).await?;
+        }
     }
     match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
         SCHEMA_VERSION => Ok(()),

@@ -9,6 +9,7 @@
 mod connection;
 mod conninfo;
 mod database;
+mod offers;
 mod passfile;
 mod patience;
 mod rows;
@@ -171,7 +172,7 @@ impl Source<'_> {
         patience: &mut Patience,
     ) -> Result<Infallible, FeedError> {
         let (queue, mut queued) = mpsc::channel(QUEUED_BATCHES);
-        let batches = self.client.follow_instructions(self.party, database.offset());
+        let batches = self.client.follow_everything(self.party, database.offset());
         let read = batches
             .map_ok(|batch| self.with_receipts(batch))
             .try_buffered(CONCURRENT_BATCHES)

@@ -15,6 +15,7 @@ pub struct Rows {
     legs: Vec<Value>,
     receipts: Vec<Value>,
     instruction_changes: Vec<Value>,
+    offer_changes: Vec<Value>,
     movements: BTreeMap<(Offset, Party, Instrument), Movement>,
 }
 
@@ -33,6 +34,9 @@ impl Rows {
         // A batch is complete up to its offset, so the changes at one offset are never in two.
         for changes in batch.instructions.chunk_by(|a, b| a.offset == b.offset) {
             self.instruction_changes.extend((1..).zip(changes).map(change_row));
+        }
+        for changes in batch.offers.chunk_by(|a, b| a.offset == b.offset) {
+            self.offer_changes.extend((1..).zip(changes).map(crate::offers::offer_row));
         }
     }
 
@@ -98,6 +102,7 @@ impl Rows {
             ("legs", self.legs),
             ("receipts", self.receipts),
             ("instruction_changes", self.instruction_changes),
+            ("offer_changes", self.offer_changes),
             ("movements", movements.collect()),
         ];
         tables.into_iter().filter(|(_, rows)| !rows.is_empty())

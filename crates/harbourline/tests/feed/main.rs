@@ -401,3 +401,32 @@ async fn a_feed_gives_up_a_connection_on_which_the_database_has_frozen() {
     office.has_reached("bank-c", office.pay("after", 1).await).await;
     office.assert_balances_are_the_nodes("bank-c").await;
 }
+
+#[tokio::test]
+async fn offers_are_fed_into_tables_that_an_earlier_release_made() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    office
+        .database
+        .query(&format!("BEGIN; {} COMMIT", include_str!("../../../feed/src/schema.sql")));
+    let _feed = office.feed("bank-c");
+    let offer = async |words: &str| {
+        let mut command = harbourline();
+        command.args(words.split(' ')).args([
+            "--reference",
+            "O'Hara\\1",
+            "--settle-within",
+            "1h",
+            "--dir",
+        ]);
+        command.arg(office.test.dir());
+        eventually("it is taken", async || command.output().ok().filter(|it| it.status.success()))
+            .await;
+    };
+    offer("offer deliver 7 EUR --to bank-c --as bank-a").await;
+    offer("offer receive 7 EUR --from bank-a --as bank-c --wait").await;
+    office.has_reached("bank-c", office.pay("after", 1).await).await;
+    let joined = "SELECT reference, state, amount FROM offers
+        LEFT JOIN (trades JOIN legs USING (party, ledger_offset, requested_at)) ON trade_id = ANY (trade_ids)
+        ORDER BY offer_number";
+    assert_eq!(office.database.query(joined), "|withdrawn|\nO'Hara\\1|settled|7");
+}
