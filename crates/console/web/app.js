@@ -7,6 +7,9 @@ import { Instruct } from "./pages/instruct.js";
 import { Instructions } from "./pages/instructions.js";
 import { Lookup } from "./pages/lookup.js";
 import { Mandates } from "./pages/mandates.js";
+import { NewOffer } from "./pages/new-offer.js";
+import { OfferPage } from "./pages/offer.js";
+import { Offers } from "./pages/offers.js";
 import { Overview } from "./pages/overview.js";
 import { Trade } from "./pages/trade.js";
 import { Trades } from "./pages/trades.js";
@@ -16,6 +19,7 @@ import { useEffect, useRef, useState } from "./vendor/hooks.js";
 const PAGES = [
   { path: "", title: "Overview", Page: Overview },
   { path: "holdings", title: "Holdings", Page: Holdings },
+  { path: "offers", title: "Offers", Page: Offers, Detail: OfferPage },
   {
     path: "trades",
     title: "Trades",
@@ -29,6 +33,7 @@ const PAGES = [
     Detail: (props) => html`<${Trade} ...${props} isInstruction />`,
   },
   { path: "mandates", title: "Mandates", Page: Mandates },
+  { path: "offer", title: "New offer", Page: NewOffer },
   { path: "instruct", title: "New trade", Page: Instruct },
 ];
 

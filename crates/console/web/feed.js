@@ -79,11 +79,12 @@ export function useHistory({ api, party }) {
           live.announce();
           for await (const batch of api.follow(
             "updates",
-            { party, after: page.offset, allegements: true, instructions: true },
+            { party, after: page.offset, allegements: true, instructions: true, offers: true },
             stop.signal,
           )) {
             live.data.add(batch);
-            if (batch.instructions.length || batch.allegements.length) live.announce();
+            const { instructions, allegements, offers } = batch;
+            if (instructions.length || allegements.length || offers.length) live.announce();
           }
         } catch (problem) {
           live.problem = problem;

@@ -52,4 +52,45 @@
  * @property {boolean} [isClosed] What is on file no longer awaits the party.
  */
 
+/**
+ * @typedef {{date: string, opens_at: string, closes_at: string}} BusinessDay
+ * @typedef {{api: Api, party: string, mayAct: boolean, history: object, route: string[]}} PageProps
+ */
+
+/**
+ * @typedef {object} OfferRequest
+ * @property {string} party
+ * @property {string} reference
+ * @property {string} direction
+ * @property {string} counterparty
+ * @property {string} instrument
+ * @property {string} quantity
+ * @property {string} currency
+ * @property {string} cash_amount
+ * @property {string} tolerance
+ * @property {string} min_partial
+ * @property {string} settle_from
+ * @property {string} settle_by
+ * @property {string} priority
+ * @property {boolean} hold
+ */
+
+/**
+ * @typedef {object} OfferProgress
+ * @property {string} offset
+ * @property {string} number
+ * @property {string} state
+ * @property {string} settled_quantity
+ * @property {string} settled_cash
+ * @property {number} revision
+ * @property {boolean} failing
+ * @property {boolean} cancel_requested
+ * @property {Problem} [problem]
+ * @property {{text: string}[]} waiting_for
+ * @property {{submitter: string, trade_id: string}[]} settlements
+ * @property {{field: string, theirs: string}[]} near_misses
+ */
+
+/** @typedef {OfferRequest & OfferProgress} Offer */
+
 export {};

@@ -298,7 +298,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
 }
 
 /** Above the form, since a user who has lost sight of a send may otherwise make it again under a new id. */
-function Unconfirmed({ sends }) {
+export function Unconfirmed({ sends }) {
   const [shown, setShown] = useState(sends.all);
   const forget = (address) => (sends.forget(address), setShown(sends.all()));
   const row = ([address, id]) => html`

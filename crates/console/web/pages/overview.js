@@ -84,7 +84,7 @@ export function Overview(props) {
     <${Heading} title="Overview" note="What ${party} is settling now. All times are UTC.">
       ${
         mayAct &&
-        html`<a class="button primary" href=${link("instruct")}>New trade</a>`
+        html`<a class="button primary" href=${link("offer")}>New offer</a>`
       }
     <//>
     ${

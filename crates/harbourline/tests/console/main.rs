@@ -13,5 +13,6 @@ mod doors;
 mod entering;
 mod exploring;
 mod mandates;
+mod offers;
 mod participant;
 mod truthfulness;

@@ -1,0 +1,192 @@
+// One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
+
+import { businessDay } from "../days.js";
+import { CheckedInput } from "../fields.js";
+import * as format from "../format.js";
+import { GuardedButton } from "../guard.js";
+import { Card, Heading, Loaded, Movements, Table, TradeLink, html, useFollowed } from "../parts.js";
+import { SendProblem, useSend } from "../sending.js";
+import { useState } from "../vendor/hooks.js";
+import { OfferState, legsOf, obstaclesOf } from "./offers.js";
+
+/** @import { BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
+/** @typedef {ReturnType<typeof useSend>} Sender */
+
+export const PriorityOptions = () =>
+  ["HIGH", "NORMAL", "LOW"].map(
+    (it) => html`<option value="PRIORITY_${it}">${format.words(it)}</option>`,
+  );
+
+/** @param {string} offset */
+const moment = (offset) => {
+  if (offset === "0") return "At once";
+  return format.isNever(offset) ? "No end" : format.exactTime(offset);
+};
+
+/** @param {{rows: unknown[][], titles: string[]}} props */
+function Pairs({ rows, titles }) {
+  const columns = titles.map((title, index) => ({
+    title,
+    kind: index === 0 ? "lead" : undefined,
+    cell: (/** @type {unknown[]} */ row) => row[index],
+  }));
+  return html`<${Table} columns=${columns} rows=${rows} rowKey=${columns[0].cell} />`;
+}
+
+/** @param {{offer: OfferRequest}} props */
+export function Terms({ offer }) {
+  const { party, currency, tolerance, min_partial } = offer;
+  const rows = [
+    ["Your legs", html`<${Movements} legs=${legsOf(offer)} party=${party} />`],
+    currency
+      ? ["Tolerance", `${format.amount(tolerance)} ${currency}`]
+      : ["Payment", "None: it is free of payment"],
+    ["Settles from", moment(offer.settle_from)],
+    ["Settles by", moment(offer.settle_by)],
+    ["In parts", min_partial === "0" ? "No" : `Of at least ${format.amount(min_partial)}`],
+    ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
+    ["On hold", offer.hold ? "Yes" : "No"],
+  ];
+  return html`<${Pairs} rows=${rows} titles=${["Term", "Value"]} />`;
+}
+
+/** @param {{offer: Offer}} props */
+function NearMisses({ offer }) {
+  const rows = offer.near_misses.map(({ field, theirs }) => {
+    if (field === "settle_from") return ["Settles from", moment(theirs)];
+    if (field === "direction") return ["Direction", "The same as yours"];
+    const isAmount = field === "quantity" || field === "cash_amount";
+    return [format.words(field), isAmount ? format.amount(theirs) : theirs || "None"];
+  });
+  return html`
+    <${Card} title="Near misses" aside="Alleged offers that differ in one field">
+      <${Pairs} rows=${rows} titles=${["Field", "Theirs"]} />
+    <//>
+  `;
+}
+
+/** @param {{offer: Offer}} props */
+function Progress({ offer }) {
+  const { instrument, currency, settlements } = offer;
+  const [settled, whole] = [offer.settled_quantity, offer.quantity].map(format.amount);
+  const paid = currency && `, for ${format.amount(offer.settled_cash)} ${currency}`;
+  return html`
+    <${Card} title="Progress">
+      <div class="tree">
+        <p>${settled} of ${whole} ${instrument} settled${paid}.</p>
+        ${offer.waiting_for.length > 0 && html`<p>Waiting for ${obstaclesOf(offer)}.</p>`}
+        ${offer.problem && html`<p>${offer.problem.message} <code>${offer.problem.code}</code></p>`}
+        <ul class="plain">${settlements.map((it) => html`<li><${TradeLink} ...${it} /></li>`)}</ul>
+      </div>
+    <//>
+  `;
+}
+
+/**
+ * Every change names the revision that the user saw, so that it cannot undo a colleague's.
+ *
+ * @param {Offer} offer
+ * @param {Sender} amending
+ * @param {object} change
+ */
+function amend({ party, reference, revision, offset }, amending, change) {
+  amending.send(() => ({ party, reference, if_revision: revision, min_offset: offset, ...change }));
+}
+
+/** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
+function Amendment({ offer, calendar, amending }) {
+  const [[priority, setPriority], [date, setDate]] = [useState(offer.priority), useState("")];
+  const settle_by = date ? businessDay(calendar, date)?.closes_at : undefined;
+  /** @param {Event} event */
+  const submit = (event) => {
+    event.preventDefault();
+    amend(offer, amending, { priority, settle_by });
+  };
+  /** @type {(set: (value: string) => void) => (event: {target: HTMLInputElement}) => void} */
+  const into = (set) => (event) => set(event.target.value);
+  return html`
+    <${Card} title="Controls">
+      <form class="fields" onSubmit=${submit}>
+        <label>
+          Priority
+          <select name="priority" value=${priority} onChange=${into(setPriority)}>
+            <${PriorityOptions} />
+          </select>
+        </label>
+        <label>
+          New last day, optional
+          <${CheckedInput}
+            type="date"
+            name="last_day"
+            value=${date}
+            onInput=${into(setDate)}
+            fault=${date && !settle_by && "That is not a business day."}
+          />
+        </label>
+        <div class="actions"><button disabled=${amending.isSending}>Amend</button></div>
+      </form>
+    <//>
+  `;
+}
+
+/** @param {{offer: Offer, amending: Sender, cancelling: Sender}} props */
+function Actions({ offer, amending, cancelling }) {
+  const { party, reference, counterparty, hold, cancel_requested, offset } = offer;
+  const disabled = amending.isSending || cancelling.isSending;
+  const release = cancel_requested ? "Withdraw the request" : "Release";
+  return html`
+    <${GuardedButton}
+      key=${hold}
+      alwaysAsks=${hold}
+      question=${hold ? "Release this offer? It can then settle at once." : "Put this offer on hold?"}
+      disabled=${disabled}
+      onPress=${() => amend(offer, amending, { hold: hold ? "HOLD_OFF" : "HOLD_ON" })}
+    >
+      ${hold ? release : "Put on hold"}
+    <//>
+    <${GuardedButton}
+      alwaysAsks
+      question="Cancel this offer? If it has matched, it stays on hold until ${counterparty} cancels too."
+      answers=${["Yes, cancel it", "Keep it"]}
+      disabled=${disabled || cancel_requested}
+      onPress=${() => cancelling.send(() => ({ party, reference, min_offset: offset }))}
+    >
+      Cancel offer
+    <//>
+  `;
+}
+
+/** @param {PageProps} props */
+export function OfferPage({ api, party, mayAct, history, route }) {
+  const reference = new URLSearchParams(`it=${route[0]}`).get("it");
+  /** @type {(signal: AbortSignal, known?: {calendar: BusinessDay[]}) => Promise<object>} */
+  const load = async (signal, known) => ({
+    calendar: known?.calendar ?? (await api.call("calendar", {}, signal)).days,
+    offer: await api.call("offer", { party, reference }, signal),
+  });
+  const result = useFollowed(load, [party, reference], history);
+  const amending = useSend(api, "amend-offer", []);
+  const cancelling = useSend(api, "cancel-offer", ["TOO_LATE"]);
+  const { offer, calendar } = result.data ?? {};
+  const mayChange = mayAct && /_(UNMATCHED|MISMATCHED|PENDING|IN_FLIGHT)$/.test(offer?.state);
+  const show = () => html`
+    <div class="columns">
+      <${Card} title="Terms"><${Terms} offer=${offer} /><//>
+      <${Progress} offer=${offer} />
+    </div>
+    ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} />`}
+    ${mayChange && html`<${Amendment} key=${offer.revision} ...${{ offer, calendar, amending }} />`}
+  `;
+  return html`
+    <${Heading}
+      title="Offer ${reference}"
+      note=${offer && `With ${offer.counterparty}, as ${party} sees it.`}
+      badge=${offer && html`<${OfferState} offer=${offer} />`}
+    >
+      ${mayChange && html`<${Actions} ...${{ offer, amending, cancelling }} />`}
+    <//>
+    <${SendProblem} sending=${amending} refused="Not amended" />
+    <${SendProblem} sending=${cancelling} refused="Not cancelled" />
+    <${Loaded} result=${result} what="the offer">${show}<//>
+  `;
+}

@@ -1,0 +1,185 @@
+// A party's offers and those alleged against it, by reference, counterparty, state and date.
+
+import { businessDay, wholeDay } from "../days.js";
+import { CheckedInput } from "../fields.js";
+import * as format from "../format.js";
+import {
+  Badge,
+  Card,
+  Empty,
+  Heading,
+  Loaded,
+  Movements,
+  Status,
+  Table,
+  html,
+  link,
+  useFollowed,
+} from "../parts.js";
+import { useState } from "../vendor/hooks.js";
+
+/** @import { Api, Offer, PageProps, Problem } from "../types.js" */
+/** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, page_token?: string}} Search */
+/** @typedef {{offers: Offer[], next_page_token?: string}} OfferPage */
+
+const STATES = ["ALLEGED", "UNMATCHED", "PENDING", "SETTLED", "FAILED", "CANCELLED", "EXPIRED"];
+
+/** @param {Pick<Offer, "party" | "direction" | "counterparty" | "instrument" | "quantity" | "currency" | "cash_amount">} offer */
+export function legsOf({ party, direction, counterparty, ...terms }) {
+  const [sender, receiver] =
+    direction === "DIRECTION_DELIVER" ? [party, counterparty] : [counterparty, party];
+  return [
+    { sender, receiver, instrument: terms.instrument, amount: terms.quantity },
+    { sender: receiver, receiver: sender, instrument: terms.currency, amount: terms.cash_amount },
+  ].filter((leg) => leg.instrument);
+}
+
+/** @param {{offer: Offer}} props */
+export const OfferState = ({ offer }) => html`
+  <${Status} status=${offer.state} />
+  ${offer.failing && html`${" "}<${Badge} tone="bad">Failing<//>`}
+`;
+
+/** @param {Offer} offer */
+export const obstaclesOf = (offer) => offer.waiting_for.map((it) => it.text).join(", and for ");
+
+/**
+ * @param {Api} api
+ * @param {string} party
+ * @param {string} reference
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Offer[]>} The one with that reference, if there is one.
+ */
+async function withReference(api, party, reference, signal) {
+  try {
+    return [await api.call("offer", { party, reference }, signal)];
+  } catch (problem) {
+    if (/** @type {Problem} */ (problem).code === "UNKNOWN_OFFER") return [];
+    throw problem;
+  }
+}
+
+/**
+ * @param {Api} api
+ * @param {string} party
+ * @param {Search} search
+ * @param {AbortSignal} signal
+ * @returns {Promise<OfferPage>}
+ */
+async function find(api, party, { reference, counterparty, state, date, page_token }, signal) {
+  if (reference) return { offers: await withReference(api, party, reference, signal) };
+  const calendar = date ? (await api.call("calendar", {}, signal)).days : [];
+  const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
+  const request = {
+    party,
+    counterparty,
+    ...(state === "all" ? { include_finished: true } : state && { state }),
+    due_from: day?.opens_at,
+    due_before: day?.closes_at,
+  };
+  // A page can be empty without being the last.
+  for (;;) {
+    const page = await api.call("offers", { ...request, page_token }, signal);
+    page_token = page.next_page_token;
+    if (page.offers.length || !page_token) return page;
+  }
+}
+
+/** @param {{party: string, mayAct: boolean, offers: Offer[]}} props */
+function Listing({ party, mayAct, offers }) {
+  /** @param {Offer} offer */
+  const waitingFor = (offer) => {
+    if (mayAct && offer.state === "STATE_ALLEGED") {
+      const address = link("offer", offer.counterparty, offer.number);
+      return html`<a class="button" href=${address}>Review and match</a>`;
+    }
+    return offer.problem ? format.words(offer.problem.code) : obstaclesOf(offer) || "–";
+  };
+  /** @type {{title: string, kind?: string, cell: (offer: Offer) => unknown}[]} */
+  const columns = [
+    {
+      title: "Reference",
+      kind: "lead",
+      cell: ({ reference, counterparty }) =>
+        reference
+          ? html`<a class="id" href=${link("offers", reference)}><bdi>${reference}</bdi></a>`
+          : html`<span class="quiet">Alleged by ${counterparty}</span>`,
+    },
+    { title: "Your legs", cell: (it) => html`<${Movements} legs=${legsOf(it)} party=${party} />` },
+    { title: "State", cell: (it) => html`<${OfferState} offer=${it} />` },
+    { title: "Waiting for", cell: waitingFor },
+    {
+      title: "Due from",
+      kind: "number",
+      cell: (it) => (it.settle_from === "0" ? "At once" : format.time(it.settle_from)),
+    },
+  ];
+  const rowKey = (/** @type {Offer} */ it) => it.number;
+  return html`<${Table} columns=${columns} rows=${offers} rowKey=${rowKey} />`;
+}
+
+/** @param {{onSearch: (search: Search) => void}} props */
+function SearchForm({ onSearch }) {
+  /** @param {SubmitEvent & {target: HTMLFormElement}} event */
+  const submit = (event) => {
+    event.preventDefault();
+    const form = new FormData(event.target);
+    const names = ["reference", "counterparty", "state", "date"];
+    onSearch(Object.fromEntries(names.map((name) => [name, form.get(name)])));
+  };
+  return html`
+    <form class="fields" role="search" onSubmit=${submit}>
+      <label>Reference <${CheckedInput} name="reference" /></label>
+      <label>Counterparty <${CheckedInput} name="counterparty" /></label>
+      <label>
+        State
+        <select name="state">
+          <option value="">Open</option>
+          <option value="all">Any</option>
+          ${STATES.map((it) => html`<option value="STATE_${it}">${format.words(it)}</option>`)}
+        </select>
+      </label>
+      <label>Settlement date <input type="date" name="date" min="2000-01-01" max="2999-12-31" /></label>
+      <div class="actions"><button>Find</button></div>
+    </form>
+  `;
+}
+
+/** @param {PageProps} props */
+export function Offers({ api, party, mayAct, history }) {
+  const [search, setSearch] = useState({});
+  const load = (/** @type {AbortSignal} */ signal) => find(api, party, search, signal);
+  const result = useFollowed(load, [party, search], history);
+  /** @param {string} [page_token] */
+  const turnTo = (page_token) => () => setSearch({ ...search, page_token });
+  /** @param {OfferPage} page */
+  const show = ({ offers, next_page_token }) => html`
+    ${
+      offers.length
+        ? html`<${Listing} ...${{ party, mayAct, offers }} />`
+        : html`
+            <${Empty} title="No such offers">
+              One appears here when ${party} makes it, or when a counterparty's awaits ${party}.
+            <//>
+          `
+    }
+    ${
+      (search.page_token || next_page_token) &&
+      html`
+        <footer class="actions">
+          <button disabled=${!search.page_token} onClick=${turnTo()}>First page</button>
+          <button disabled=${!next_page_token} onClick=${turnTo(next_page_token)}>Next page</button>
+        </footer>
+      `
+    }
+  `;
+  return html`
+    <${Heading} title="Offers" note="Each side offers under its own reference. They match on terms.">
+      ${mayAct && html`<a class="button primary" href=${link("offer")}>New offer</a>`}
+    <//>
+    <${Card} title="Search" aside="A reference overrides the rest">
+      <${SearchForm} onSearch=${setSearch} />
+    <//>
+    <${Card} title="Newest first"><${Loaded} result=${result} what="offers">${show}<//><//>
+  `;
+}
