@@ -67,7 +67,8 @@ pub(crate) struct Shared {
     /// The periods of the channels count from here.
     pub created_at: Instant,
     pub clock: Cached<Reading>,
-    pub registry: Cached<(Arc<Registry>, Instant)>,
+    pub registry: Cached<Arc<parking_lot::RwLock<crate::registry::KnownNames>>>,
+    pub whole_registry: Cached<(Arc<Registry>, Instant)>,
 }
 
 /// How one replica failed to answer.
@@ -111,6 +112,7 @@ impl Client {
             created_at: Instant::now(),
             clock: Cached::default(),
             registry: Cached::default(),
+            whole_registry: Cached::default(),
         };
         let shared = Arc::new(shared);
         if let replica_count @ 2.. = shared.replicas.len() {

@@ -1,7 +1,4 @@
-//! Balances, contracts and the registry.
-
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+//! Balances, contracts and their reconciliation.
 
 use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
@@ -9,14 +6,9 @@ use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{
     Balance, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
 };
-use seal::Registry;
 
 use crate::Client;
 use crate::client::rpc;
-
-/// A registry of this age is still used, while the next is fetched behind the caller's back. It can
-/// do no harm: a new name is looked up afresh, and a node turns away what is sealed for retired keys.
-const RENEW_REGISTRY_AFTER: Duration = Duration::from_secs(60);
 
 /// An answer, and the offset that it reflects: every commit up to there, and none after.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -134,31 +126,6 @@ impl Client {
     /// Returns only the comparisons of the [report](Self::reconciliation_report), which may not cover every holding.
     pub async fn reconciliation(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
         Ok(self.reconciliation_report(party).await?.comparisons)
-    }
-
-    /// The members, parties and instruments of the consortium, from a cache that renews itself.
-    pub async fn registry(&self) -> Result<Arc<Registry>, Problem> {
-        match self.shared.registry.get().map(|(it, fetched_at)| (it, fetched_at.elapsed())) {
-            Some((registry, age)) if age < RENEW_REGISTRY_AFTER => Ok(registry),
-            Some((registry, _)) => {
-                drop(self.shared.registry.refresh(self.clone().fetch_registry(false)));
-                Ok(registry)
-            }
-            None => self.refresh_registry().await,
-        }
-    }
-
-    /// Asks the node for the registry, and caches it.
-    pub async fn refresh_registry(&self) -> Result<Arc<Registry>, Problem> {
-        Ok(self.shared.registry.refresh(self.clone().fetch_registry(false)).await?.0)
-    }
-
-    pub(crate) async fn fetch_registry(
-        self,
-        catch_up: bool,
-    ) -> Result<(Arc<Registry>, Instant), Problem> {
-        let answer = self.call(v1::GetRegistryRequest { catch_up }, rpc!(get_registry)).await?;
-        Ok((Arc::new(answer.try_into()?), Instant::now()))
     }
 
     fn never_backwards(&self, at: ReadAt) -> ReadAt {

@@ -1,7 +1,7 @@
 //! Finality receipts. [`Receipt::verify`] needs no client, and no network.
 
 use api::v1;
-use ledger::Problem;
+use ledger::{Offset, Problem};
 use seal::{ConsortiumKeys, Receipt};
 
 use crate::client::rpc;
@@ -21,6 +21,13 @@ impl Client {
 
     /// Take them from a node that you trust, and not from whoever shows you a receipt.
     pub async fn public_keys(&self) -> Result<ConsortiumKeys, Problem> {
-        self.call(v1::GetPublicKeysRequest {}, rpc!(get_public_keys)).await?.try_into()
+        self.call(v1::GetPublicKeysRequest::default(), rpc!(get_public_keys)).await?.try_into()
+    }
+
+    /// The offset at which the ledger was founded, which tells it from any other.
+    pub async fn founded_at(&self) -> Result<Offset, Problem> {
+        let request = v1::GetPublicKeysRequest { without_names: true };
+        let keys = ConsortiumKeys::try_from(self.call(request, rpc!(get_public_keys)).await?)?;
+        Ok(keys.eras.into_keys().next().unwrap_or_default())
     }
 }

@@ -273,21 +273,7 @@ impl Client {
             seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
                 .map(|it| it.encode())
         };
-        let lacks_a_name = |sealed: &Result<_, Problem>| {
-            matches!(
-                sealed,
-                Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
-            )
-        };
-        let mut sealed = seal(&*self.registry().await?);
-        if lacks_a_name(&sealed) {
-            sealed = seal(&*self.refresh_registry().await?);
-        }
-        if lacks_a_name(&sealed) {
-            // That fetch may have begun before this call did, or have gone to a replica that lags.
-            sealed = seal(&self.clone().fetch_registry(true).await?.0);
-        }
-        sealed.map(Bytes::from)
+        self.with_names_of(trade, seal).await.map(Bytes::from)
     }
 
     /// Hands in what [`seal`](Self::seal) made. After [`Code::StaleRegistry`], seal it again.
@@ -375,6 +361,7 @@ impl Client {
         let answer = self.hand_in(Call::SubmitSealed(request), doubt).await;
         if is_stale(&answer) {
             self.shared.registry.forget_if(|_| true);
+            self.shared.whole_registry.forget_if(|_| true);
         }
         self.status(answer?)
     }

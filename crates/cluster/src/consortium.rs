@@ -6,7 +6,7 @@ mod fleet;
 mod loopback;
 mod machine;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::path::Path;
 
@@ -125,6 +125,8 @@ pub struct InstrumentPlan {
     pub kind: InstrumentKind,
     /// A party.
     pub issuer: String,
+    pub decimals: Option<ledger::Decimals>,
+    pub isin: Option<ledger::Isin>,
 }
 
 /// A participant that has no addresses yet.
@@ -157,7 +159,7 @@ impl ReplicaPlan {
 
 impl InstrumentPlan {
     pub fn new(name: &str, kind: InstrumentKind, issuer: &str) -> Self {
-        Self { name: name.to_owned(), kind, issuer: issuer.to_owned() }
+        Self { name: name.to_owned(), kind, issuer: issuer.to_owned(), decimals: None, isin: None }
     }
 }
 
@@ -257,6 +259,27 @@ impl Consortium {
             })
         });
         sequencers.chain(mediators).chain(participants).chain(object_servers).collect()
+    }
+
+    /// As governance's records have it. Only the log lists the instruments, of which there may be millions.
+    pub(crate) fn without_instruments(self) -> Self {
+        Self { instruments: Vec::new(), ..self }
+    }
+
+    /// Each party is given with its host, which keeps those that it has already.
+    pub(crate) fn add_parties<'a>(
+        &mut self,
+        new: impl IntoIterator<Item = (&'a Party, &'a String)>,
+    ) {
+        let mut by_host = BTreeMap::<_, BTreeSet<_>>::new();
+        for (party, host) in new {
+            by_host.entry(host).or_default().insert(party.to_string());
+        }
+        for plan in &mut self.participants {
+            let mut new = by_host.remove(&plan.name).unwrap_or_default();
+            plan.parties.iter().for_each(|hosted| _ = new.remove(hosted));
+            plan.parties.extend(new);
+        }
     }
 
     pub(crate) fn quota_of(&self, participant: &str) -> Quota {

@@ -6,6 +6,7 @@
 //! Any change may be made again after it was cut short. What the log has is not sent twice, and
 //! nothing is recorded in the files that the log does not have.
 
+mod additions;
 mod admission;
 mod archive_key;
 mod changes;
@@ -18,20 +19,20 @@ mod rekeying;
 mod rotation;
 mod upgrade;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use base::Fingerprint;
 use base::version::Mismatch;
 use commit::Roster;
 use ledger::Offset;
-use seal::{Change, Governor, Standing, Unreadable};
+use seal::{Additions, Change, Governor, Publication, Standing, Unreadable};
 use serde::{Deserialize, Serialize};
 use shell::{Authority, DataDir};
 use stream::{Amendment, Approval, Council, Event, MemberId, Quota, StreamError, Submission};
 
+pub use self::additions::NamesFile;
 pub use self::admission::Application;
 pub use self::archive_key::rekey_archive;
 pub use self::governors::Candidate;
@@ -47,7 +48,7 @@ pub use self::upgrade::Stragglers;
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
-use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role, ServerPlan};
+use crate::{Cluster, ClusterError, Consortium, Role, ServerPlan};
 
 /// For the log to take a change. It covers two sends that expire, and an election.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -120,8 +121,8 @@ pub struct Made {
     pub stragglers: Option<Stragglers>,
 }
 
-/// Gives a quorum's signatures on the draft with this digest, or says why there are none.
-type Approve<'a> = &'a dyn Fn(&Governor, Fingerprint) -> Result<Approval, ClusterError>;
+/// Gives a quorum's signatures on this draft, or says why there are none.
+type Approve<'a> = &'a dyn Fn(&Governor, &Publication) -> Result<Approval, ClusterError>;
 
 impl Governance {
     /// Reads the registry from the log, as the governor whose `folder` it is.
@@ -191,7 +192,7 @@ impl Governance {
         if let Some(name) = member.strip_prefix("name:") {
             return Ok(name.to_owned());
         }
-        let roster = &self.governor.registry().roster;
+        let roster = self.governor.roster();
         let id = member.strip_prefix("id:").unwrap_or(member);
         let mut participants = roster.members.range(MemberId::FIRST_PARTICIPANT..);
         let by_id = participants.find(|(it, _)| it.to_string() == id);
@@ -232,7 +233,8 @@ impl Governance {
     /// With this governor's signature alone, which must be a quorum.
     pub async fn enact(&mut self, motion: Motion) -> Result<Made, ClusterError> {
         let credentials = Credentials::load(&self.cluster, &self.credentials.folder)?;
-        let approve = |governor: &Governor, subject| {
+        let approve = |governor: &Governor, draft: &Publication| {
+            let subject = draft.digest();
             let mut approval = Approval::until(governor.offset().plus(PATIENCE));
             credentials.sign(&mut approval, subject)?;
             proposal::check_quorum(governor.council(), subject, &approval).map(|()| approval)
@@ -289,16 +291,23 @@ impl Governance {
                 self.enact_rotation(&change, name, approve).await?
             }
             (
-                Change::ReleaseArchive { .. } | Change::WaiveLegs { .. } | Change::Suspend { .. },
+                Change::ReleaseArchive { .. }
+                | Change::WaiveLegs { .. }
+                | Change::Suspend { .. }
+                | Change::Withdraw { .. }
+                | Change::AddInstrument { .. },
                 _,
             ) => self.make(&change, approve).await?,
+            (Change::Add(rows), _) if rows.parties.is_empty() => {
+                self.make(&change, approve).await?
+            }
             (Change::Upgrade(protocol), _) => self.enact_upgrade(*protocol, approve).await?,
             _ => self.enact_and_record(&change, approve).await?,
         };
         Ok(Made { what: outcome_in_words(&change), ..made })
     }
 
-    /// For a change that the consortium's file has a line for. A new party also gets a profile, if its
+    /// For a change that the consortium's file has a line for. A party that is added alone also gets a profile, if its
     /// host's secrets are in the cluster's folder.
     async fn enact_and_record(
         &mut self,
@@ -316,26 +325,23 @@ impl Governance {
                 next.quotas.extend((*quota != next.quota).then(|| (name.clone(), *quota)));
                 next = next.checked()?;
             }
-            Change::AddInstrument { instrument, listing } => {
-                let plan =
-                    InstrumentPlan::new(instrument.as_str(), listing.kind, listing.issuer.as_str());
-                if !next.instruments.contains(&plan) {
-                    next.instruments.push(plan);
-                }
-            }
-            Change::AddParty { party, host } => {
-                for plan in next.participants.iter_mut().filter(|plan| plan.name == *host) {
-                    if !plan.parties.iter().any(|hosted| hosted == party.as_str()) {
-                        plan.parties.push(party.to_string());
-                    }
-                }
+            Change::AddParty { party, host } => next.add_parties([(party, host)]),
+            Change::Add(rows) => {
+                next.add_parties(rows.parties.iter().map(|it| (&it.name, &it.host)))
             }
             _ => {}
         }
         self.check_is_latest(&next)?;
         let mut made = self.make(change, approve).await?;
         self.record(&next)?;
-        if let Change::AddParty { party, host } = change {
+        let sole_party = match change {
+            Change::AddParty { party, host } => Some((party, host)),
+            Change::Add(Additions { parties, .. }) if parties.len() == 1 => {
+                Some((&parties[0].name, &parties[0].host))
+            }
+            _ => None,
+        };
+        if let Some((party, host)) = sole_party {
             made.profiles.extend(crate::token::add_profile(&self.cluster, host, party.clone())?);
         }
         Ok(made)
@@ -343,24 +349,37 @@ impl Governance {
 
     /// Returns once the registry has the change.
     async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
+        let (mut offset, mut has_sent) = (self.changed_at, false);
+        for piece in change.pieces() {
+            let was_sent;
+            (offset, was_sent) = self.make_piece(&piece, approve).await?;
+            has_sent |= was_sent;
+            // So no node meets two pieces in one batch, and trades pass between them.
+            self.let_participants_catch_up(offset).await?;
+        }
+        let is_exposed = has_sent && self.is_slow_to_be_archived().await;
+        let warning = is_exposed.then(|| {
+            "the archive was not seen to take this change. Until it has, the change outlasts \
+             a loss of most sequencers' disks only by its copy in this governor's folder. \
+             Look at `harbourline status`."
+                .to_owned()
+        });
+        Ok(Made { offset, warning, ..Made::default() })
+    }
+
+    /// Returns an offset as of which the registry has it, and whether it had to be sent.
+    async fn make_piece(
+        &mut self,
+        piece: &Change,
+        approve: Approve<'_>,
+    ) -> Result<(Offset, bool), ClusterError> {
         let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
         loop {
-            match self
-                .governor
-                .advance(change, |governor, draft, _| approve(governor, draft.digest()))?
-            {
+            match self.governor.advance(piece, |governor, draft, _| approve(governor, draft))? {
                 Standing::Done(offset) => {
-                    let made = sent.unwrap_or(self.governor.registry().roster.charter.last);
+                    let made = sent.unwrap_or(self.governor.roster().charter.last);
                     changes::note_made(&self.credentials.folder, made, offset)?;
-                    self.let_participants_catch_up(offset).await?;
-                    let is_exposed = sent.is_some() && self.is_slow_to_be_archived().await;
-                    let warning = is_exposed.then(|| {
-                        "the archive was not seen to take this change. Until it has, the change outlasts \
-                         a loss of most sequencers' disks only by its copy in this governor's folder. \
-                         Look at `harbourline status`."
-                            .to_owned()
-                    });
-                    return Ok(Made { offset, warning, ..Made::default() });
+                    return Ok((offset, sent.is_some()));
                 }
                 Standing::Send(submission) => {
                     sent = Some(changes::note_sent(&self.credentials.folder, &submission)?);
@@ -391,14 +410,14 @@ impl Governance {
         let mut is_restored = false;
         for submission in lost {
             let change = Amendment::decode(&submission.common).expect("it has been decoded before");
-            let is_next = |it: &Governor| it.registry().roster.charter.admits(&change, it.offset());
+            let is_next = |it: &Governor| it.roster().charter.admits(&change, it.offset());
             while is_next(&self.governor) && self.link.send(submission.clone()).is_err() {
                 self.read(deadline).await?;
             }
             while is_next(&self.governor) {
                 self.read(deadline).await?;
             }
-            is_restored = self.governor.registry().roster.charter.last == change.digest();
+            is_restored = self.governor.roster().charter.last == change.digest();
         }
         Ok(is_restored)
     }
@@ -456,7 +475,7 @@ impl Governance {
     }
 
     fn consortium(&self) -> Result<Consortium, ClusterError> {
-        files::read_toml(&self.in_records(CONSORTIUM_FILE)?)
+        files::read_toml(&self.in_records(CONSORTIUM_FILE)?).map(Consortium::without_instruments)
     }
 
     fn authority(&self) -> Result<Authority, ClusterError> {
@@ -478,16 +497,15 @@ impl Governance {
     /// Refuses a spare copy of the records that is out of date, since the cluster's file is made anew
     /// from them. `next` is what they say once the change at hand is made.
     fn check_is_latest(&self, next: &Consortium) -> Result<(), ClusterError> {
-        let Cluster { participants, instruments, .. } = &self.cluster;
+        let participants = &self.cluster.participants;
         let is_recorded = |it: &&crate::Participant| {
             let plan = next.participants.iter().find(|plan| plan.name == it.name);
-            plan.is_some_and(|plan| it.parties.iter().all(|party| plan.parties.contains(party)))
+            let parties = plan.map(|plan| BTreeSet::from_iter(&plan.parties));
+            parties.is_some_and(|parties| it.parties.iter().all(|party| parties.contains(party)))
         };
         let participant = participants.iter().find(|it| !is_recorded(it)).map(|it| &it.name);
-        let instrument = instruments.iter().find(|it| !next.instruments.contains(it));
         let sequencer = self.cluster.nodes_with(Role::Sequencer).nth(next.sequencers.len());
-        let lacked = participant.or(instrument.map(|it| &it.name));
-        let lacked = lacked.or(sequencer.map(|it| &it.name)).map(String::as_str);
+        let lacked = participant.or(sequencer.map(|it| &it.name)).map(String::as_str);
         let Some(name) = lacked.or(self.setting_put_back_by(next)?) else { return Ok(()) };
         Err(ClusterError::config(format!(
             "{} lacks a change to {name} that {CLUSTER_FILE} has. Use the latest copy of the records, \
@@ -498,7 +516,7 @@ impl Governance {
 
     /// One that the cluster's file has as the log has it, and that `next` has otherwise only as the records do.
     fn setting_put_back_by(&self, next: &Consortium) -> Result<Option<&str>, ClusterError> {
-        let (recorded, roster) = (self.consortium()?, &self.governor.registry().roster);
+        let (recorded, roster) = (self.consortium()?, self.governor.roster());
         let timeout_ms = self.cluster.decision_timeout_ms;
         if roster.decision_timeout.as_millis() == u128::from(timeout_ms)
             && next.decision_timeout_ms == recorded.decision_timeout_ms
@@ -595,6 +613,8 @@ fn outcome_in_words(change: &Change) -> String {
             }
             None => "The calendar is empty, so the ledger is always open".to_owned(),
         },
+        Change::Add(rows) => additions::outcome_in_words(rows),
+        Change::Withdraw { .. } => "Every earlier proposal is void".to_owned(),
         Change::Upgrade(protocol) => format!("Format version {} is in force", protocol.version()),
     }
 }

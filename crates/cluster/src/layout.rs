@@ -103,8 +103,9 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     #[serde(rename = "participant")]
     pub participants: Vec<Participant>,
-    #[serde(rename = "instrument", default)]
-    pub instruments: Vec<InstrumentPlan>,
+    /// Earlier releases listed them here. They are read so that such a file still loads.
+    #[serde(rename = "instrument", default, skip_serializing)]
+    pub(crate) instruments: Vec<InstrumentPlan>,
 }
 
 impl Cluster {
@@ -122,7 +123,7 @@ impl Cluster {
             participants: participants
                 .map(|plan| Participant { name: plan.name.clone(), parties: plan.parties.clone() })
                 .collect(),
-            instruments: consortium.instruments.clone(),
+            instruments: Vec::new(),
         }
     }
 
@@ -141,7 +142,7 @@ impl Cluster {
         Ok(Self { dir, ..files::read_toml(&file)? })
     }
 
-    /// The same cluster, with the nodes, parties and instruments of `consortium`.
+    /// The same cluster, with the nodes and parties of `consortium`.
     pub(crate) fn as_in(&self, consortium: &Consortium) -> Self {
         Self {
             id: self.id.clone(),

@@ -27,9 +27,9 @@ pub use consortium::{
 };
 pub use error::ClusterError;
 pub use governance::{
-    Application, Candidate, Enacted, Governance, Grown, Made, Motion, NewKeys, NewSequencers,
-    Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers, add_sequencers,
-    new_keys, order_alone, preview_resumption, rekey_archive, rekey_sequencer,
+    Application, Candidate, Enacted, Governance, Grown, Made, Motion, NamesFile, NewKeys,
+    NewSequencers, Obeyed, Proposal, Relocated, Resumed, Review, SequencerKey, Stragglers,
+    add_sequencers, new_keys, order_alone, preview_resumption, rekey_archive, rekey_sequencer,
     relocate_missing_sequencer, retirement,
 };
 pub use init::{Founders, FoundersKeys, holders, init, init_disposable, init_with};

@@ -75,6 +75,7 @@ pub struct Roster {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RosterDelta {
     founded_at: Timestamp,
+    /// In a change that has a [basis](stream::Basis), zero leaves it as it is.
     decision_timeout: Duration,
     members: BTreeMap<MemberId, Member>,
     /// For how long after this change the keys that it replaces still count. Governors may take days
@@ -85,6 +86,15 @@ pub struct RosterDelta {
     moved_sequencers: BTreeMap<u8, String>,
     terms: BTreeMap<MemberId, MemberPolicy>,
     certificates: Pins,
+}
+
+impl RosterDelta {
+    /// For a change with a basis, which must not put back a timeout that another has changed meanwhile.
+    pub fn omit_timeout_of(&mut self, earlier: &Roster) {
+        if self.decision_timeout == earlier.decision_timeout {
+            self.decision_timeout = Duration::ZERO;
+        }
+    }
 }
 
 /// The body of an [`Amendment`]. Both halves of the registry change at one offset.
@@ -230,14 +240,19 @@ impl Roster {
     /// For a change that is known to count. A body that makes no sense changes only the charter, as
     /// it does at the sequencer.
     pub fn after(&self, change: &Amendment, at: Timestamp) -> Result<Amended, Mismatch> {
-        let body = decode(version::unmarked(&change.body, "the log")?.1);
+        version::unmarked(&change.body, "the log")?;
+        let (basis, content) = change.split_body();
+        let body = decode(content);
         let Body { roster: delta, directory } =
             body.unwrap_or(Body { roster: None, directory: None });
         let mut next = self.clone();
         next.charter.follow(change);
         if let Some(delta) = delta {
             next.edition += u64::from(!self.members.is_empty());
-            (next.founded_at, next.decision_timeout) = (delta.founded_at, delta.decision_timeout);
+            next.founded_at = delta.founded_at;
+            if basis.is_none() || !delta.decision_timeout.is_zero() {
+                next.decision_timeout = delta.decision_timeout;
+            }
             for (member, listed) in delta.members {
                 let replaced = self.keys(member).filter(|keys| **keys != listed.keys);
                 let (last_edition, until) = (self.edition, at.plus(delta.overlap));

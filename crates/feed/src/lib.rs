@@ -102,8 +102,8 @@ impl Feed {
         // A client remembers the offsets that it has seen, which the ledger may since have given up.
         let client = Client::connect(profile).await?;
         let source = Source { client, party: &self.party, is_delayed: AtomicBool::new(false) };
-        let founded = source.client.public_keys().await?.eras.into_keys().next();
-        let mut database = self.open(founded.unwrap_or_default(), first_host, patience).await?;
+        let founded = source.client.founded_at().await?;
+        let mut database = self.open(founded, first_host, patience).await?;
         loop {
             tracing::info!(party = %self.party, after = %database.offset(), "feeding");
             let Err(error) = source.follow(&mut database, patience).await;

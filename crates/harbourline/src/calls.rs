@@ -22,7 +22,7 @@ use crate::process::block_on;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Who is calling")]
 pub struct Caller {
-    /// The party to speak for. Without --profile, its profile is DIR/clients/PARTY.toml
+    /// The party to speak for. Without --profile, its profile is DIR/clients/PARTY.toml, or else its host's
     #[arg(long = "as", env = "HARBOURLINE_AS", value_name = "PARTY")]
     party: Option<Party>,
     #[command(flatten)]
@@ -82,12 +82,17 @@ impl Caller {
             }
         };
         let file = self.cluster.dir.join("clients").join(format!("{party}.toml"));
-        if !file.exists() && self.cluster.load()?.host_of(party.as_str()).is_none() {
+        if file.exists() {
+            return Ok(file);
+        }
+        let cluster = self.cluster.load()?;
+        let Some(host) = cluster.host_of(party.as_str()) else {
             let unknown =
                 format!("The cluster in {} has no party {party}", self.cluster.dir.display());
             return Err(Problem::new(Code::UnknownParty, unknown).into());
-        }
-        Ok(file)
+        };
+        // Parties that were added from a file have no profiles of their own.
+        Ok(Some(cluster.participant_profile(&host.name)).filter(|it| it.exists()).unwrap_or(file))
     }
 }
 
@@ -121,8 +126,9 @@ impl Selection {
     pub async fn of_caller(self, connection: &Connection) -> Result<Holdings, Problem> {
         let party = connection.party()?;
         if self.as_issuer && self.instrument.is_none() {
-            let registry = connection.client.registry().await?;
-            if !registry.directory.instruments.iter().any(|(_, it)| it.issuer == *party) {
+            let registry =
+                connection.client.look_up(&client::NameQuery::of_parties([party.clone()])).await?;
+            if !registry.directory.details.issuers.contains(party) {
                 return Err(Problem::new(Code::NotIssuer, format!("{party} issues nothing")));
             }
         }

@@ -33,6 +33,14 @@ impl Output {
         if self.write(text, json)? { Ok(()) } else { std::process::exit(0) }
     }
 
+    /// A column that is not read may be a misspelling of one that would be.
+    pub fn note_unused_columns(self, headings: &[String]) {
+        // A script may take all of standard error for JSON.
+        if self == Self::Text && !headings.is_empty() {
+            eprintln!("note: these columns are not read: {}", headings.join(", "));
+        }
+    }
+
     /// Whether there is still a reader.
     fn write(self, text: impl Display, json: serde_json::Value) -> Result<bool, Failure> {
         match self {

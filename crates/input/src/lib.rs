@@ -3,6 +3,7 @@
 //! Windows editors and shells save text as UTF-8 with a byte order mark, or as UTF-16. A file means
 //! the same in each of them.
 
+pub mod csv;
 pub mod json;
 
 use std::borrow::Cow;

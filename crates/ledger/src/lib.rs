@@ -13,6 +13,7 @@ mod names;
 mod offer;
 mod outcome;
 mod problem;
+mod reference;
 mod timeline;
 mod trade;
 
@@ -36,6 +37,7 @@ pub use names::{
 pub use offer::{NearMiss, Offer, OfferDirection, OfferFilter, OfferStatus, OfferTerms, Reference};
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};
+pub use reference::{Bic, Decimals, InstrumentDetails, Isin};
 /// To a client, a sequencer timestamp is an offset into the ledger.
 pub use stream::Timestamp as Offset;
 pub use timeline::Timeline;

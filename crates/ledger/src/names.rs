@@ -209,4 +209,29 @@ pub enum InstrumentKind {
     Cash,
     Bond,
     Fund,
+    Equity,
+}
+
+impl InstrumentKind {
+    const ALL: [Self; 4] = [Self::Cash, Self::Bond, Self::Fund, Self::Equity];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Cash => "cash",
+            Self::Bond => "bond",
+            Self::Fund => "fund",
+            Self::Equity => "equity",
+        }
+    }
+}
+
+impl FromStr for InstrumentKind {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        let kind = Self::ALL.into_iter().find(|it| it.as_str().eq_ignore_ascii_case(text));
+        kind.ok_or_else(|| {
+            Problem::new(Code::InvalidRequest, "A kind is cash, bond, fund or equity")
+        })
+    }
 }

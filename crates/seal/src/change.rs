@@ -12,7 +12,8 @@ use ledger::{Calendar, Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
 use stream::{Council, GovernorKeys, MemberId, MemberPolicy, Quota, Timestamp};
 
-use crate::{Directory, Listing, Registry};
+use crate::additions::Lister;
+use crate::{Additions, Directory, DirectoryKey, Listing, NewInstrument, Registry};
 
 /// More would make each change dear for every reader to check.
 const MAX_GOVERNORS: usize = 255;
@@ -75,6 +76,36 @@ pub enum Change {
     Upgrade(Protocol),
     /// Replaces the whole calendar.
     SetCalendar(Calendar),
+    Add(Additions),
+    /// Voids every proposal, if one that was made after this change could still count.
+    Withdraw {
+        after: Fingerprint,
+    },
+}
+
+/// A part of the registry that a change overwrites. Only a hash of it is in the log.
+#[derive(Serialize)]
+pub(crate) enum Topic<'a> {
+    /// The next member's id, and who is given the directory's key.
+    Membership,
+    Member(&'a str),
+    Suspension(&'a Subject),
+    Sequencer(u8),
+    Timeout,
+    Calendar,
+}
+
+impl Topic<'_> {
+    /// The key hides which party or instrument is meant. The roster's topics do without it, so that they outlast it.
+    pub fn tag(&self, key: &DirectoryKey) -> [u8; 8] {
+        match self {
+            Self::Suspension(_) => key.tag(&commit::codec::encode(self)),
+            _ => *Fingerprint::of("harbourline topic", self)
+                .0
+                .first_chunk()
+                .expect("it has 32 bytes"),
+        }
+    }
 }
 
 /// What can be suspended.
@@ -124,17 +155,13 @@ impl Change {
             }
             Self::AddParty { party, host } => add_party(directory, party, named(roster, host)?)?,
             Self::AddInstrument { instrument, listing } => {
-                directory.host(&listing.issuer)?;
-                let is_alike =
-                    |it: &Instrument| it.as_str().eq_ignore_ascii_case(instrument.as_str());
-                if !directory.instruments.contains(instrument)
-                    && let Some(alike) = directory.instruments.names().find(is_alike)
-                {
-                    return Err(refused(format!("{instrument} differs from {alike} only in case")));
-                }
-                directory.instruments.insert(instrument.clone(), listing.clone());
-                if directory.instruments.get(instrument).as_ref() != Some(listing) {
-                    return Err(refused(format!("{instrument} has another kind or issuer")));
+                let new = NewInstrument::plain(instrument.clone(), listing.clone());
+                Lister::new(&mut registry, false).add_instrument(&new)?;
+            }
+            Self::Add(additions) => additions.apply(&mut registry).map_err(|(_, why)| why)?,
+            Self::Withdraw { after } => {
+                if roster.charter.changes_since(*after).is_some() {
+                    roster.charter.recent.clear();
                 }
             }
             Self::RotateKeys { name, to, lost, .. } => {
@@ -182,6 +209,44 @@ impl Change {
     pub fn overlap(&self) -> Duration {
         let Self::RotateKeys { overlap, .. } = self else { return Duration::ZERO };
         (*overlap).clamp(*Self::OVERLAPS.start(), *Self::OVERLAPS.end())
+    }
+
+    /// The changes that make up this one, each of which is one entry of the log.
+    pub fn pieces(&self) -> Vec<Self> {
+        match self {
+            Self::Add(additions) => additions.pieces().map(Self::Add).collect(),
+            _ => vec![self.clone()],
+        }
+    }
+
+    /// Of two proposals with one topic, the first to be made voids the other. Additions have no topic, since
+    /// their order does not matter.
+    pub(crate) fn topic(&self) -> Option<Topic<'_>> {
+        Some(match self {
+            Self::AddParty { .. } | Self::AddInstrument { .. } | Self::Add(_) => return None,
+            Self::Upgrade(_) | Self::SetGovernors { .. } | Self::Withdraw { .. } => return None,
+            Self::Admit { .. } => Topic::Membership,
+            Self::RotateKeys { name, .. }
+            | Self::SetQuota { name, .. }
+            | Self::ReleaseArchive { name, .. }
+            | Self::WaiveLegs { name, .. }
+            | Self::Suspend { subject: Subject::Member(name), .. } => Topic::Member(name),
+            Self::Suspend { subject, .. } => Topic::Suspension(subject),
+            Self::MoveSequencer { replica, .. } => Topic::Sequencer(*replica),
+            Self::DecisionTimeout(_) => Topic::Timeout,
+            Self::SetCalendar(_) => Topic::Calendar,
+        })
+    }
+
+    /// Whether it changes something on which every draft rests: who signs, the format, or who has the directory's key.
+    pub(crate) fn voids_all(&self) -> bool {
+        matches!(
+            self,
+            Self::RotateKeys { .. }
+                | Self::SetGovernors { .. }
+                | Self::Upgrade(_)
+                | Self::Withdraw { .. }
+        )
     }
 
     pub(crate) fn nominees(&self) -> &[Nominee] {
@@ -257,7 +322,11 @@ fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut MemberPolicy,
     Ok(roster.terms.entry(member).or_default())
 }
 
-fn add_party(directory: &mut Directory, party: &Party, host: MemberId) -> Result<(), Problem> {
+pub(crate) fn add_party(
+    directory: &mut Directory,
+    party: &Party,
+    host: MemberId,
+) -> Result<(), Problem> {
     if host < MemberId::FIRST_PARTICIPANT {
         return Err(refused("Only a participant hosts parties"));
     }
@@ -300,7 +369,7 @@ fn check_new(roster: &Roster, keys: &PublicKeys) -> Result<(), Problem> {
     if keys.are_usable() { Ok(()) } else { Err(refused("Those keys are not usable")) }
 }
 
-fn named(roster: &Roster, name: &str) -> Result<MemberId, Problem> {
+pub(crate) fn named(roster: &Roster, name: &str) -> Result<MemberId, Problem> {
     roster.named(name).ok_or_else(|| refused(format!("There is no member {name}")))
 }
 

@@ -26,9 +26,10 @@ use crate::{Delta, Nominee};
 const KEY: Purpose = "harbourline directory key";
 const SECRET: Purpose = "harbourline directory secret";
 const NEXT_SECRET: Purpose = "harbourline next directory secret";
+const TOPIC: Purpose = "harbourline topic of a change";
 const RANDOMNESS: Purpose = "harbourline directory key's randomness";
 
-/// The digest of the change that a key's first use follows. The founding's key has none.
+/// The subject of the change after which a key's first use was proposed. The founding's key has none.
 pub(crate) type KeyName = Option<Fingerprint>;
 
 /// What a governor is given as it is appointed. The first comes from the founder's key.
@@ -58,7 +59,7 @@ pub(crate) struct OpenChange {
 }
 
 /// Which key the directory is under, and who can derive it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct KeyInUse {
     pub(crate) name: KeyName,
     /// A participant's keys have been retired since it was given out.
@@ -165,6 +166,12 @@ impl DirectoryKey {
         }
         opened.reverse();
         opened
+    }
+
+    /// A hash that tells nothing about `topic` to whoever lacks this key.
+    pub(crate) fn tag(&self, topic: &[u8]) -> [u8; 8] {
+        let hash = SymmetricKey::derive(TOPIC, &self.bytes).fingerprint(topic);
+        *hash.first_chunk().expect("it has 32 bytes")
     }
 
     fn cipher(&self) -> SymmetricKey {

@@ -5,15 +5,17 @@
 
 use std::time::Duration;
 
+use base::Fingerprint;
 use base::version::{Feature, Mismatch};
 use bytes::Bytes;
-use commit::Amended;
 use commit::codec::{decode, encode};
+use commit::{Amended, Roster};
 use envelope::SecretKeys;
 use ledger::Problem;
 use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, Timestamp};
 
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
+use crate::directory_log::DirectoryLog;
 use crate::{Change, Publication, Registry};
 
 /// A send that has not come back after this long has been lost, and is made again.
@@ -28,9 +30,13 @@ pub enum Unreadable {
     Version(#[from] Mismatch),
 }
 
+#[derive(Clone)]
 pub struct Governor {
     keys: SecretKeys,
-    registry: Registry,
+    roster: Roster,
+    directory: DirectoryLog,
+    /// The subject of the change after which what it drafts was proposed, unless that is the last.
+    proposed_after: Option<Fingerprint>,
     /// `None` until it has read its own appointment.
     secret: Option<DirectorySecret>,
     key_in_use: KeyInUse,
@@ -56,10 +62,12 @@ impl Governor {
     pub const START: Start = Start::Recent(Duration::ZERO);
 
     pub fn new(keys: SecretKeys) -> Self {
-        let (registry, sealed, changed_at, offset, sent_until) = Default::default();
+        let (roster, directory, sealed, changed_at, offset, sent_until) = Default::default();
         Self {
             keys,
-            registry,
+            roster,
+            directory,
+            proposed_after: None,
             secret: None,
             key_in_use: KeyInUse::default(),
             sealed,
@@ -71,13 +79,27 @@ impl Governor {
         }
     }
 
-    pub fn registry(&self) -> &Registry {
-        &self.registry
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// It adds up the whole directory, which no command needs.
+    pub fn registry(&self) -> Registry {
+        let mut directory = self.directory.whole();
+        if self.roster.protocol().allows(Feature::DirectoryRows) {
+            directory.share_numbers();
+        }
+        Registry { roster: self.roster.clone(), directory }
+    }
+
+    /// The registry with as much of the directory as `change` concerns.
+    pub fn registry_for(&self, change: &Change) -> Registry {
+        Registry { roster: self.roster.clone(), directory: self.directory.excerpt_for(change) }
     }
 
     /// Call it once it has caught up.
     pub fn council(&self) -> &Council {
-        self.registry.roster.charter.council.as_ref().expect("it has read its own appointment")
+        self.roster.charter.council.as_ref().expect("it has read its own appointment")
     }
 
     pub fn offset(&self) -> Timestamp {
@@ -100,26 +122,33 @@ impl Governor {
     /// so count on no true ledger.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<(), Unreadable> {
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
-            let (earlier, at) = (&self.registry.roster, delivery.timestamp);
-            let change = Amendment::decode(&delivery.common);
-            let Some(change) = change.filter(|it| earlier.charter.admits(it, at)) else { continue };
-            let Amended { roster, directory } = earlier.after(&change, at)?;
-            let mut retired = roster.retired.iter().skip(earlier.retired.len());
-            let has_retired = retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
-            if let Some(sealed) = directory {
-                self.read_directory(sealed, &delivery.part);
+            let (charter, at) = (&self.roster.charter, delivery.timestamp);
+            if let Some(change) = Amendment::decode(&delivery.common)
+                && charter.admits(&change, at)
+            {
+                self.follow(&change, &delivery.part, at)?;
             }
-            self.key_in_use.is_spent |= has_retired;
-            if roster.protocol().allows(Feature::DirectoryRows) {
-                self.registry.directory.share_numbers();
-            }
-            self.registry.roster = roster;
-            (self.changed_at, self.sent_until, self.offered) = (at, Timestamp::ZERO, None);
         }
         self.offset = batch.through.offset;
         if self.secret.is_none() && self.has_read_to_the_head() {
             return Err(Unreadable::WrongKey);
         }
+        Ok(())
+    }
+
+    fn follow(&mut self, change: &Amendment, part: &[u8], at: Timestamp) -> Result<(), Mismatch> {
+        let Amended { roster, directory } = self.roster.after(change, at)?;
+        let mut retired = roster.retired.iter().skip(self.roster.retired.len());
+        let has_retired = retired.any(|it| it.member >= MemberId::FIRST_PARTICIPANT);
+        if let Some(sealed) = directory {
+            self.read_directory(sealed, part);
+        }
+        self.key_in_use.is_spent |= has_retired;
+        self.roster = roster;
+        (self.changed_at, self.sent_until) = (at, Timestamp::ZERO);
+        self.offered.take_if(|_| {
+            !self.key_in_use.needs_new_secret(&self.roster.charter) || change.council.is_some()
+        });
         Ok(())
     }
 
@@ -133,54 +162,81 @@ impl Governor {
         let in_use = &mut self.key_in_use;
         (self.secret, in_use.name, in_use.is_spent) = (Some(secret), key.name, false);
         for OpenChange { delta, holders, .. } in key.open_whole(&std::mem::take(&mut self.sealed)) {
-            // What the nodes pass over, a governor does too.
-            let _ = self.registry.directory.amend(delta);
+            self.directory.push(delta);
             if let Some(holders) = holders {
                 in_use.holders = holders;
             }
         }
     }
 
+    /// Has it draft as the proposer did, who had read up to the change with this subject.
+    pub fn draft_as_proposed_after(&mut self, after: Fingerprint) {
+        self.proposed_after = Some(after);
+    }
+
+    pub fn has_changed_since_proposal(&self) -> bool {
+        self.after() != self.roster.charter.last_subject()
+    }
+
+    fn after(&self) -> Fingerprint {
+        self.proposed_after.unwrap_or(self.roster.charter.last_subject())
+    }
+
     /// `None` if it has no seat, and so must not know it.
     fn next_secret(&self) -> Option<DirectorySecret> {
-        let (charter, own) = (&self.registry.roster.charter, self.keys.public());
+        let (charter, own) = (&self.roster.charter, self.keys.public());
         self.key_in_use.seated(charter).find(|it| it.keys.sealing == own.sealing)?;
         Some(
-            self.offered.clone().unwrap_or_else(|| DirectorySecret::next(&self.keys, charter.last)),
+            self.offered.clone().unwrap_or_else(|| DirectorySecret::next(&self.keys, self.after())),
         )
     }
 
     /// What the other governors need in order to draft the next change just as this one does, if anything.
     pub fn offer(&self) -> Option<Vec<u8>> {
-        let (charter, in_use) = (&self.registry.roster.charter, &self.key_in_use);
+        let (charter, in_use) = (&self.roster.charter, &self.key_in_use);
         let next = self.next_secret().filter(|_| in_use.needs_new_secret(charter))?;
         let copies =
-            in_use.seated(charter).map(|it| next.offer(&self.keys, &it.keys, charter.last));
+            in_use.seated(charter).map(|it| next.offer(&self.keys, &it.keys, self.after()));
         Some(encode(&Vec::from_iter(copies)))
     }
 
     /// Returns false unless a present governor has made that [`offer`](Self::offer) for the next change.
     pub fn accept(&mut self, offer: &[u8]) -> bool {
-        let (charter, copies) = (&self.registry.roster.charter, decode::<Vec<Bytes>>(offer));
+        let (charter, copies) = (&self.roster.charter, decode::<Vec<Bytes>>(offer));
         let copies = copies.unwrap_or_default();
         self.offered = (self.key_in_use.seated(charter))
-            .find_map(|it| DirectorySecret::among(&copies, &it.keys, &self.keys, charter.last));
+            .find_map(|it| DirectorySecret::among(&copies, &it.keys, &self.keys, self.after()));
         self.offered.is_some()
     }
 
     /// `None` if the registry has all of the change already. Call it once it has caught up.
     pub fn draft(&self, change: &Change) -> Result<Option<Publication>, Problem> {
         let secret = self.secret.as_ref().expect("it has read its own appointment");
-        let wanted = change.applied_to(&self.registry)?;
+        let registry = self.registry_for(change);
+        let wanted = change.applied_to(&registry)?;
         let draft = || {
             Publication::between(
-                (&self.registry, &wanted),
-                change.overlap(),
+                (&registry, &wanted),
+                Some((change, self.after())),
                 change.nominees(),
                 (secret, &self.key_in_use, self.next_secret().as_ref()),
             )
         };
-        (wanted != self.registry).then(draft).transpose()
+        (wanted != registry).then(draft).transpose()
+    }
+
+    /// A draft for each [piece](Change::pieces) that the registry lacks, as it will be once those before it are made.
+    pub fn drafts(&self, change: &Change) -> Result<Vec<Publication>, Problem> {
+        let (mut ahead, mut drafts) = (self.clone(), Vec::new());
+        ahead.draft_as_proposed_after(self.after());
+        for piece in change.pieces() {
+            if let Some(draft) = ahead.draft(&piece)? {
+                let (amendment, part) = draft.as_read_by_governors();
+                ahead.follow(amendment, part, self.offset).map_err(crate::version_problem)?;
+                drafts.push(draft);
+            }
+        }
+        Ok(drafts)
     }
 
     /// Call it after each batch until it is done. A change may be made twice, or taken up again

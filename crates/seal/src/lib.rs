@@ -9,13 +9,16 @@
 //!
 //! Everything here is a pure function of its arguments.
 
+mod additions;
 mod change;
 pub mod compact;
 mod directory_key;
+mod directory_log;
 mod eras;
 mod governor;
 mod instructed;
 pub mod legacy;
+mod name_query;
 mod parcel;
 mod publication;
 mod receipt;
@@ -25,6 +28,7 @@ mod section;
 mod sides;
 mod view;
 
+pub use additions::{Additions, NewInstrument, NewParty};
 pub use change::{Change, Nominee, Subject};
 pub use directory_key::DirectoryKey;
 pub use envelope::Channels;
@@ -33,10 +37,11 @@ pub use governor::{Governor, Standing, Unreadable};
 pub use instructed::{
     Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
+pub use name_query::NameQuery;
 pub use parcel::Validity;
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
-pub use registry::{Delta, Directory, Listing, Registry, Summary};
+pub use registry::{Delta, Details, Directory, Listing, Registry, Summary};
 pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal, sealing_key_of};
 pub use section::{Extent, Number, Section, Source};
 pub use sides::{SideLeaves, SideTags, SidesDigest};

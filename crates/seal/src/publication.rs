@@ -6,16 +6,17 @@
 use std::time::Duration;
 
 use base::Fingerprint;
+use base::version::Feature;
 use bytes::Bytes;
 use commit::codec::encode;
 use commit::{Body, Roster};
 use envelope::{Purpose, SecretKeys};
 use ledger::Problem;
-use stream::{Amendment, Approval, Charter, Council, MemberId, Submission, Timestamp};
+use stream::{Amendment, Approval, Basis, Charter, Council, MemberId, Submission, Timestamp};
 
-use crate::change::{refused, seat};
+use crate::change::{Topic, refused, seat};
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
-use crate::{Delta, Nominee, Registry};
+use crate::{Change, Delta, Nominee, Registry};
 
 const SALT: Purpose = "harbourline founding salt";
 
@@ -34,16 +35,19 @@ pub fn sign(approval: &mut Approval, subject: Fingerprint, keys: &SecretKeys) {
 impl Publication {
     /// What takes a reader from `earlier` to `later`. `nominees` get the directory's secret, and all governors do
     /// if it must give way to the `next`. Its key goes to newcomers, to a member that may have missed it under
-    /// keys that were lost, and to all if it is new.
+    /// keys that were lost, and to all if it is new. `proposal` is the change, and the subject of the one after
+    /// which it was proposed. A founding has none.
     pub(crate) fn between(
         (earlier, later): (&Registry, &Registry),
-        overlap: Duration,
+        proposal: Option<(&Change, Fingerprint)>,
         nominees: &[Nominee],
         (secret, in_use, next): (&DirectorySecret, &KeyInUse, Option<&DirectorySecret>),
     ) -> Result<Self, Problem> {
         let (before, after, mut parts) = (&earlier.roster, &later.roster, Vec::new());
+        let overlap = proposal.map_or(Duration::ZERO, |(change, _)| change.overlap());
         let delta = Some(later.directory.changes_since(&earlier.directory));
         let delta = delta.filter(|it| *it != Delta::default() || !nominees.is_empty());
+        let old_secret = secret;
         let (mut key, mut key_before) = (secret.key(in_use.name), None);
         let is_renewed = delta.is_some() && in_use.needs_new_secret(&before.charter);
         let (secret, mut holders) = match (is_renewed, next) {
@@ -61,7 +65,7 @@ impl Publication {
         }
         let holders = (!given.is_empty()).then_some(holders);
         if is_renewed || in_use.is_spent && delta.is_some() {
-            key_before = Some(std::mem::replace(&mut key, secret.key(Some(before.charter.last))));
+            key_before = Some(std::mem::replace(&mut key, secret.key(proposal.map(|it| it.1))));
         }
         for (id, member) in after.members.range(MemberId::FIRST_PARTICIPANT..) {
             let is_heir =
@@ -70,6 +74,7 @@ impl Publication {
                 parts.push((*id, key.seal_for(&member.keys).map_err(refused)?));
             }
         }
+        let has_new_key = key_before.is_some();
         let (roster, policy) =
             (after != before).then(|| after.changes_since(before, overlap)).unzip();
         parts.extend(policy.map(|policy| (MemberId::SEQUENCER, encode(&policy).into())));
@@ -77,11 +82,25 @@ impl Publication {
             .map(|delta| key.encrypt(&OpenChange { key_before, delta, holders }, after.protocol()));
         let council =
             after.charter.council.clone().filter(|it| Some(it) != before.charter.council.as_ref());
+        let mut body = Body { roster, directory };
+        let content =
+            match proposal.filter(|_| before.protocol().allows(Feature::ConcurrentProposals)) {
+                None => encode(&body),
+                Some((change, after)) => {
+                    body.roster.iter_mut().for_each(|it| it.omit_timeout_of(before));
+                    let content = encode(&body);
+                    // A new key goes to every member. Whatever else changes the directory meanwhile brings one too.
+                    let topic = if has_new_key { Some(Topic::Membership) } else { change.topic() };
+                    let key = old_secret.key(None);
+                    let topic = topic.map_or_else(|| key.tag(&content), |it| it.tag(&key));
+                    Basis { after, topic, voids_all: change.voids_all() }.prefix(&content)
+                }
+            };
         let amendment = Amendment {
             previous: before.charter.last,
             council,
             parts: Amendment::digest_of_parts(&parts),
-            body: after.protocol().version().marked(&encode(&Body { roster, directory })).into(),
+            body: after.protocol().version().marked(&content).into(),
             approval: Approval::default(),
         };
         Ok(Self { amendment, parts })
@@ -89,7 +108,18 @@ impl Publication {
 
     /// What the governors approve.
     pub fn digest(&self) -> Fingerprint {
-        self.amendment.digest()
+        self.amendment.subject()
+    }
+
+    /// Whether no change that conflicts with it has come since it was proposed.
+    pub fn is_current(&self, charter: &Charter) -> bool {
+        charter.is_followed_by(&self.amendment)
+    }
+
+    /// The change as a governor would read it, and its part of it.
+    pub(crate) fn as_read_by_governors(&self) -> (&Amendment, &[u8]) {
+        let part = self.parts.iter().find(|(reader, _)| *reader == MemberId::GOVERNANCE);
+        (&self.amendment, part.map_or(&[], |(_, part)| part))
     }
 
     pub fn submission(self, approval: Approval, expires_at: Timestamp) -> Submission {
@@ -116,11 +146,10 @@ impl Registry {
             ..Self::default()
         };
         let (nothing, members) = (with(Roster::default()), with(self.roster.clone()));
-        let mut steps =
-            vec![Publication::between((&nothing, &members), Duration::ZERO, governors, key)?];
+        let mut steps = vec![Publication::between((&nothing, &members), None, governors, key)?];
         for directory in self.directory.pieces() {
             let names = Self { directory, ..nothing.clone() };
-            steps.push(Publication::between((&nothing, &names), Duration::ZERO, &[], key)?);
+            steps.push(Publication::between((&nothing, &names), None, &[], key)?);
         }
         // The replicas derive their key for positions from these entries. A participant could work out
         // every other byte of them, and with that key it could make them halt for a loss that never was.

@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use commit::codec::{Malformed, require};
 use commit::{Confirmers, Roster, changed};
-use ledger::{Calendar, Code, Instrument, InstrumentKind, Leg, NameWidths, Party, Problem};
+use ledger::{
+    Bic, Calendar, Code, Instrument, InstrumentDetails, InstrumentKind, Leg, NameWidths, Party,
+    Problem,
+};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
@@ -32,10 +35,35 @@ pub struct Directory {
     /// Each party's host.
     pub parties: Section<Party, MemberId>,
     pub instruments: Section<Instrument, Listing>,
+    /// Those of the names that are held in memory. A node has them only in its store.
+    pub details: Details,
     /// Whether each is suspended now. Those that never were are not listed.
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
     pub calendar: Arc<Calendar>,
+}
+
+/// Reference data, for the names that have any. A later entry replaces an earlier one.
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
+pub struct Details {
+    pub bics: BTreeMap<Party, Bic>,
+    pub instruments: BTreeMap<Instrument, InstrumentDetails>,
+    /// The parties that issue something. No change has this: a node works it out for its answers.
+    #[serde(skip)]
+    pub issuers: BTreeSet<Party>,
+}
+
+impl PartialEq for Details {
+    fn eq(&self, other: &Self) -> bool {
+        self.bics == other.bics && self.instruments == other.instruments
+    }
+}
+
+impl Details {
+    /// An instrument that has been given none has 0.
+    pub fn decimals(&self, instrument: &Instrument) -> ledger::Decimals {
+        self.instruments.get(instrument).and_then(|it| it.decimals).unwrap_or_default()
+    }
 }
 
 /// All of a [`Directory`] but its names. It is small, and a node stores it as one row.
@@ -53,6 +81,7 @@ pub struct Summary {
 pub struct Delta {
     pub parties: Vec<(Party, MemberId)>,
     pub instruments: Vec<(Instrument, Listing)>,
+    pub details: Details,
     pub suspended_parties: BTreeMap<Party, bool>,
     pub suspended_instruments: BTreeMap<Instrument, bool>,
     /// It replaces the whole calendar.
@@ -84,6 +113,7 @@ impl Directory {
         Self {
             parties: Section::new(summary.parties, parties),
             instruments: Section::new(summary.instruments, instruments),
+            details: Details::default(),
             suspended_parties: summary.suspended_parties,
             suspended_instruments: summary.suspended_instruments,
             calendar: summary.calendar,
@@ -115,6 +145,21 @@ impl Directory {
         }
     }
 
+    /// Keeps in memory all that another part of the same directory holds.
+    pub fn absorb(&mut self, other: &Self) {
+        self.parties.absorb(&other.parties);
+        self.instruments.absorb(&other.instruments);
+        let Details { bics, instruments, issuers } = other.details.clone();
+        self.details.bics.extend(bics);
+        self.details.instruments.extend(instruments);
+        self.details.issuers.extend(issuers);
+    }
+
+    /// How many names it has in memory.
+    pub fn held_count(&self) -> usize {
+        self.parties.held_count() + self.instruments.held_count()
+    }
+
     pub fn summary(&self) -> Summary {
         Summary {
             parties: self.parties.extent(),
@@ -130,6 +175,11 @@ impl Directory {
         Delta {
             parties: added(&self.parties, &earlier.parties),
             instruments: added(&self.instruments, &earlier.instruments),
+            details: Details {
+                bics: changed(&self.details.bics, &earlier.details.bics),
+                instruments: changed(&self.details.instruments, &earlier.details.instruments),
+                ..Details::default()
+            },
             suspended_parties: changed(&self.suspended_parties, &earlier.suspended_parties),
             suspended_instruments: changed(
                 &self.suspended_instruments,
@@ -148,7 +198,11 @@ impl Directory {
             let parties = Section::from_iter(parties.by_ref().take(ENTRIES_PER_CHANGE));
             let instruments =
                 instruments.by_ref().take(ENTRIES_PER_CHANGE - parties.len()).collect();
-            Some(Self { parties, instruments, ..Self::default() }).filter(|it| it.size() > 0)
+            let mut details = Details::default();
+            let described = |name| self.details.instruments.get(&name).map(|it| (name, it.clone()));
+            details.instruments.extend(Section::names(&instruments).filter_map(described));
+            Some(Self { parties, instruments, details, ..Self::default() })
+                .filter(|it| it.size() > 0)
         })
     }
 
@@ -164,17 +218,21 @@ impl Directory {
         self.instruments.unshare_numbers();
     }
 
-    /// Makes an authentic change, but only if it gives no party another host, and no instrument another
-    /// issuer. So a trade's stakeholders and their hosts are the same at its commit as at its request.
+    /// Makes an authentic change. It never gives a party another host, or an instrument another issuer, so a
+    /// trade's stakeholders and their hosts are the same at its commit as at its request. An entry that
+    /// would is passed over. Before format 5 the whole change is, and this fails.
     pub fn amend(&mut self, delta: Delta) -> Result<(), Malformed> {
-        let parties = new_among(delta.parties, &self.parties)?;
-        let instruments = new_among(delta.instruments, &self.instruments)?;
-        match delta.is_unnumbered {
-            true => self.unshare_numbers(),
-            false => self.share_numbers(),
+        if delta.is_unnumbered {
+            require(agree(&delta.parties, &self.parties))?;
+            require(agree(&delta.instruments, &self.instruments))?;
+            self.unshare_numbers();
+        } else {
+            self.share_numbers();
         }
-        parties.into_iter().for_each(|(name, host)| self.parties.push(name, host));
-        instruments.into_iter().for_each(|(name, listing)| self.instruments.push(name, listing));
+        self.parties.extend(delta.parties);
+        self.instruments.extend(delta.instruments);
+        self.details.bics.extend(delta.details.bics);
+        self.details.instruments.extend(delta.details.instruments);
         self.suspended_parties.extend(delta.suspended_parties);
         self.suspended_instruments.extend(delta.suspended_instruments);
         delta.calendar.into_iter().for_each(|calendar| self.calendar = calendar);
@@ -260,18 +318,9 @@ fn added<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq>(
     added.map(|(_, name, value)| (name.clone(), value.clone())).collect()
 }
 
-/// The first of each name that is not `known`. It fails if one that is known has another value.
-fn new_among<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq>(
-    entries: Vec<(K, V)>,
+fn agree<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq>(
+    entries: &[(K, V)],
     known: &Section<K, V>,
-) -> Result<Vec<(K, V)>, Malformed> {
-    let (mut new, mut seen) = (Vec::new(), BTreeSet::new());
-    for (name, value) in entries {
-        match known.get(&name) {
-            Some(known) => require(known == value)?,
-            None if seen.insert(name.clone()) => new.push((name, value)),
-            None => {}
-        }
-    }
-    Ok(new)
+) -> bool {
+    entries.iter().all(|(name, value)| known.get(name).is_none_or(|known| known == *value))
 }

@@ -119,13 +119,8 @@ impl<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq> Section<K, V> {
     /// Gives a new name the next number. A name that it has already is left as it is.
     pub fn insert(&mut self, name: K, value: V) {
         if !self.contains(&name) {
-            self.push(name, value);
+            self.hold(Number(self.extent.count), name, value);
         }
-    }
-
-    /// The name must be new.
-    pub(crate) fn push(&mut self, name: K, value: V) {
-        self.hold(Number(self.extent.count), name, value);
     }
 
     /// Keeps an entry in memory.
@@ -144,8 +139,16 @@ impl<K: AsRef<str> + Clone + Hash + Ord, V: Clone + PartialEq> Section<K, V> {
         by_number.range(first..).map(|(number, name)| (*number, name, &by_name[name].1))
     }
 
-    pub fn holds_any(&self) -> bool {
-        !self.held.by_name.is_empty()
+    pub fn held_count(&self) -> usize {
+        self.held.by_name.len()
+    }
+
+    pub(crate) fn absorb(&mut self, other: &Self) {
+        self.extent.count = self.extent.count.max(other.extent.count);
+        self.extent.longest = self.extent.longest.max(other.extent.longest);
+        for (number, name, value) in other.held_from(Number(0)) {
+            self.hold(number, name.clone(), value.clone());
+        }
     }
 
     /// Frees the entries in memory. Its source must have them by now.

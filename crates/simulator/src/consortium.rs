@@ -6,7 +6,7 @@ use base::Fingerprint;
 use base::version::Protocol;
 use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
-use seal::{Change, Directory, Listing, Nominee, Registry};
+use seal::{Additions, Change, Directory, Listing, NewInstrument, NewParty, Nominee, Registry};
 use stream::{Approval, MemberId, MemberPolicy, Order, Submission, Timestamp};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
@@ -77,6 +77,10 @@ impl Consortium {
         let mut founders = registry.clone();
         let mut additions =
             if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
+        // Format 4 has no reference data.
+        if !scenario.is_upgraded && scenario.grows {
+            additions.extend(reference_data(&registry.directory));
+        }
         if scenario.has_thieves {
             ThiefNode::list_in(&mut founders.directory);
         }
@@ -139,7 +143,29 @@ fn as_numbered(directory: &Directory, founders: &Registry, additions: &[Change])
     let (parties, instruments) = (directory.parties.names(), directory.instruments.names());
     let mut numbered = whole.without_names();
     numbered.hold_from(&whole, &Vec::from_iter(parties), &Vec::from_iter(instruments));
-    numbered
+    Directory { details: whole.details, ..numbered }
+}
+
+/// Two changes that describe all of these names, and add some that nobody trades.
+fn reference_data(directory: &Directory) -> [Change; 2] {
+    let parties = directory.parties.iter().map(|(name, host)| NewParty {
+        name,
+        host: host.to_string(),
+        bic: format!("BANKDE{:02}", host.0).parse().ok(),
+    });
+    let mut instruments = Vec::new();
+    for (name, listing) in directory.instruments.iter() {
+        let decimals = 2.try_into().ok();
+        let share = format!("{name}.SHARE").parse().expect("it is a name");
+        let described = NewInstrument { decimals, ..NewInstrument::plain(name, listing) };
+        let number = instruments.len();
+        let isin = (0..10).find_map(|digit| format!("XS{number:09}{digit}").parse().ok());
+        let kind = ledger::InstrumentKind::Equity;
+        instruments
+            .extend([NewInstrument { name: share, kind, isin, ..described.clone() }, described]);
+    }
+    let parties = Additions { parties: parties.collect(), ..Additions::default() };
+    [parties, Additions { instruments, ..Additions::default() }].map(Change::Add)
 }
 
 /// Takes some of a registry away, and returns the changes that put it back, in order.

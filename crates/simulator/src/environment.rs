@@ -56,7 +56,7 @@ impl Environment<'_> {
         let batch = Batch { deliveries: stream.collect(), through: self.witness.log.head() };
         governor.on_head(batch.through.offset);
         governor.on_batch(&batch).expect("it has the key");
-        governor.registry().clone()
+        governor.registry()
     }
 
     /// Lets the witness read what is written under the latest keys.

@@ -238,7 +238,7 @@ fn governors_draft_the_same_new_secret_and_take_none_from_a_former_one() {
     assert!(z.offer().is_none() && !z.accept(&offer));
     assert_ne!(digest(&x), digest(&y));
 
-    let last = x.registry().roster.charter.last;
+    let last = x.roster().charter.last_subject();
     let offered_by = |name| {
         let context = commit::codec::encode(&("harbourline next directory secret", last));
         let pair = governor(name).pair_with(&governor("y").public());
@@ -247,4 +247,112 @@ fn governors_draft_the_same_new_secret_and_take_none_from_a_former_one() {
     assert!(y.accept(&offered_by("x")) && !y.accept(&offered_by("z")));
     assert!(y.accept(&offer));
     assert_eq!(digest(&x), digest(&y));
+}
+
+/// Whoever has the signed bytes can fill in the last change, so the nodes alone must judge them.
+fn counts_now(stage: &mut Stage, signed: &Submission) -> bool {
+    let last = |stage: &Stage| stage.context("a").keyring.roster().charter.last;
+    let previous = last(stage);
+    let change = Amendment { previous, ..Amendment::decode(&signed.common).unwrap() };
+    send(stage, change.submission(signed.parts.clone(), signed.expires_at));
+    last(stage) != previous
+}
+
+/// No governor has left, so the directory needs no new key.
+fn with_founder_seated() -> Stage {
+    let (mut stage, add) = (Stage::default(), ["x", "y", "z"].map(nominee).into());
+    stage.govern(&Change::SetGovernors { add, remove: Vec::new(), threshold: 2 }).unwrap();
+    stage
+}
+
+fn suspension(name: &str, is_suspended: bool) -> Change {
+    Change::Suspend { subject: Subject::Party(party(name)), is_suspended }
+}
+
+fn admission(name: &str) -> Change {
+    let (keys, (certificates, quota)) = (governor(name).public(), Default::default());
+    Change::Admit { name: name.into(), keys, certificates, parties: vec![party(name)], quota }
+}
+
+fn quota(name: &str, bytes: u64) -> Change {
+    Change::SetQuota { name: name.into(), quota: stream::Quota::new(bytes, 1 << 30) }
+}
+
+#[test]
+fn proposals_that_do_not_conflict_all_count_once_in_either_order() {
+    let mut changes = vec![
+        timeout(9),
+        add_party("one"),
+        quota("a", 1 << 20),
+        add_party("two"),
+        suspension("a", true),
+        admission("d"),
+        suspension("b", true),
+        quota("b", 1 << 21),
+    ];
+    for _ in 0..2 {
+        let mut stage = with_founder_seated();
+        let proposals = Vec::from_iter(changes.iter().map(|it| signed(&stage, it, &["x", "y"])));
+        for proposal in &proposals {
+            assert!(counts_now(&mut stage, proposal));
+            stage = stage.fork();
+        }
+        assert!(!proposals.iter().any(|it| counts_now(&mut stage, it)));
+        let registry = stage.ask(&party("b"), |snapshot| snapshot.registry()).unwrap();
+        for change in &changes {
+            assert_eq!(change.applied_to(&registry).unwrap(), registry, "{change:?} was undone");
+        }
+        changes.reverse();
+    }
+}
+
+#[test]
+fn a_proposal_does_not_count_after_a_change_that_conflicts_with_it() {
+    let rotation = Change::RotateKeys {
+        name: "d".into(),
+        to: (&governor("e")).into(),
+        overlap: Duration::ZERO,
+        lost: Vec::new(),
+    };
+    let member = Change::Suspend { subject: Subject::Member("b".into()), is_suspended: true };
+    let council = Change::SetGovernors { add: vec![], remove: vec!["z".into()], threshold: 2 };
+    let mut stage = with_founder_seated();
+    stage.govern_with(&admission("d"), &["x", "y"].map(governor)).unwrap();
+    let after = stage.governor().roster().charter.last_subject();
+    for (first, second) in [
+        (timeout(5), timeout(9)),
+        (admission("f"), admission("g")),
+        // The second would end the suspension, since it carries all of the member's terms.
+        (member, quota("b", 1 << 20)),
+        // The second would be under a key that the retired keys, or the removed governor, can open.
+        (rotation, add_party("one")),
+        (council, add_party("one")),
+        (Change::Withdraw { after }, add_party("one")),
+    ] {
+        let mut stage = stage.fork();
+        let [earlier, later] = [&first, &second].map(|it| signed(&stage, it, &["x", "y"]));
+        assert!(counts_now(&mut stage, &earlier) && !counts_now(&mut stage, &later), "{first:?}");
+    }
+}
+
+#[test]
+fn a_governor_can_sign_every_piece_in_advance_even_if_the_first_brings_a_new_key() {
+    let mut stage = two_of_three();
+    let new = |n| seal::NewParty { name: party(&format!("p{n}")), host: "a".into(), bic: None };
+    let parties = (0..6_000).map(new).collect();
+    let change = Change::Add(seal::Additions { parties, ..Default::default() });
+    let proposer = stage.governor_with(governor("x"));
+    let (after, drafts) =
+        (proposer.roster().charter.last_subject(), proposer.drafts(&change).unwrap());
+    assert_eq!(drafts.len(), 3);
+    for (piece, signed_draft) in change.pieces().iter().zip(drafts) {
+        let mut submitter = stage.governor_with(governor("y"));
+        submitter.draft_as_proposed_after(after);
+        submitter.accept(&proposer.offer().unwrap());
+        assert_eq!(submitter.draft(piece).unwrap().unwrap().digest(), signed_draft.digest());
+        let standing = submitter.advance_with(piece, &["x", "y"].map(governor));
+        let Ok(Standing::Send(submission)) = standing else { panic!("it needs nothing sent") };
+        assert!(counts_now(&mut stage, &submission));
+    }
+    assert!(stage.context("a").hosts(&party("p5999")));
 }

@@ -84,7 +84,7 @@ fn what_a_node_writes_for_a_change_does_not_grow_with_the_directory() {
     catch_up(&mut node, &stage).unwrap();
     assert!(node.state().unflushed_bytes() < 50_000, "{}", node.state().unflushed_bytes());
     let instruments = &node.context().directory.instruments;
-    assert!(instruments.contains(&"USD".parse().unwrap()) && !instruments.holds_any());
+    assert!(instruments.contains(&"USD".parse().unwrap()) && instruments.held_count() == 0);
 }
 
 /// It cannot read any row whose key names the instrument EUR and nothing else.

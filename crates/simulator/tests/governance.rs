@@ -60,7 +60,7 @@ fn an_old_registry_is_not_taken_even_from_governances_own_connection() {
     for old in founding {
         stage.send(MemberId::GOVERNANCE, old).unwrap();
     }
-    assert_eq!(stage.governor().registry(), &stage.registry);
+    assert_eq!(stage.governor().registry(), stage.registry);
     stage.fund("a", "1 EUR");
     for node in ["a", "b"] {
         assert_eq!(registry_at(&stage, node), stage.registry);

@@ -142,6 +142,8 @@ fn every_guarantee_holds_while_the_registry_changes() {
         (Group::Calls, "participants admitted"),
         (Group::Calls, "parties added"),
         (Group::Calls, "instruments added"),
+        (Group::Calls, "names added together"),
+        (Group::Calls, "proposals that outlasted a change"),
         (Group::Calls, "keys rotated"),
         (Group::Calls, "decision timeouts changed"),
         (Group::Calls, "turned away for an old registry"),

@@ -4,11 +4,14 @@
 //! before it left in office, and names that change. So no fewer can make one, none can be played
 //! twice or on another ledger, and of two that were made from one registry only the first counts.
 //! The sequencer's leader and every reader apply this one rule, each for itself.
+//!
+//! Governors take days to sign, and other changes come between. So from format 5 on their signatures leave out
+//! the change before, which whoever submits fills in, and cover a [`Basis`] instead (optimistic concurrency control).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use base::Fingerprint;
-use base::version::{Protocol, Version};
+use base::version::{Feature, Protocol, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use signing::{Signature, Verifier};
@@ -17,6 +20,8 @@ use crate::{Class, MemberId, Submission, Timestamp};
 
 /// No message between members begins with it.
 const HEADING: u8 = b'G';
+/// After its mark, a body that has a [`Basis`] begins with this, and no other does.
+const BASIS_HEADING: u8 = b'B';
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GovernorKeys {
@@ -93,12 +98,50 @@ pub struct Amendment {
     pub council: Option<Council>,
     /// The digest of the submission's parts, of which each reader gets only its own.
     pub parts: Fingerprint,
-    /// For members. The sequencer does not read it.
+    /// For members. The sequencer reads only its mark and its [`Basis`].
     pub body: Bytes,
     pub approval: Approval,
 }
 
+/// The condition under which a proposal still counts: no change that conflicts with it has come since it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The [subject](Amendment::subject) of the last change at that time.
+    pub after: Fingerprint,
+    /// Two changes conflict if they have the same. So no change counts twice.
+    pub topic: [u8; 8],
+    /// Whether it conflicts with every proposal that was made before it comes into force.
+    pub voids_all: bool,
+}
+
+impl Basis {
+    /// Puts it in front of what a change says to members.
+    pub fn prefix(&self, content: &[u8]) -> Vec<u8> {
+        let basis = postcard::to_extend(self, vec![BASIS_HEADING]).expect("it always encodes");
+        [&basis, content].concat()
+    }
+}
+
 impl Amendment {
+    /// The body's basis if it has one, and what it says to members.
+    pub fn split_body(&self) -> (Option<Basis>, &[u8]) {
+        let (version, rest) = Version::split(&self.body);
+        let is_allowed =
+            version.is_some_and(|it| Protocol::of(it).allows(Feature::ConcurrentProposals));
+        let based = rest.strip_prefix(&[BASIS_HEADING]).filter(|_| is_allowed);
+        let based = based.and_then(|it| postcard::take_from_bytes(it).ok());
+        based.map_or((None, rest), |(basis, content)| (Some(basis), content))
+    }
+
+    /// What governors sign.
+    pub fn subject(&self) -> Fingerprint {
+        let Self { council, parts, body, .. } = self;
+        match self.split_body().0 {
+            Some(_) => Fingerprint::of("harbourline proposal", &(council, parts, body)),
+            None => self.digest(),
+        }
+    }
+
     pub fn digest_of_parts(parts: &[(MemberId, Bytes)]) -> Fingerprint {
         Fingerprint::of("harbourline amendment's parts", &parts)
     }
@@ -158,9 +201,32 @@ pub struct Charter {
     /// The newest that any change has had. A participant stores it in a row of its own.
     #[serde(skip)]
     pub protocol: Protocol,
+    /// The subjects and topics of the changes after which a proposal may have been made, oldest first.
+    /// A participant stores these in a row of their own too.
+    #[serde(skip)]
+    pub recent: VecDeque<(Fingerprint, [u8; 8])>,
 }
 
 impl Charter {
+    /// A proposal is void once this many changes have come after it.
+    pub const RECENT_CHANGES: usize = 1024;
+
+    /// The subject of the last change, after which a new proposal is made.
+    pub fn last_subject(&self) -> Fingerprint {
+        self.recent.back().map_or(self.last, |(subject, _)| *subject)
+    }
+
+    /// The topics of the changes after the one with this subject. `None` if they void every proposal.
+    pub fn changes_since(&self, after: Fingerprint) -> Option<impl Iterator<Item = [u8; 8]>> {
+        let place = self.recent.iter().rposition(|(subject, _)| *subject == after)?;
+        Some(self.recent.range(place + 1..).map(|(_, topic)| *topic))
+    }
+
+    /// Whether nothing has come into force since the proposal was made that conflicts with it.
+    pub fn upholds(&self, basis: &Basis) -> bool {
+        self.changes_since(basis.after).is_some_and(|mut topics| topics.all(|it| it != basis.topic))
+    }
+
     /// From the id that `init` drew. A governor can tell it while the log is halted.
     pub fn ledger_named(id: &str) -> Fingerprint {
         Fingerprint::of("harbourline ledger", &id)
@@ -168,7 +234,9 @@ impl Charter {
 
     /// Whether `change` was made from the registry as it is now.
     pub fn is_followed_by(&self, change: &Amendment) -> bool {
-        self.council.is_none() || change.previous == self.last
+        self.council.is_none()
+            || change.previous == self.last
+                && change.split_body().0.is_none_or(|it| self.upholds(&it))
     }
 
     /// Whether `change` counts if it is sequenced at that time. Nobody can approve the first, so
@@ -178,7 +246,7 @@ impl Charter {
             && self
                 .council
                 .as_ref()
-                .is_none_or(|it| it.approves(change.digest(), &change.approval, at))
+                .is_none_or(|it| it.approves(change.subject(), &change.approval, at))
     }
 
     /// As [`admits`](Self::admits), for the sequencer, which also sees all of the parts. A log whose
@@ -207,6 +275,13 @@ impl Charter {
         }
         self.protocol = self.protocol.max(protocol);
         self.last = change.digest();
+        let basis = change.split_body().0;
+        if basis.is_none_or(|it| it.voids_all) {
+            self.recent.clear();
+        } else if self.recent.len() == Self::RECENT_CHANGES {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(basis.map_or((self.last, [0; 8]), |it| (change.subject(), it.topic)));
         self.council = change.council.clone().or(self.council.take());
     }
 }

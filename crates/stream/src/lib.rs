@@ -24,7 +24,7 @@ pub mod wire;
 
 pub use admission::liveness::Liveness;
 pub use admission::{AdmissionError, AdmissionRequest, Work};
-pub use charter::{Amendment, Approval, Charter, Council, GovernorKeys, Order};
+pub use charter::{Amendment, Approval, Basis, Charter, Council, GovernorKeys, Order};
 pub use epoch_history::EpochHistory;
 pub use fail_slow::{Limp, Sample};
 pub use log::*;

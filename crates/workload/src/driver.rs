@@ -125,9 +125,8 @@ pub async fn replay(
         Venue::Own { binary, sequencers, history_seconds, sites } => {
             Testbed::init(&trace.world, *sequencers, *history_seconds, *sites, &dir, binary)?
         }
-        Venue::Running { file } => Testbed::borrow(&trace.world, file).await?,
+        Venue::Running { file } => Testbed::borrow(&mut trace.world, file).await?,
     };
-    earlier::widen(&mut trace.world, &testbed.cluster);
     let audit =
         audit.then(|| (Audit::start(trace.clone(), scratch.clone()), venue.audited_sources()));
     testbed.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());

@@ -1,13 +1,14 @@
 //! The members, parties and instruments of the consortium.
 
 use std::collections::BTreeMap;
+use std::str::FromStr;
 use std::time::Duration;
 
 use base::version::{Feature, Protocol, Version};
 use commit::{Member, Retired, Roster};
 use envelope::PublicKeys;
-use ledger::{InstrumentKind, Offset, Problem};
-use seal::{Directory, Extent, Listing, Number, Registry, Summary};
+use ledger::{InstrumentDetails, InstrumentKind, Offset, Party, Problem};
+use seal::{Directory, Extent, Listing, NameQuery, Number, Registry, Summary};
 use stream::{Council, GovernorKeys, MemberId};
 
 use super::garbled;
@@ -16,7 +17,15 @@ use crate::v1::instrument::Kind;
 
 impl v1::GetRegistryResponse {
     pub fn new(registry: &Registry, offset: Offset, this_member: MemberId) -> Self {
-        let Registry { roster, directory } = registry;
+        Self::of_parts(&registry.roster, &registry.directory, offset, this_member)
+    }
+
+    pub fn of_parts(
+        roster: &Roster,
+        directory: &Directory,
+        offset: Offset,
+        this_member: MemberId,
+    ) -> Self {
         let member = |id: MemberId, keys: &PublicKeys| v1::Member {
             id: id.0.into(),
             name: roster.members.get(&id).map(|it| it.name.clone()).unwrap_or_default(),
@@ -57,6 +66,7 @@ impl v1::GetRegistryResponse {
                 longest_instrument: directory.instruments.extent().longest,
             }),
             format_version: roster.protocol().version().0,
+            ..Self::default()
         }
     }
 }
@@ -106,24 +116,75 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
     }
 }
 
+impl From<&NameQuery> for v1::GetRegistryRequest {
+    fn from(NameQuery { parties, instruments, isins, bics }: &NameQuery) -> Self {
+        Self {
+            parties: parties.iter().map(ToString::to_string).collect(),
+            instruments: instruments.iter().map(ToString::to_string).collect(),
+            isins: isins.iter().map(ToString::to_string).collect(),
+            bics: bics.iter().map(ToString::to_string).collect(),
+            only_named: true,
+            ..Self::default()
+        }
+    }
+}
+
+impl v1::GetRegistryRequest {
+    /// `None` if it asks for all names, or for a page of them.
+    pub fn query(&self) -> Result<Option<NameQuery>, Problem> {
+        fn all<T: FromStr<Err = Problem>>(texts: &[String]) -> Result<Vec<T>, Problem> {
+            texts.iter().map(|it| it.parse()).collect()
+        }
+        let Self { parties, instruments, isins, bics, .. } = self;
+        match parties.len() + instruments.len() + isins.len() + bics.len() {
+            0 if !self.only_named => Ok(None),
+            0..=NameQuery::MAX_NAMES => Ok(Some(NameQuery {
+                parties: all(parties)?,
+                instruments: all(instruments)?,
+                isins: all(isins)?,
+                bics: all(bics)?,
+            })),
+            _ => {
+                Err(Problem::new(ledger::Code::TooLarge, "One call looks up at most 10,000 names"))
+            }
+        }
+    }
+}
+
+fn text_of(value: Option<impl ToString>) -> String {
+    value.map(|it| it.to_string()).unwrap_or_default()
+}
+
+fn unless_empty<T: FromStr>(text: &str) -> Result<Option<T>, T::Err> {
+    (!text.is_empty()).then(|| text.parse()).transpose()
+}
+
 fn names_of(suspended: &BTreeMap<impl ToString, bool>) -> Vec<String> {
     suspended.iter().filter(|(_, is_so)| **is_so).map(|(name, _)| name.to_string()).collect()
 }
 
 /// The names that it holds in memory, in alphabetical order.
 pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1::Instrument>) {
-    let parties = directory.parties.held_from(Number(0)).map(|(Number(number), name, host)| {
-        v1::Party { name: name.to_string(), host: host.0.into(), number }
-    });
+    let parties =
+        directory.parties.held_from(Number(0)).map(|(Number(number), name, host)| v1::Party {
+            name: name.to_string(),
+            host: host.0.into(),
+            number,
+            bic: text_of(directory.details.bics.get(name)),
+            is_issuer: directory.details.issuers.contains(name),
+        });
     let instruments = directory.instruments.held_from(Number(0));
     let instruments = instruments.map(|(Number(number), name, listing)| {
         let kind = match listing.kind {
             InstrumentKind::Cash => Kind::Cash,
             InstrumentKind::Bond => Kind::Bond,
             InstrumentKind::Fund => Kind::Fund,
+            InstrumentKind::Equity => Kind::Equity,
         };
+        let details = directory.details.instruments.get(name).cloned().unwrap_or_default();
+        let (decimals, isin) = (details.decimals.map(|it| it.get().into()), text_of(details.isin));
         let (name, issuer) = (name.to_string(), listing.issuer.to_string());
-        v1::Instrument { name, kind: kind.into(), issuer, number }
+        v1::Instrument { name, kind: kind.into(), issuer, number, decimals, isin }
     });
     let (mut parties, mut instruments) = (Vec::from_iter(parties), Vec::from_iter(instruments));
     parties.sort_by(|a, b| a.name.cmp(&b.name));
@@ -131,7 +192,7 @@ pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1:
     (parties, instruments)
 }
 
-/// Without a `size`, the names are all that there are, and their numbers do not matter.
+/// Without a `size`, the names are all that there are.
 pub(super) fn read_directory(
     parties: Vec<v1::Party>,
     instruments: Vec<v1::Instrument>,
@@ -144,9 +205,15 @@ pub(super) fn read_directory(
         ..Summary::default()
     };
     let mut directory = Directory::over(summary, None, None);
-    let number = |given, place| Number(size.map_or(place, |_| given));
+    // Public keys that were saved before format 5 have no numbers.
+    let has_numbers = size.is_some()
+        || parties.iter().any(|it| it.number > 0)
+        || instruments.iter().any(|it| it.number > 0);
+    let number = |given, place| Number(if has_numbers { given } else { place });
     for (place, party) in (0..).zip(parties) {
-        let (name, host) = (party.name.parse()?, member_id(party.host)?);
+        let (name, host): (Party, _) = (party.name.parse()?, member_id(party.host)?);
+        directory.details.bics.extend(unless_empty(&party.bic)?.map(|it| (name.clone(), it)));
+        directory.details.issuers.extend(party.is_issuer.then(|| name.clone()));
         directory.parties.hold(number(party.number, place), name, host);
     }
     for (place, instrument) in (0..).zip(instruments) {
@@ -154,8 +221,17 @@ pub(super) fn read_directory(
             Kind::Cash => InstrumentKind::Cash,
             Kind::Bond => InstrumentKind::Bond,
             Kind::Fund => InstrumentKind::Fund,
+            Kind::Equity => InstrumentKind::Equity,
         };
         let listing = Listing { kind, issuer: instrument.issuer.parse()? };
+        let decimals = instrument.decimals.map(|it| u8::try_from(it).unwrap_or(u8::MAX).try_into());
+        let details = InstrumentDetails {
+            decimals: decimals.transpose()?,
+            isin: unless_empty(&instrument.isin)?,
+        };
+        if details != InstrumentDetails::default() {
+            directory.details.instruments.insert(instrument.name.parse()?, details);
+        }
         directory.instruments.hold(
             number(instrument.number, place),
             instrument.name.parse()?,

@@ -19,6 +19,8 @@ pub enum Feature {
     SuspensionObstacles,
     /// A participant stores the directory by the row, and its names have the same numbers at every node.
     DirectoryRows,
+    /// A proposal outlasts the changes that do not conflict with it.
+    ConcurrentProposals,
     /// An instruction expires as soon as that of a party which it needs has.
     SharedExpiry,
     /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
@@ -45,6 +47,7 @@ impl Feature {
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::HeldCoordinations => Version(5),
+            Self::ConcurrentProposals => Version(5),
             Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),

@@ -92,8 +92,11 @@ impl Consortium {
                 return Err(format!("two nodes would be named `{name}`. Rename the participant."));
             }
         }
-        let mut instruments = BTreeSet::new();
-        for InstrumentPlan { name, issuer, .. } in &self.instruments {
+        let (mut instruments, mut isins) = (BTreeSet::new(), BTreeSet::new());
+        for InstrumentPlan { name, issuer, isin, .. } in &self.instruments {
+            if let Some(isin) = isin.as_ref().and_then(|it| isins.replace(it)) {
+                return Err(format!("two instruments have the ISIN {isin}. Correct one."));
+            }
             check_name::<Instrument>("an instrument", name)?;
             if !instruments.insert(name) {
                 return Err(format!("instrument `{name}` is listed twice. Remove one."));

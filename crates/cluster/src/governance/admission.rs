@@ -167,7 +167,7 @@ impl Governance {
         if self.abandoned_admission(name)?.is_some() {
             return self.admit(name, at_the_node()?);
         }
-        let roster = &self.governor.registry().roster;
+        let roster = self.governor.roster();
         let is_listed = self.consortium()?.participants.iter().any(|it| it.name == name);
         let is_this_one = |kept: &Application| {
             let is_alike =
@@ -228,11 +228,10 @@ impl Governance {
         let has_files = is_recorded
             || self.cluster.replicas_of(name).next().is_some()
             || nodes.iter().any(has_run);
-        let member_in =
-            |registry: &seal::Registry| registry.roster.named(name).expect("it is admitted");
+        let member_in = |roster: &commit::Roster| roster.named(name).expect("it is admitted");
 
         // Before the log has anything, so that a missing file costs nothing.
-        let member = member_in(&change.applied_to(self.governor.registry())?);
+        let member = member_in(&change.applied_to(&self.governor.registry_for(change))?.roster);
         let mut issuer = None;
         if !is_recorded {
             self.check_is_latest(&next)?;
@@ -246,7 +245,7 @@ impl Governance {
         }
         let mut made = self.make(change, approve).await?;
 
-        let member = member_in(self.governor.registry());
+        let member = member_in(self.governor.roster());
         let plan = next.participants.iter().find(|it| it.name == *name).expect("it is listed");
         let server = object_server(&next, member).map(|it| cluster.node(&it)).transpose()?;
         let mut rooms = self.waiting_rooms(name);
@@ -312,7 +311,7 @@ impl Governance {
 
     /// Whether both the log and the records have this very applicant, with all of its parties.
     fn has_admitted(&self, application: &Application) -> Result<bool, ClusterError> {
-        let (roster, plan) = (&self.governor.registry().roster, application.plan());
+        let (roster, plan) = (self.governor.roster(), application.plan());
         let has_keys = |member| roster.keys_ever(member).any(|it| *it == application.public.keys);
         let is_listed = |it: &ParticipantPlan| {
             it.name == plan.name && plan.parties.iter().all(|party| it.parties.contains(party))
@@ -338,7 +337,7 @@ impl Governance {
     /// The first participant that the files have and the log has not, because the log was resumed from
     /// before its admission. Its certificates name the next member, so nobody else may become that.
     fn abandoned_admission(&self, name: &str) -> Result<Option<ParticipantPlan>, ClusterError> {
-        let roster = &self.governor.registry().roster;
+        let roster = self.governor.roster();
         match self
             .consortium()?
             .participants

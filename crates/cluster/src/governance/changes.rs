@@ -106,7 +106,7 @@ pub(super) fn made_after(
         // The log had the one before it, even if that one's command did not live to see it.
         let earlier = folders.iter().map(|folder| sent_file(folder, change.previous));
         paths.extend(earlier.filter(|it| it.exists()));
-        let (subject, signed) = (change.digest(), &change.approval);
+        let (subject, signed) = (change.subject(), &change.approval);
         if signed.signatures.len() == 1 && signed.is_signed_by(credentials.signing_key(), subject) {
             change.approval = Approval::until(Offset::MAX);
             credentials.sign(&mut change.approval, subject)?;

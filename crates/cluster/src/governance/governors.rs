@@ -217,7 +217,7 @@ impl Governance {
         change: &Change,
         candidates: &[Candidate],
     ) -> Result<Vec<PathBuf>, ClusterError> {
-        let next = change.applied_to(self.governor.registry())?.roster.charter.council;
+        let next = change.applied_to(&self.governor.registry_for(change))?.roster.charter.council;
         let own = self.credentials.signing_key();
         if next.is_none_or(|council| council.name_of(own).is_none()) {
             return Err(ClusterError::config(

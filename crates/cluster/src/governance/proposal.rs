@@ -10,14 +10,16 @@ use std::time::{Duration, SystemTime};
 
 use base::Fingerprint;
 use envelope::Signature;
-use seal::{Change, Governor, Subject};
+use seal::{Additions, Change, Governor, NewInstrument, NewParty, Publication, Subject};
 use serde::{Deserialize, Serialize};
 use stream::{Approval, Charter, Council, Order, Timestamp};
 
-use super::{Credentials, Governance, Made, Motion, Paperwork, orders};
+use super::{Credentials, Governance, Made, Motion, Paperwork, additions, orders};
 use crate::files::{self, Readers};
 use crate::{Cluster, ClusterError};
 
+const CONFLICT: &str =
+    "the registry has changed since this was proposed, in a way that conflicts with it";
 const PREAMBLE: &str = "\
 # A proposal to Harbourline's governors. Anybody could have changed this comment, so read it with
 # `harbourline govern show THIS_FILE` before you sign it. It said:
@@ -29,19 +31,22 @@ pub struct Proposal {
     ledger: String,
     valid_until: Timestamp,
     business: Business,
+    /// The digests of its pieces, in the order of each governor's signatures. Nobody signs one on this word.
+    #[serde(default)]
+    drafts: Vec<Fingerprint>,
     signatures: Signatures,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     paperwork_signatures: Signatures,
 }
 
-/// In hexadecimal, by the key that made each.
+/// In hexadecimal, by the key that made each. A change in pieces has one for each, with spaces between.
 type Signatures = BTreeMap<Fingerprint, String>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 enum Business {
     Change {
-        /// The last change to the registry when this one was proposed.
+        /// The subject of the last change to the registry when this one was proposed.
         after: Fingerprint,
         motion: Box<Motion>,
         /// The proposer's [`Governor::offer`], in hexadecimal.
@@ -61,7 +66,7 @@ pub struct Review {
     /// Not known for an order.
     pub threshold: Option<usize>,
     #[serde(skip)]
-    subject: Fingerprint,
+    subjects: Vec<Fingerprint>,
 }
 
 /// What a proposal came to.
@@ -75,7 +80,7 @@ impl Proposal {
     pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, ClusterError> {
         let mut merged: Self = files::read_toml(paths[0].as_ref())?;
         for path in paths[1..].iter().map(AsRef::as_ref) {
-            let Self { ledger, valid_until, business, signatures, paperwork_signatures } =
+            let Self { ledger, valid_until, business, signatures, paperwork_signatures, .. } =
                 files::read_toml(path)?;
             if (&ledger, valid_until, &business)
                 != (&merged.ledger, merged.valid_until, &merged.business)
@@ -102,22 +107,29 @@ impl Proposal {
     }
 
     fn new(cluster: &Cluster, valid_until: Timestamp, business: Business) -> Self {
-        let (signatures, paperwork_signatures) = Default::default();
-        Self { ledger: cluster.id.clone(), valid_until, business, signatures, paperwork_signatures }
+        let (drafts, signatures, paperwork_signatures) = Default::default();
+        Self {
+            ledger: cluster.id.clone(),
+            valid_until,
+            business,
+            drafts,
+            signatures,
+            paperwork_signatures,
+        }
     }
 
     /// For a change, it reads the registry from the log.
     pub async fn review(&self, cluster: &Cluster, folder: &Path) -> Result<Review, ClusterError> {
         self.check_ledger(cluster)?;
-        let approval = self.approval();
-        let (words, subject, signed_by, threshold) = match &self.business {
+        let (words, subjects, signed_by, threshold) = match &self.business {
             Business::Order(order) => {
                 let subject = order.digest(Charter::ledger_named(&self.ledger));
+                let approval = self.approval(subject);
                 let keys =
                     approval.signatures.keys().filter(|it| approval.is_signed_by(**it, subject));
                 (
                     order_in_words(order),
-                    subject,
+                    vec![subject],
                     keys.map(|it| format!("key {it:.16}")).collect(),
                     None,
                 )
@@ -125,23 +137,39 @@ impl Proposal {
             Business::Change { after, motion, offer } => {
                 let Governance { mut governor, .. } =
                     Governance::open(cluster.clone(), folder).await?;
+                governor.draft_as_proposed_after(*after);
                 check_is_current(&governor, *after, self.valid_until)?;
                 if !accept(&mut governor, offer.as_deref()) {
                     let message = "no present governor has made that proposal's `offer`. Have it proposed again.";
                     return Err(ClusterError::config(message));
                 }
-                let subject = governor.draft(&motion.change)?.ok_or_else(in_force)?.digest();
+                // Rows of different pieces may clash too.
+                motion.change.applied_to(&governor.registry_for(&motion.change))?;
+                let drafts = governor.drafts(&motion.change)?;
+                check_has_no_conflict(
+                    &governor,
+                    drafts.first().ok_or_else(in_force)?,
+                    &self.drafts,
+                )?;
+                let subjects = Vec::from_iter(drafts.iter().map(Publication::digest));
                 let council = governor.council();
-                let signed_by = council.signers(subject, &approval).map(str::to_owned).collect();
+                let signers = subjects.iter().map(|subject| {
+                    Vec::from_iter(
+                        council.signers(*subject, &self.approval(*subject)).map(str::to_owned),
+                    )
+                });
+                let of_both =
+                    |a: Vec<_>, b: Vec<_>| a.into_iter().filter(|it| b.contains(it)).collect();
+                let signed_by = signers.reduce(of_both).unwrap_or_default();
                 (
                     motion_in_words(motion, &governor, cluster),
-                    subject,
+                    subjects,
                     signed_by,
                     Some(council.threshold),
                 )
             }
         };
-        Ok(Review { words, valid_until: in_utc(self.valid_until), signed_by, threshold, subject })
+        Ok(Review { words, valid_until: in_utc(self.valid_until), signed_by, threshold, subjects })
     }
 
     /// Adds the signature of the governor whose `folder` it is.
@@ -150,14 +178,22 @@ impl Proposal {
         let signed = |subject| {
             let mut own = Approval::until(valid_until);
             credentials.sign(&mut own, subject)?;
-            let texts =
-                own.signatures.into_iter().map(|(key, it)| (key, hex::encode(it.to_bytes())));
-            Ok::<_, ClusterError>(texts)
+            let texts = own.signatures.into_values().map(|it| hex::encode(it.to_bytes()));
+            Ok::<_, ClusterError>(String::from_iter(texts))
         };
-        let subject = self.review(cluster, folder).await?.subject;
-        self.signatures.extend(signed(subject)?);
+        let subjects = self.review(cluster, folder).await?.subjects;
+        if !subjects.iter().all(|it| self.drafts.contains(it)) {
+            self.drafts = subjects.clone();
+        }
+        // It signs only what it has drafted itself. A piece that is in force already needs no signature.
+        let own = self
+            .drafts
+            .iter()
+            .map(|it| if subjects.contains(it) { signed(*it) } else { Ok("-".into()) });
+        let key = credentials.signing_key();
+        self.signatures.insert(key, own.collect::<Result<Vec<_>, _>>()?.join(" "));
         if let Some(subject) = self.paperwork_subject() {
-            self.paperwork_signatures.extend(signed(subject)?);
+            self.paperwork_signatures.insert(key, signed(subject)?);
         }
         self.review(cluster, folder).await
     }
@@ -165,23 +201,26 @@ impl Proposal {
     /// It may be submitted again if it was cut short.
     pub async fn submit(self, cluster: Cluster, folder: &Path) -> Result<Enacted, ClusterError> {
         self.check_ledger(&cluster)?;
-        let (approval, on_paperwork) = (self.approval(), self.decode(&self.paperwork_signatures));
-        let paperwork_subject = self.paperwork_subject();
-        match self.business {
+        let on_paperwork = self.decode(&self.paperwork_signatures, 0);
+        match self.business.clone() {
             Business::Order(order) => {
+                let approval = self.approval(order.digest(Charter::ledger_named(&self.ledger)));
                 orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
             }
             Business::Change { after, motion, offer } => {
                 let mut governance = Governance::open(cluster, folder).await?;
+                governance.governor.draft_as_proposed_after(after);
                 // If that fails, the change is in force, or is stale, or its signatures do not hold.
                 accept(&mut governance.governor, offer.as_deref());
                 // Also if the registry has the change, since any governor may have sent that alone.
-                if let Some(subject) = paperwork_subject {
+                if let Some(subject) = self.paperwork_subject() {
                     check_quorum(governance.council(), subject, &on_paperwork)?;
                 }
-                let approve = |governor: &Governor, subject| {
-                    check_is_current(governor, after, approval.valid_until)?;
-                    let (council, mut approval) = (governor.council(), approval.clone());
+                let approve = |governor: &Governor, draft: &Publication| {
+                    check_is_current(governor, after, self.valid_until)?;
+                    check_has_no_conflict(governor, draft, &self.drafts)?;
+                    let (council, subject) = (governor.council(), draft.digest());
+                    let mut approval = self.approval(subject);
                     approval.signatures.retain(|key, _| council.name_of(*key).is_some());
                     check_quorum(council, subject, &approval).map(|()| approval)
                 };
@@ -192,10 +231,11 @@ impl Proposal {
     }
 
     /// The signatures of those who have also signed any paperwork.
-    fn approval(&self) -> Approval {
-        let mut approval = self.decode(&self.signatures);
+    fn approval(&self, draft: Fingerprint) -> Approval {
+        let place = self.drafts.iter().position(|it| *it == draft);
+        let mut approval = self.decode(&self.signatures, place.unwrap_or_default());
         if let Some(subject) = self.paperwork_subject() {
-            let on_paperwork = self.decode(&self.paperwork_signatures);
+            let on_paperwork = self.decode(&self.paperwork_signatures, 0);
             approval.signatures.retain(|key, _| on_paperwork.is_signed_by(*key, subject));
         }
         approval
@@ -209,9 +249,9 @@ impl Proposal {
     }
 
     /// What is no signature at all counts as little as a false one.
-    fn decode(&self, signatures: &Signatures) -> Approval {
+    fn decode(&self, signatures: &Signatures, place: usize) -> Approval {
         let signatures = signatures.iter().filter_map(|(key, text)| {
-            Some((*key, Signature::from_bytes(&hex::decode(text).ok()?)?))
+            Some((*key, Signature::from_bytes(&hex::decode(text.split(' ').nth(place)?).ok()?)?))
         });
         Approval { valid_until: self.valid_until, signatures: signatures.collect() }
     }
@@ -225,10 +265,13 @@ impl Proposal {
 }
 
 impl Governance {
+    pub fn void_proposals(&self) -> Motion {
+        Change::Withdraw { after: self.governor.roster().charter.last_subject() }.into()
+    }
+
     /// Unsigned so far.
     pub fn propose(self, motion: Motion, valid_for: Duration) -> Result<Proposal, ClusterError> {
-        self.governor.draft(&motion.change)?.ok_or_else(in_force)?;
-        let after = self.governor.registry().roster.charter.last;
+        let after = self.governor.roster().charter.last_subject();
         let offer = self.governor.offer().map(hex::encode);
         let business = Business::Change { after, motion: motion.into(), offer };
         Ok(Proposal::new(&self.cluster, self.governor.offset().plus(valid_for), business))
@@ -244,17 +287,32 @@ fn check_is_current(
     after: Fingerprint,
     valid_until: Timestamp,
 ) -> Result<(), ClusterError> {
-    let why = if governor.registry().roster.charter.last != after {
-        "the registry has changed since this was proposed".to_owned()
+    let why = if governor.roster().charter.changes_since(after).is_none() {
+        CONFLICT.to_owned()
     } else if governor.offset() > valid_until {
         format!("this proposal lapsed at {}", in_utc(valid_until))
     } else {
         return Ok(());
     };
-    Err(ClusterError::new(
-        "STALE_PROPOSAL",
-        format!("{why}. Propose it again, if it is still wanted."),
-    ))
+    Err(stale(&why))
+}
+
+/// A conflict shows in the draft's topic, or in its no longer being among those that were `signed`.
+fn check_has_no_conflict(
+    governor: &Governor,
+    draft: &Publication,
+    signed: &[Fingerprint],
+) -> Result<(), ClusterError> {
+    let charter = &governor.roster().charter;
+    let is_as_signed = signed.is_empty() || signed.contains(&draft.digest());
+    match draft.is_current(charter) && (is_as_signed || !governor.has_changed_since_proposal()) {
+        true => Ok(()),
+        false => Err(stale(CONFLICT)),
+    }
+}
+
+fn stale(why: &str) -> ClusterError {
+    ClusterError::new("STALE_PROPOSAL", format!("{why}. Propose it again, if it is still wanted."))
 }
 
 pub(super) fn check_quorum(
@@ -338,13 +396,16 @@ fn motion_in_words(
             ),
         ],
         Change::AddParty { party, host } => {
-            vec![format!("Add the party {party}, hosted by {host} for good.")]
+            let parties = vec![NewParty { name: party.clone(), host: host.clone(), bic: None }];
+            additions::in_words(&Additions { parties, ..Additions::default() })
         }
         Change::AddInstrument { instrument, listing } => {
-            let (kind, issuer) = (format!("{:?}", listing.kind).to_lowercase(), &listing.issuer);
-            vec![format!(
-                "Add the instrument {instrument}, of kind {kind}, issued by {issuer} for good."
-            )]
+            let instruments = vec![NewInstrument::plain(instrument.clone(), listing.clone())];
+            additions::in_words(&Additions { instruments, ..Additions::default() })
+        }
+        Change::Add(rows) => additions::in_words(rows),
+        Change::Withdraw { .. } => {
+            vec!["Void every other proposal that is going round.".to_owned()]
         }
         Change::RotateKeys { name, to, .. } => vec![
             format!("Give {name} new keys. Whoever has them can act for all of its parties."),
@@ -389,7 +450,7 @@ fn motion_in_words(
                 format!("Appoint {name} as a governor. Check with {name} that its fingerprint is {print}.")
             });
             let council = change
-                .applied_to(governor.registry())
+                .applied_to(&governor.registry_for(change))
                 .ok()
                 .and_then(|it| it.roster.charter.council);
             let names = list(council.iter().flat_map(|it| it.governors.keys()));

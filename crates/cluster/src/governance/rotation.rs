@@ -183,7 +183,7 @@ impl Governance {
                 "the overlap is out of range. Give from a minute to 30 days.",
             ));
         }
-        let member = self.governor.registry().roster.named(name).ok_or_else(|| {
+        let member = self.governor.roster().named(name).ok_or_else(|| {
             let message =
                 format!("there is no member `{name}`. Name a participant, or `mediator`.");
             ClusterError::new("UNKNOWN_NODE", message)
@@ -212,7 +212,7 @@ impl Governance {
             );
             return Err(ClusterError::config(message));
         }
-        let roster = &self.governor.registry().roster;
+        let roster = self.governor.roster();
         if !roster.keys_ever(member).next().is_some_and(|first| keys.is_proven(first)) {
             return Err(ClusterError::config(format!(
                 "those keys were not made from the seed file that {name} has in this ledger. Check the file."
@@ -243,8 +243,8 @@ impl Governance {
     ) -> Result<Made, ClusterError> {
         let is_repeated = self.governor.draft(change)?.is_none();
         let made = self.make(change, approve).await?;
-        let member = self.governor.registry().roster.named(name).expect("its keys were rotated");
-        let announced = self.governor.registry().roster.keys(member).expect("it is a member");
+        let member = self.governor.roster().named(name).expect("its keys were rotated");
+        let announced = self.governor.roster().keys(member).expect("it is a member");
         let made = Made { profiles: renew_profiles(&self.cluster, name, announced)?, ..made };
         let is_safe = member == MemberId::MEDIATOR || self.await_backup(name, member).await;
         let warning = (!is_safe).then(|| {
@@ -267,7 +267,7 @@ impl Governance {
     /// Whether a replica of the participant comes to have a backup under its announced keys.
     /// The backup's offset cannot tell, since one that was begun under the old keys may reach past the rotation.
     async fn await_backup(&self, name: &str, member: MemberId) -> bool {
-        let key_epoch = self.governor.registry().roster.key_epoch(member);
+        let key_epoch = self.governor.roster().key_epoch(member);
         let nodes = self.cluster.nodes.iter();
         let replicas = Vec::from_iter(nodes.filter(|it| it.participant.as_deref() == Some(name)));
         let (began, mut last_running) = (Instant::now(), Instant::now());

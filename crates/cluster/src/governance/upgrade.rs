@@ -28,7 +28,7 @@ impl Governance {
         let (version, statuses) = (protocol.version(), crate::status(&self.cluster).await?);
         // An object server never reads what it holds.
         let statuses = Vec::from_iter(statuses.iter().filter(|it| it.node.role != Role::Objects));
-        if protocol > self.governor.registry().roster.protocol() {
+        if protocol > self.governor.roster().protocol() {
             check_trades_would_settle(&statuses, version)?;
         }
         let stragglers = Stragglers {

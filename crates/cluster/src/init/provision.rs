@@ -66,6 +66,11 @@ pub(super) fn all_nodes(
     for plan in &consortium.instruments {
         let listing = Listing { kind: plan.kind, issuer: plan.issuer.parse()? };
         directory.instruments.insert(plan.name.parse()?, listing);
+        let details =
+            ledger::InstrumentDetails { decimals: plan.decimals, isin: plan.isin.clone() };
+        if details != Default::default() {
+            directory.details.instruments.insert(plan.name.parse()?, details);
+        }
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let founded_at = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -129,7 +134,10 @@ impl<'a> Provisioner<'a> {
         let Credentials { certificate, key } = self.authority.credentials();
         folder.public("authority.pem", &certificate)?;
         folder.secret("authority.key", &key)?;
-        folder.public(CONSORTIUM_FILE, &files::to_toml(self.consortium)?)?;
+        folder.public(
+            CONSORTIUM_FILE,
+            &files::to_toml(&self.consortium.clone().without_instruments())?,
+        )?;
         folder.public(OWNER_FILE, &self.cluster.id)?;
         // A newcomer's file must name it, as every other node's does.
         folder.public(FOUNDER_FILE, &files::to_toml(&self.governance)?)?;

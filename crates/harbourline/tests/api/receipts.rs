@@ -127,6 +127,6 @@ async fn only_a_party_of_a_committed_trade_gets_a_receipt_and_only_with_its_own_
     }
 
     let raw = Raw::connect(test.profile("bank-b")).await;
-    let unsigned = raw.stub().get_public_keys(api::v1::GetPublicKeysRequest {}).await;
+    let unsigned = raw.stub().get_public_keys(api::v1::GetPublicKeysRequest::default()).await;
     assert_eq!(trailer(unsigned).code, Code::Unauthenticated);
 }

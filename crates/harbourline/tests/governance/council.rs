@@ -95,6 +95,7 @@ async fn one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_fl
     assert_eq!(failure(&mut office.at_the_records("alice", "set-timeout 30s")).0, "NOT_APPROVED");
     success(&mut office.at_home("alice", "add-party fund-a --host bank-a --propose party"));
     success(&mut office.at_home("alice", "set-timeout 30s --propose overtaken"));
+    success(&mut office.at_home("alice", "set-timeout 50s --propose timeout"));
     assert_eq!(failure(&mut office.at_the_records("alice", "submit party")).0, "NOT_APPROVED");
     let shown = success(&mut office.at_home("carol", "show party"));
     assert_eq!(shown["words"], "Add the party fund-a, hosted by bank-a for good.");
@@ -111,7 +112,12 @@ async fn one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_fl
         success(&mut office.at_the_records("bob", "submit party copy"))["offset"],
         made["offset"]
     );
-    assert_eq!(failure(&mut office.at_home("bob", "sign overtaken")).0, "STALE_PROPOSAL");
+    // A proposal outlasts a change to something else, and not one to the same thing.
+    success(&mut office.at_home("bob", "sign timeout"));
+    success(&mut office.at_home("bob", "sign overtaken"));
+    success(&mut office.at_the_records("bob", "submit timeout"));
+    assert_eq!(failure(&mut office.at_home("carol", "sign overtaken")).0, "STALE_PROPOSAL");
+    assert_eq!(failure(&mut office.at_the_records("bob", "submit overtaken")).0, "STALE_PROPOSAL");
 
     // Nor can the host or the key be changed for which an admission has an API certified.
     success(&mut office.at_the_records("alice", "admit bank-d --parties bank-d --propose joining"));

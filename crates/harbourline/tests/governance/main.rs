@@ -11,6 +11,7 @@ mod lost_keys;
 mod market;
 #[path = "../support/mod.rs"]
 mod support;
+mod wide;
 
 use std::fs;
 use std::net::{SocketAddr, TcpStream};

@@ -64,14 +64,18 @@ pub async fn commit(cluster: &Cluster, trade: Trade) -> Update {
     }
 }
 
-pub fn issuer<'a>(cluster: &'a Cluster, instrument: &str) -> &'a str {
-    let listing = cluster.instruments.iter().find(|listing| listing.name == instrument);
-    &listing.expect("a listed instrument").issuer
+async fn issuer(cluster: &Cluster, owner: &str, instrument: &str) -> String {
+    let registry = connect(cluster, owner).await.registry().await.expect("the node answers");
+    registry
+        .directory
+        .issuer(&instrument.parse().expect("a name"))
+        .expect("a listed instrument")
+        .into()
 }
 
 /// Has `owner` trust the issuer, which then does [`issue_one`].
 pub async fn fund(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
-    let issuer = issuer(cluster, instrument);
+    let issuer = &issuer(cluster, owner, instrument).await;
     if issuer != owner {
         trust(cluster, owner, issuer, &[instrument]).await;
     }
@@ -80,7 +84,7 @@ pub async fn fund(cluster: &Cluster, owner: &str, instrument: &str, amount: u64)
 
 /// Issues one contract to `owner`, in a trade with the id `issue-OWNER-INSTRUMENT`.
 pub async fn issue_one(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
-    let issuer = issuer(cluster, instrument);
+    let issuer = &issuer(cluster, owner, instrument).await;
     let issue =
         Leg { kind: LegKind::Issue { contracts: 1 }, ..leg(issuer, owner, instrument, amount) };
     commit(cluster, trade(issuer, &format!("issue-{owner}-{instrument}"), vec![issue])).await

@@ -4,27 +4,67 @@ use std::sync::Arc;
 
 use api::token::Parties;
 use api::{ReadAt, v1};
+use commit::Roster;
 use ledger::{Party, Problem};
-use seal::ConsortiumKeys;
+use participant::LedgerSnapshot;
+use seal::Directory;
 
 use crate::service::Caller;
+use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::shared::Shared;
+
+const PAGE: PageSizes = PageSizes { default: 10_000, most: 10_000 };
+/// A look-up of no more names than this costs less than waking a thread for it.
+const FEW_NAMES: usize = 64;
 
 pub async fn get_registry(
     shared: &Arc<Shared>,
-    _: Caller,
+    caller: Caller,
     body: v1::GetRegistryRequest,
 ) -> Result<v1::GetRegistryResponse, Problem> {
     if body.catch_up {
         shared.catch_up().await?;
     }
-    shared.ask(|snapshot| {
-        Ok(v1::GetRegistryResponse::new(
-            &snapshot.registry()?,
-            snapshot.offset(),
-            snapshot.context().me(),
-        ))
-    })
+    let (query, first) = (body.query()?, page_start(&body.page_token)?);
+    let is_quick = query.as_ref().is_some_and(|it| {
+        it.bics.is_empty() && it.parties.len() + it.instruments.len() + it.isins.len() <= FEW_NAMES
+    });
+    let read = move |snapshot: &LedgerSnapshot| {
+        let answer = |directory: &_| answer_with(snapshot, directory, body.without_members);
+        if let Some(query) = query {
+            return Ok(answer(&snapshot.look_up(query)?));
+        }
+        let (page, mut next) = snapshot.registry_page(first, PAGE.choose(body.limit))?;
+        let mut whole = answer(&page.directory);
+        while let Some(first) = next.take_if(|_| body.limit == 0) {
+            let page;
+            (page, next) = snapshot.registry_page(Some(first), PAGE.choose(0))?;
+            let v1::GetRegistryResponse { parties, instruments, .. } = answer(&page.directory);
+            whole.parties.extend(parties);
+            whole.instruments.extend(instruments);
+        }
+        Ok(v1::GetRegistryResponse { next_page_token: page_token(next).into(), ..whole })
+    };
+    if is_quick {
+        return shared.ask(read);
+    }
+    Ok(shared.read(&caller.account, ReadAt::Latest, |snapshot, _| read(snapshot)).await?.1)
+}
+
+fn answer_with(
+    snapshot: &LedgerSnapshot,
+    directory: &Directory,
+    without_members: bool,
+) -> v1::GetRegistryResponse {
+    let (context, roster) = (snapshot.context(), snapshot.context().keyring.roster());
+    let (edition, decision_timeout) = (roster.edition, roster.decision_timeout);
+    let mut bare = Roster { edition, decision_timeout, ..Roster::default() };
+    bare.charter.protocol = roster.protocol();
+    let roster = if without_members { &bare } else { roster };
+    v1::GetRegistryResponse {
+        resumptions: context.abandoned.len() as u32,
+        ..v1::GetRegistryResponse::of_parts(roster, directory, snapshot.offset(), context.me())
+    }
 }
 
 /// A replica that lags would show days that governance has replaced, so it catches up first.
@@ -40,9 +80,13 @@ pub async fn get_calendar(
 pub async fn get_public_keys(
     shared: &Arc<Shared>,
     caller: Caller,
-    _: v1::GetPublicKeysRequest,
-) -> Result<ConsortiumKeys, Problem> {
-    Ok(shared.read(&caller.account, ReadAt::Latest, |snapshot, _| snapshot.public_keys()).await?.1)
+    body: v1::GetPublicKeysRequest,
+) -> Result<v1::PublicKeys, Problem> {
+    let read = move |snapshot: &LedgerSnapshot, _| match body.without_names {
+        true => Ok(snapshot.keys_without_names()?.into()),
+        false => Ok(snapshot.public_keys()?.into()),
+    };
+    Ok(shared.read(&caller.account, ReadAt::Latest, read).await?.1)
 }
 
 pub async fn get_access(

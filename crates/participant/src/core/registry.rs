@@ -82,7 +82,7 @@ impl Step<'_> {
         if deltas.iter().any(|it| it.calendar.is_some()) {
             self.scheduler.waitlists.on_new_calendar();
         }
-        deltas.into_iter().for_each(|delta| stored.amend(delta, &mut self.db, me));
+        deltas.into_iter().try_for_each(|delta| stored.amend(delta, &mut self.db, me))?;
         self.context.set_directory(stored);
         Ok(())
     }

@@ -17,8 +17,8 @@ pub use self::rows::{Backing, Failure, Renumbering};
 use self::rows::{Name, Renumbered, SectionRows, Value};
 use crate::state::legacy::v4;
 use crate::state::schema::{
-    Dictionary, HOSTED, INSTRUMENT_TABLES, Names, PARTY_TABLES, RENUMBERED, RENUMBERED_COUNTS,
-    SUMMARY, SectionTables,
+    Dictionary, HOSTED, INSTRUMENT_TABLES, ISSUERS, Names, PARTY_TABLES, RENUMBERED,
+    RENUMBERED_COUNTS, SUMMARY, SectionTables, write_details,
 };
 
 /// The directory under the numbers that all nodes share, and under those of this node's rows.
@@ -75,7 +75,12 @@ impl StoredDirectory {
     }
 
     /// The new names stay in memory until they are [released](Self::release).
-    pub fn amend(&mut self, delta: Delta, db: &mut Transaction, me: MemberId) {
+    pub fn amend(
+        &mut self,
+        delta: Delta,
+        db: &mut Transaction,
+        me: MemberId,
+    ) -> Result<(), StoreError> {
         let Self { directory, names } = self;
         let before = directory.summary();
         // One that would alter an answer is passed over, by every node alike.
@@ -84,12 +89,12 @@ impl StoredDirectory {
             hold(&mut names.instruments.section, &directory.instruments, before.instruments);
             write_rows(directory, &before, me, db);
         }
+        write_details(db, std::mem::take(&mut directory.details))
     }
 
     /// Whether it holds names in memory that have rows of their own.
     pub fn can_release(directory: &Directory) -> bool {
-        directory.parties.has_shared_numbers()
-            && (directory.parties.holds_any() || directory.instruments.holds_any())
+        directory.parties.has_shared_numbers() && directory.held_count() > 0
     }
 
     /// Call it once the batch that added them has been staged.
@@ -144,6 +149,9 @@ fn write_rows(directory: &Directory, before: &Summary, me: MemberId, db: &mut Tr
     write_section(INSTRUMENT_TABLES, &directory.instruments, before.instruments, db);
     let parties = directory.parties.held_from(Number(before.parties.count));
     parties.filter(|(.., host)| **host == me).for_each(|(_, party, _)| HOSTED.put(db, party, &()));
+    for (.., listing) in directory.instruments.held_from(Number(before.instruments.count)) {
+        ISSUERS.put(db, &listing.issuer, &());
+    }
     SUMMARY.put(db, &(), &directory.summary());
 }
 

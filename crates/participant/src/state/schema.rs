@@ -24,8 +24,8 @@ use base::version::Protocol;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
-    Deadline, Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms,
-    OfferStatus, Offset, Party, Reference, Term, TradeKey,
+    Bic, Deadline, Instruction, InstructionChange, Instrument, InstrumentDetails, Isin, LotLabel,
+    LotName, MandateTerms, OfferStatus, Offset, Party, Reference, Term, TradeKey,
 };
 use seal::legacy::v4::Directory;
 use seal::{Contribution, DirectoryKey, Era, Listing, Summary};
@@ -36,7 +36,7 @@ use stream::{DedupKey, EpochHistory, MemberId, Position};
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::controls::{ControlRecord, HighNeeds, Lane, Rank, SumsByHours, Timing, WaitKey};
 pub use self::directory::{
-    INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties,
+    INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, write_details,
 };
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, Timer,
@@ -93,6 +93,14 @@ pub const HOSTED: Table<Party, ()> = Table::new(b'<');
 pub const RENUMBERED: Table<(u8, u32), Renumbering> = Table::new(b'+');
 /// How many of those rows there are under each tag.
 pub const RENUMBERED_COUNTS: Table<u8, u32> = Table::new(b'|');
+/// The parties that issue something.
+pub const ISSUERS: Table<Party, ()> = Table::new(b'>');
+pub const BICS: Table<Party, Bic> = Table::new(b'{');
+pub const PARTIES_BY_BIC: Table<(Bic, Party), ()> = Table::new(b'}');
+pub const INSTRUMENT_DETAILS: Table<Instrument, InstrumentDetails> = Table::new(0x11);
+pub const INSTRUMENTS_BY_ISIN: Table<Isin, Instrument> = Table::new(0x12);
+/// The charter's [recent changes](stream::Charter::recent), from format 5 on.
+const RECENT_CHANGES: Table<(), VecDeque<(base::Fingerprint, [u8; 8])>> = Table::new(0x13);
 /// The latest that this node has been given.
 pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
 /// The changes to the directory that it cannot open, by their offset, until it is given a key.

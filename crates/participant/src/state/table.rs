@@ -212,7 +212,7 @@ macro_rules! name_keys {
         }
     )*};
 }
-name_keys!(Party, Instrument, TradeId, LotLabel, ledger::Reference);
+name_keys!(Party, Instrument, TradeId, LotLabel, ledger::Reference, ledger::Bic, ledger::Isin);
 
 /// Field after field, in the order given.
 macro_rules! struct_keys {

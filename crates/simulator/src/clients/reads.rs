@@ -243,6 +243,14 @@ fn check_receipt(
         env.tally.count(Group::Calls, "receipts put off by a restore");
         return Ok(());
     }
+    if let Ok((_, keys)) = &answer {
+        let (shown, all) = (&keys.directory.details, &env.consortium.registry.directory.details);
+        require!(
+            [&Default::default(), &all.bics].contains(&&shown.bics)
+                && [&Default::default(), &all.instruments].contains(&&shown.instruments),
+            "the node of {party} shows other reference data than governance gave: {shown:?}"
+        );
+    }
     let update = match state {
         TradeState::Decided(update) if update.outcome == Outcome::Committed => update,
         _ => {

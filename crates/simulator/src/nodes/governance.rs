@@ -25,6 +25,36 @@ pub struct GovernanceNode {
     /// In the order in which they are to be made, each not before its time.
     agenda: VecDeque<(Duration, Item)>,
     running: Option<(Governor, Link)>,
+    /// A later change of the agenda, which was signed while an earlier one was still to be made.
+    proposal: Option<Proposal>,
+}
+
+struct Proposal {
+    change: Change,
+    after: base::Fingerprint,
+    subject: base::Fingerprint,
+    approval: stream::Approval,
+}
+
+impl Proposal {
+    /// `None` if the change cannot be drafted yet.
+    fn of(change: &Change, core: &Governor, signers: &[SecretKeys]) -> Option<Self> {
+        let subject = core.draft(change).ok()??.digest();
+        let mut approval = stream::Approval::until(Timestamp::MAX);
+        signers.iter().for_each(|keys| seal::sign(&mut approval, subject, keys));
+        let after = core.roster().charter.last_subject();
+        Some(Self { change: change.clone(), after, subject, approval })
+    }
+
+    /// `None` unless another change has come since, and has not voided it.
+    fn submission(&self, core: &Governor, expires_at: Timestamp) -> Option<stream::Submission> {
+        let mut core = core.clone();
+        core.draft_as_proposed_after(self.after);
+        let draft = core.draft(&self.change).ok()??;
+        let holds = draft.is_current(&core.roster().charter) && draft.digest() == self.subject;
+        (holds && core.has_changed_since_proposal())
+            .then(|| draft.submission(self.approval.clone(), expires_at))
+    }
 }
 
 enum Item {
@@ -80,7 +110,7 @@ impl GovernanceNode {
             agenda.extend(rotation(env, member, made_at, announced_at));
         }
         agenda.sort_by_key(|(time, _)| *time);
-        Self { process, agenda: agenda.into(), running: None }
+        Self { process, agenda: agenda.into(), running: None, proposal: None }
     }
 
     /// Rotates some member's keys at once. Call it while nothing else is on the agenda.
@@ -152,7 +182,17 @@ impl GovernanceNode {
                             }
                         }
                         Standing::Waiting => break,
-                        Standing::Send(submission) => {
+                        Standing::Send(fresh) => {
+                            let proposal = self.proposal.take().filter(|it| it.change == **change);
+                            let signed_before =
+                                proposal.and_then(|it| it.submission(core, fresh.expires_at));
+                            if signed_before.is_some() {
+                                env.tally.count(Group::Calls, "proposals that outlasted a change");
+                            }
+                            let submission = signed_before.unwrap_or(fresh);
+                            if let Some((_, Item::Change(next))) = self.agenda.get(1) {
+                                self.proposal = Proposal::of(next, core, &env.consortium.signers);
+                            }
                             if let Change::Suspend { subject, is_suspended } = &**change {
                                 env.witness.suspensions.sent(
                                     &submission,
@@ -220,6 +260,8 @@ fn describe(change: &Change) -> &'static str {
         Change::Admit { .. } => "participants admitted",
         Change::AddParty { .. } => "parties added",
         Change::AddInstrument { .. } => "instruments added",
+        Change::Add(_) => "names added together",
+        Change::Withdraw { .. } => "proposals voided",
         Change::RotateKeys { .. } => "keys rotated",
         Change::MoveSequencer { .. } => "sequencers moved",
         Change::DecisionTimeout(_) => "decision timeouts changed",

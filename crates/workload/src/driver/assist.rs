@@ -97,7 +97,7 @@ async fn open(
     epoch: Instant,
 ) -> Result<Share, ReplayError> {
     let cluster = Cluster::load(cluster_file)?;
-    earlier::widen(&mut trace.world, &cluster);
+    earlier::widen(&mut trace.world, &cluster, &*earlier::registry_of(&cluster).await?);
     if part.has_host.len() != trace.world.participants().len() {
         let message = "its cluster.toml is not the leader's. Copy the same one to every driver.";
         return Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message));

@@ -61,7 +61,7 @@ impl Host {
                 [only] => only.clone(),
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
-            persist(|| any.client.registry()).await.map_err(failed)?;
+            persist(|| any.client.prepare_to_seal()).await.map_err(failed)?;
             Ok(Self { any, replicas, calls: Semaphore::new(MAX_CALLS_PER_HOST) })
         });
         futures::future::try_join_all(hosts).await

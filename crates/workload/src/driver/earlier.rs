@@ -4,7 +4,9 @@
 //! as their parties show them. Ids and lot labels are taken for ever, so the trace gets new ones.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use client::{Client, Profile, Registry};
 use cluster::Cluster;
 use futures::{TryStreamExt, future::try_join_all};
 use ledger::{Offset, Outcome};
@@ -16,7 +18,7 @@ use super::names::{Ids, Names};
 use crate::trace::{Instrument, InstrumentKind, Leg, Participant, Party, PartyId, Trade, World};
 
 /// Adds all that the cluster has and the trace does not, since earlier trades may name it.
-pub fn widen(world: &mut World, cluster: &Cluster) {
+pub fn widen(world: &mut World, cluster: &Cluster, registry: &Registry) {
     for host in &cluster.participants {
         let replicas = cluster.replicas_of(&host.name).count() as u8;
         let participant = world.participant_id(&host.name).unwrap_or_else(|| {
@@ -29,18 +31,36 @@ pub fn widen(world: &mut World, cluster: &Cluster) {
             }
         }
     }
-    for plan in &cluster.instruments {
-        let kind = match plan.kind {
+    for (name, listing) in registry.directory.instruments.iter() {
+        let kind = match listing.kind {
             cluster::InstrumentKind::Cash => InstrumentKind::Cash,
             cluster::InstrumentKind::Bond => InstrumentKind::Bond,
             cluster::InstrumentKind::Fund => InstrumentKind::Fund,
+            cluster::InstrumentKind::Equity => InstrumentKind::Equity,
         };
         if let (None, Some(issuer)) =
-            (world.instrument_id(&plan.name), world.party_id(&plan.issuer))
+            (world.instrument_id(name.as_str()), world.party_id(listing.issuer.as_str()))
         {
-            world.add_instrument(Instrument { name: plan.name.clone(), kind, issuer });
+            world.add_instrument(Instrument { name: name.into(), kind, issuer });
         }
     }
+}
+
+/// The whole registry of a running cluster, from whichever participant answers first.
+pub async fn registry_of(cluster: &Cluster) -> Result<Arc<Registry>, ReplayError> {
+    let reach = async |host: &cluster::Participant| {
+        let profile = Profile::load(cluster.participant_profile(&host.name))?;
+        let client = Client::connect(&profile).await?;
+        client.offset().await.map(|_| client)
+    };
+    let fetch = async {
+        let tries = cluster.participants.iter().map(|host| Box::pin(reach(host)));
+        let client = futures::future::select_ok(tries).await?.0;
+        client.registry().await
+    };
+    fetch.await.map_err(|problem: ledger::Problem| {
+        ReplayError::new("NOT_READY", format!("no participant gives the registry: {problem}"))
+    })
 }
 
 /// What the ledger had done before the driver came.

@@ -44,6 +44,7 @@ pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, Replay
             InstrumentKind::Cash => cluster::InstrumentKind::Cash,
             InstrumentKind::Bond => cluster::InstrumentKind::Bond,
             InstrumentKind::Fund => cluster::InstrumentKind::Fund,
+            InstrumentKind::Equity => cluster::InstrumentKind::Equity,
         };
         InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
     });
@@ -90,15 +91,16 @@ impl Testbed {
         Ok(testbed)
     }
 
-    /// Takes a cluster that is running already.
-    pub async fn borrow(world: &World, file: &Path) -> Result<Self, ReplayError> {
+    /// Takes a cluster that is running already, and adds to `world` all else that it has.
+    pub async fn borrow(world: &mut World, file: &Path) -> Result<Self, ReplayError> {
         let cluster = Cluster::load(file)?;
-        if let Some(lack) = lack(&cluster, world) {
+        let misfit = |lack: String| {
             let message = format!(
                 "the cluster has no {lack}. Make one that fits with `harbourline consortium TRACE`."
             );
-            return Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message));
-        }
+            Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message))
+        };
+        lack(&cluster, world).map_or(Ok(()), misfit)?;
         let statuses = cluster::status(&cluster).await?;
         if let Some(silent) = statuses.iter().find(|status| status.health.is_none()) {
             let message = format!(
@@ -107,6 +109,9 @@ impl Testbed {
             );
             return Err(ReplayError { retryable: true, ..ReplayError::new("NOT_READY", message) });
         }
+        let registry = super::earlier::registry_of(&cluster).await?;
+        unlisted(&registry, world).map_or(Ok(()), misfit)?;
+        super::earlier::widen(world, &cluster, &registry);
         Ok(Self::new(cluster, Keeper::SomebodyElse))
     }
 
@@ -265,16 +270,19 @@ fn lack(cluster: &Cluster, world: &World) -> Option<String> {
     let hosted: FxHashSet<_> = (cluster.participants.iter())
         .flat_map(|host| host.parties.iter().map(move |party| (party, &host.name)))
         .collect();
-    let listed: FxHashSet<_> =
-        cluster.instruments.iter().map(|it| (&it.name, &it.issuer)).collect();
     let parties = world.parties().iter().filter_map(|party| {
         let (name, host) = (&party.name, &world[party.participant].name);
         (!hosted.contains(&(name, host))).then(|| format!("party `{name}` at `{host}`"))
     });
-    let instruments = world.instruments().iter().filter_map(|instrument| {
+    participants.chain(parties).next()
+}
+
+/// The first instrument that a trace needs and a registry does not have.
+fn unlisted(registry: &client::Registry, world: &World) -> Option<String> {
+    world.instruments().iter().find_map(|instrument| {
         let (name, issuer) = (&instrument.name, &world[instrument.issuer].name);
-        (!listed.contains(&(name, issuer)))
+        let listed = name.parse().and_then(|name| registry.directory.issuer(&name));
+        (!listed.is_ok_and(|listed| listed.as_str() == issuer))
             .then(|| format!("instrument `{name}` issued by `{issuer}`"))
-    });
-    participants.chain(parties).chain(instruments).next()
+    })
 }

@@ -135,6 +135,7 @@ pub enum InstrumentKind {
     Cash,
     Bond,
     Fund,
+    Equity,
 }
 
 /// An opening balance, issued as that many contracts of near-equal size.

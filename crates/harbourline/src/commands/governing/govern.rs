@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use cluster::{
     Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
-    NewKeys, NewSequencers, Order, Proposal, Relocated, SequencerKey,
+    NamesFile, NewKeys, NewSequencers, Order, Proposal, Relocated, SequencerKey,
 };
-use ledger::{Instrument, InstrumentKind, Offset, Party};
-use seal::{Change, Listing, Subject};
+use ledger::{Bic, Decimals, Instrument, InstrumentKind, Isin, Offset, Party};
+use seal::{Additions, Change, NewInstrument, NewParty, Subject};
 
 use super::{calendar_file, report};
 use crate::cluster_dir::ClusterDir;
@@ -25,7 +25,9 @@ Each change goes through the log, so all nodes take it at one offset. If a comma
 Examples:
   harbourline govern admit bank-d --parties bank-d,fund-d
   harbourline govern add-party fund-a --host bank-a
-  harbourline govern add-instrument USD --kind cash --issuer central-bank
+  harbourline govern add-instrument USD --kind cash --issuer central-bank --decimals 2
+  harbourline govern add-parties accounts.csv
+  harbourline govern add-instruments securities.csv
   harbourline govern rotate-keys bank-a
   harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
   harbourline govern set-timeout 5s
@@ -70,16 +72,47 @@ enum Action {
         /// The participant that hosts it
         #[arg(long)]
         host: String,
+        /// Its business identifier code
+        #[arg(long)]
+        bic: Option<Bic>,
+        #[command(flatten)]
+        correction: Correction,
         #[command(flatten)]
         governed: Governed,
     },
     /// Add an instrument, for good
     AddInstrument {
         instrument: Instrument,
+        /// cash, bond, fund or equity
         #[arg(long)]
-        kind: Kind,
+        kind: InstrumentKind,
         #[arg(long, value_name = "PARTY")]
         issuer: Party,
+        /// How many of an amount's last digits people write behind the point
+        #[arg(long, value_name = "COUNT")]
+        decimals: Option<Decimals>,
+        #[arg(long)]
+        isin: Option<Isin>,
+        #[command(flatten)]
+        correction: Correction,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Add all the parties of a CSV file, for good
+    AddParties {
+        /// With the columns name and host, and perhaps bic
+        file: PathBuf,
+        #[command(flatten)]
+        correction: Correction,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Add all the instruments of a CSV file, for good
+    AddInstruments {
+        /// With the columns name, kind and issuer, and perhaps decimals and isin
+        file: PathBuf,
+        #[command(flatten)]
+        correction: Correction,
         #[command(flatten)]
         governed: Governed,
     },
@@ -243,6 +276,11 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Take back every signature so far, on any proposal that goes through the log
+    VoidProposals {
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// List the governors, and say how many must sign a change
     Governors {
         #[command(flatten)]
@@ -270,11 +308,11 @@ enum Action {
     },
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Kind {
-    Cash,
-    Bond,
-    Fund,
+#[derive(clap::Args)]
+struct Correction {
+    /// Replace decimals, an ISIN or a BIC that the registry has otherwise
+    #[arg(long)]
+    correct: bool,
 }
 
 #[derive(clap::Args)]
@@ -319,18 +357,32 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 None => it.admit_here(&name, &parties, replicas.into()),
             })
         }
-        Action::AddParty { party, host, governed } => {
-            governed.change(output, |_| Ok(Change::AddParty { party, host }.into()))
+        Action::AddParty { party, host, bic, correction, governed } => {
+            let parties = vec![NewParty { name: party, host, bic }];
+            let rows = Additions { corrects: correction.correct, parties, instruments: Vec::new() };
+            governed.change(output, |_| Ok(Change::Add(rows).into()))
         }
-        Action::AddInstrument { instrument, kind, issuer, governed } => {
-            let kind = match kind {
-                Kind::Cash => InstrumentKind::Cash,
-                Kind::Bond => InstrumentKind::Bond,
-                Kind::Fund => InstrumentKind::Fund,
-            };
-            let listing = Listing { kind, issuer };
-            governed.change(output, |_| Ok(Change::AddInstrument { instrument, listing }.into()))
+        Action::AddInstrument {
+            instrument,
+            kind,
+            issuer,
+            decimals,
+            isin,
+            correction,
+            governed,
+        } => {
+            let instruments =
+                vec![NewInstrument { name: instrument, kind, issuer, decimals, isin }];
+            let rows = Additions { corrects: correction.correct, parties: Vec::new(), instruments };
+            governed.change(output, |_| Ok(Change::Add(rows).into()))
         }
+        Action::AddParties { file, correction, governed } => {
+            governed.add_names(NamesFile::of_parties(&file)?, &correction, output)
+        }
+        Action::AddInstruments { file, correction, governed } => {
+            governed.add_names(NamesFile::of_instruments(&file)?, &correction, output)
+        }
+        Action::VoidProposals { governed } => governed.change(output, |it| Ok(it.void_proposals())),
         Action::RotateKeys { member, to, overlap, trust_file, governed } => {
             let keys = to.as_deref().map(NewKeys::load).transpose()?;
             governed.change_after(output, async |it| {
@@ -439,6 +491,16 @@ impl Governor {
 }
 
 impl Governed {
+    fn add_names(
+        self,
+        file: NamesFile,
+        correction: &Correction,
+        output: Output,
+    ) -> Result<ExitCode, Failure> {
+        output.note_unused_columns(&file.unused_headings);
+        self.change(output, |it| it.add_names(file, correction.correct))
+    }
+
     fn change(
         self,
         output: Output,

@@ -1,45 +1,70 @@
 //! `harbourline registry`: the consortium's parties and instruments.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use client::Registry;
-use ledger::InstrumentKind;
-use serde_json::json;
+use client::{NameQuery, Registry};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Bic, Code, Instrument, Isin, Party, Problem};
+use serde_json::{Value, json};
 
 use crate::calls::Caller;
 use crate::failure::Failure;
-use crate::output::{Output, table};
+use crate::output::{Output, print_part, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 With --json, it also shows each member's and each governor's public keys.
 
-Example:
-  harbourline registry --as bank-a")]
+Examples:
+  harbourline registry --as bank-a
+  harbourline registry --isin US0378331005 --as bank-a")]
 pub struct Arguments {
+    /// Show only these parties
+    #[arg(id = "parties", long = "party", value_name = "PARTY", value_delimiter = ',')]
+    party: Vec<Party>,
+    /// Show only these instruments, and their issuers
+    #[arg(long, value_delimiter = ',')]
+    instrument: Vec<Instrument>,
+    /// Show only the instruments with these ISINs, and their issuers
+    #[arg(long, value_delimiter = ',')]
+    isin: Vec<Isin>,
+    /// Show only the parties with these BICs
+    #[arg(long, value_delimiter = ',')]
+    bic: Vec<Bic>,
     #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    arguments.caller.call(async |connection| {
-        let Registry { roster, directory } = &*connection.client.registry().await?;
-        let (mut party_rows, mut parties) = (table(["party", "hosted by"]), Vec::new());
-        for (party, host) in std::collections::BTreeMap::from_iter(directory.parties.iter()).iter() {
-            let host = roster.members.get(host).map_or(host.to_string(), |host| host.name.clone());
-            party_rows.add_row([party.as_str(), &host]);
-            parties.push(json!({ "name": party, "host": host }));
-        }
-        let (mut rows, mut instruments) = (table(["instrument", "kind", "issuer"]), Vec::new());
-        for (instrument, listing) in std::collections::BTreeMap::from_iter(directory.instruments.iter()).iter() {
-            let kind = match listing.kind {
-                InstrumentKind::Cash => "cash",
-                InstrumentKind::Bond => "bond",
-                InstrumentKind::Fund => "fund",
+    let Arguments { party, instrument, isin, bic, caller } = arguments;
+    let query = NameQuery { parties: party, instruments: instrument, isins: isin, bics: bic };
+    caller.call(async |connection| {
+        let mut pages = match query == NameQuery::default() {
+            true => connection.client.registry_pages().boxed_local(),
+            false => {
+                let found = connection.client.look_up(&query).await?;
+                check_has_all(&found, &query)?;
+                stream::iter([Ok(found)]).boxed_local()
+            }
+        };
+        // It holds one page at a time, and all of the parties come before any instrument.
+        let mut last = pages.try_next().await?.expect("there is always a first page");
+        let mut json_so_far = JsonSoFar::Nothing;
+        loop {
+            let part = match output {
+                Output::Text => tables_of(&last),
+                Output::Json => json_so_far.go_on_with(&last),
             };
-            rows.add_row([instrument.as_str(), kind, listing.issuer.as_str()]);
-            instruments.push(json!({ "name": instrument, "kind": kind, "issuer": listing.issuer }));
+            match print_part(part)? {
+                true => match pages.try_next().await? {
+                    Some(page) => last = page,
+                    None => break,
+                },
+                false => return Ok(()),
+            }
         }
+        let Registry { roster, directory } = &last;
         let timeout = roster.decision_timeout;
         let members = roster.members.iter().filter(|(id, _)| roster.is_suspended(**id));
         let mut suspended = Vec::from_iter(members.map(|(_, it)| ("member", it.name.as_str())));
@@ -49,7 +74,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let (governors, threshold) =
             (Vec::from_iter(council.into_iter().flat_map(|it| &it.governors)), council.map_or(0, |it| it.threshold));
         let mut text = format!(
-            "{party_rows}\n{rows}\nThe decision timeout is {timeout:?}.\nA change takes {threshold} of these governors: {}.",
+            "The decision timeout is {timeout:?}.\nA change takes {threshold} of these governors: {}.",
             Vec::from_iter(governors.iter().map(|(name, _)| name.as_str())).join(", ")
         );
         text.extend(suspended.iter().map(|(kind, name)| format!("\nThe {kind} {name} is suspended.")));
@@ -59,9 +84,98 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             "suspended": Vec::from_iter(suspended.iter().map(|(kind, name)| json!({ "kind": kind, "name": name }))),
             "decision_timeout_ms": timeout.as_millis(),
             "members": Vec::from_iter(roster.members.values()),
-            "parties": parties,
-            "instruments": instruments,
         });
-        output.print(text, json)
+        let end = match output {
+            Output::Text => text,
+            Output::Json => json_so_far.end_with(&json),
+        };
+        print_part(end + "\n").map(drop)
     })
+}
+
+fn check_has_all(Registry { directory, .. }: &Registry, query: &NameQuery) -> Result<(), Problem> {
+    query.parties.iter().try_for_each(|it| directory.host(it).map(drop))?;
+    query.instruments.iter().try_for_each(|it| directory.issuer(it).map(drop))?;
+    let isins = Vec::from_iter(directory.details.instruments.values().flat_map(|it| &it.isin));
+    if let Some(isin) = query.isins.iter().find(|it| !isins.contains(it)) {
+        return Err(Problem::new(
+            Code::UnknownInstrument,
+            format!("No instrument has the ISIN {isin}"),
+        ));
+    }
+    match query.bics.iter().find(|bic| !directory.details.bics.values().any(|it| it == *bic)) {
+        Some(bic) => Err(Problem::new(Code::UnknownParty, format!("No party has the BIC {bic}"))),
+        None => Ok(()),
+    }
+}
+
+fn parties_of(Registry { roster, directory }: &Registry) -> Vec<Value> {
+    let row = |(party, host)| {
+        let host = roster.members.get(&host).map_or(host.to_string(), |host| host.name.clone());
+        json!({ "name": party, "host": host, "bic": directory.details.bics.get(&party) })
+    };
+    BTreeMap::from_iter(directory.parties.iter()).into_iter().map(row).collect()
+}
+
+fn instruments_of(Registry { directory, .. }: &Registry) -> Vec<Value> {
+    let row = |(name, seal::Listing { kind, issuer })| {
+        let details = directory.details.instruments.get(&name).cloned().unwrap_or_default();
+        let (decimals, isin) = (details.decimals, details.isin);
+        json!({ "name": name, "kind": kind, "issuer": issuer, "decimals": decimals, "isin": isin })
+    };
+    BTreeMap::from_iter(directory.instruments.iter()).into_iter().map(row).collect()
+}
+
+fn tables_of(page: &Registry) -> String {
+    fn one<const N: usize>(headings: [&str; N], fields: [&str; N], rows: &[Value]) -> String {
+        let cell = |value: &Value| match value {
+            Value::Number(number) => number.to_string(),
+            other => other.as_str().unwrap_or_default().to_owned(),
+        };
+        let mut table = table(headings);
+        table.add_rows(rows.iter().map(|row| fields.map(|field| cell(&row[field]))));
+        if rows.is_empty() { String::new() } else { format!("{table}\n") }
+    }
+    one(["party", "hosted by", "BIC"], ["name", "host", "bic"], &parties_of(page))
+        + &one(
+            ["instrument", "kind", "issuer", "decimals", "ISIN"],
+            ["name", "kind", "issuer", "decimals", "isin"],
+            &instruments_of(page),
+        )
+}
+
+/// How much of the one JSON object has been printed.
+#[derive(Clone, Copy)]
+enum JsonSoFar {
+    Nothing,
+    Parties,
+    Instruments,
+}
+
+impl JsonSoFar {
+    fn go_on_with(&mut self, page: &Registry) -> String {
+        let mut text = String::new();
+        for party in parties_of(page) {
+            let is_first = matches!(std::mem::replace(self, Self::Parties), Self::Nothing);
+            text += &format!("{}{party}", if is_first { r#"{"parties":["# } else { "," });
+        }
+        for instrument in instruments_of(page) {
+            text += &format!("{}{instrument}", self.open_instruments().unwrap_or(","));
+        }
+        text
+    }
+
+    /// `None` if that list is open already.
+    fn open_instruments(&mut self) -> Option<&'static str> {
+        match std::mem::replace(self, Self::Instruments) {
+            Self::Nothing => Some(r#"{"parties":[],"instruments":["#),
+            Self::Parties => Some(r#"],"instruments":["#),
+            Self::Instruments => None,
+        }
+    }
+
+    /// `rest` is an object with the other fields.
+    fn end_with(mut self, rest: &Value) -> String {
+        format!("{}],{}", self.open_instruments().unwrap_or_default(), &rest.to_string()[1..])
+    }
 }

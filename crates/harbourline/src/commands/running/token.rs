@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use client::{Client, Profile};
+use client::{Client, NameQuery, Profile};
 use cluster::{Claims, Cluster, NodeFile, Parties, RoleConfig};
 use ledger::{Code, Party};
 use serde_json::json;
@@ -76,8 +76,10 @@ fn check_are_hosted(parties: &[Party], file: &Path) -> Result<(), Failure> {
         return Ok(());
     }
     // The file may be older than a party, so the node has the last word.
-    let by_node =
-        block_on(async { Ok(hosted_as_registered(file, &config).await) })?.map(stranger_to);
+    let by_node = block_on(async {
+        Ok(hosted_as_registered(&Vec::from_iter(parties.iter()), file, &config).await)
+    })?
+    .map(stranger_to);
     let unchecked = || parties.iter().find(|it| it.as_str() == "all");
     let Some(party) = by_node.or(by_file).unwrap_or_else(unchecked) else { return Ok(()) };
     let advice = match (party.as_str(), by_node) {
@@ -101,6 +103,7 @@ fn hosted_as_listed(file: &Path, node: &str) -> Option<Vec<String>> {
 
 /// It trusts the certificate that the node's seed gives, since the usual one may be from any authority.
 async fn hosted_as_registered(
+    parties: &[&Party],
     file: &Path,
     config: &participant_node::Config,
 ) -> Option<Vec<String>> {
@@ -119,9 +122,14 @@ async fn hosted_as_registered(
         party: None,
     };
     let client = Client::connect(&profile).await.ok()?.with_timeout(NODE_PATIENCE);
-    let registry = client.registry().await.ok()?;
-    let hosted = registry.directory.parties.iter().filter(|(_, host)| *host == config.member);
-    Some(hosted.map(|(party, _)| party.to_string()).collect())
+    let mut hosted = Vec::new();
+    for parties in parties.chunks(NameQuery::MAX_NAMES) {
+        let query = NameQuery::of_parties(parties.iter().map(|&it| it.clone()));
+        let directory = client.look_up(&query).await.ok()?.directory;
+        let found = directory.parties.iter().filter(|(_, host)| *host == config.member);
+        hosted.extend(found.map(|(party, _)| party.to_string()));
+    }
+    Some(hosted)
 }
 
 fn revoke(file: &Path, token: &str, output: Output) -> Result<ExitCode, Failure> {

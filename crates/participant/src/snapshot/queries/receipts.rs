@@ -77,10 +77,14 @@ impl LedgerSnapshot<'_> {
     }
 
     pub fn public_keys(&self) -> Answer<ConsortiumKeys> {
+        Ok(ConsortiumKeys { directory: self.registry()?.directory, ..self.keys_without_names()? })
+    }
+
+    pub fn keys_without_names(&self) -> Answer<ConsortiumKeys> {
         let eras = ERAS.with_prefix(self.db, &()).collect::<Result<_, _>>()?;
         Ok(ConsortiumKeys {
             eras,
-            directory: self.registry()?.directory,
+            directory: Default::default(),
             abandoned: self.context.abandoned.to_vec(),
         })
     }

@@ -3,12 +3,15 @@
 //! Format 4 kept the whole directory in one row. A store has either that row or these, never both.
 
 use ledger::{Instrument, Party};
-use seal::{Listing, Number};
-use store::{Read, StoreError};
+use seal::{Details, Listing, Number};
+use store::{Read, StoreError, Transaction};
 use stream::MemberId;
 
 use crate::state::legacy::v4;
-use crate::state::schema::{HOSTED, INSTRUMENT_NAMES, INSTRUMENTS, PARTIES, PARTY_NAMES};
+use crate::state::schema::{
+    BICS, HOSTED, INSTRUMENT_DETAILS, INSTRUMENT_NAMES, INSTRUMENTS, INSTRUMENTS_BY_ISIN, PARTIES,
+    PARTIES_BY_BIC, PARTY_NAMES,
+};
 use crate::state::table::Table;
 
 /// The two tables of one [`seal::Section`].
@@ -33,4 +36,26 @@ pub fn hosted_parties(db: &dyn Read, me: MemberId) -> Result<Vec<Party>, StoreEr
 pub fn all_parties(db: &dyn Read) -> Result<Vec<Party>, StoreError> {
     let before_format_5 = v4::read_entries(db)?.parties.into_iter().map(|(party, _)| Ok(party));
     before_format_5.chain(PARTIES.with_prefix(db, &()).map(|row| Ok(row?.0))).collect()
+}
+
+/// Stores reference data, and keeps the indexes by BIC and by ISIN in step with it.
+pub fn write_details(db: &mut Transaction, details: Details) -> Result<(), StoreError> {
+    for (party, bic) in details.bics {
+        if let Some(old) = BICS.get(db, &party)? {
+            PARTIES_BY_BIC.delete(db, &(old, party.clone()));
+        }
+        BICS.put(db, &party, &bic);
+        PARTIES_BY_BIC.put(db, &(bic, party), &());
+    }
+    // All give up their ISINs first, since a correction may pass one from an instrument to another.
+    for instrument in details.instruments.keys() {
+        if let Some(old) = INSTRUMENT_DETAILS.get(db, instrument)?.and_then(|it| it.isin) {
+            INSTRUMENTS_BY_ISIN.delete(db, &old);
+        }
+    }
+    for (instrument, details) in &details.instruments {
+        INSTRUMENT_DETAILS.put(db, instrument, details);
+        details.isin.iter().for_each(|isin| INSTRUMENTS_BY_ISIN.put(db, isin, instrument));
+    }
+    Ok(())
 }

@@ -135,7 +135,9 @@ impl Positions {
         for (holding, contracts) in self.opened.iter_mut().zip(counts) {
             let median_leg = match market.world[holding.instrument].kind {
                 InstrumentKind::Cash => MEDIAN_QUANTITY * MEDIAN_PRICE,
-                InstrumentKind::Bond | InstrumentKind::Fund => MEDIAN_QUANTITY,
+                InstrumentKind::Bond | InstrumentKind::Fund | InstrumentKind::Equity => {
+                    MEDIAN_QUANTITY
+                }
             };
             let median_size = median_leg * MEDIAN_LEGS_PER_CONTRACT;
             let size = log_normal(median_size, CONTRACT_SIZE_SIGMA, &mut rng).ceil() as u64;

@@ -138,7 +138,7 @@ async fn commit(
 ) -> Result<Settled, Problem> {
     let client = connect(cluster, submitter).await?;
     // Connecting is no part of the time that a trade takes.
-    client.registry().await?;
+    client.prepare_to_seal().await?;
     for attempt in 1..=MAX_ATTEMPTS {
         let id = if attempt == 1 { id.parse()? } else { format!("{id}-{attempt}").parse()? };
         let trade =
