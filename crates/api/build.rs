@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     tonic_prost_build::configure()
         .codec_path("crate::codec::BoundedCodec")
         .bytes(".")
+        .extern_path(".harbourline.v1.Update", "crate::v1::Update")
         // A derived `Debug` would put memos in logs.
         .skip_debug([".harbourline.v1.Leg"])
         // The large variant is the usual one.

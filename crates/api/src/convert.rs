@@ -15,6 +15,7 @@ pub use controls::{given_offset, parse_amendment, parse_controls};
 pub use holdings::ReadAt;
 pub use instructions::term_fields;
 use ledger::{Code, Problem};
+pub use trades::Update;
 
 pub fn convert_all<A, B: From<A>>(items: impl IntoIterator<Item = A>) -> Vec<B> {
     items.into_iter().map(B::from).collect()

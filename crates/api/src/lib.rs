@@ -5,6 +5,7 @@
 
 mod codec;
 mod convert;
+mod fields;
 pub mod server_name;
 mod status;
 pub mod token;

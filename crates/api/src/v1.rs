@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+pub use crate::convert::Update;
+
 include!(concat!(env!("OUT_DIR"), "/harbourline.v1.rs"));
 
 /// The encoded definition, for gRPC reflection.

@@ -1,8 +1,8 @@
 //! Contracts, balances, and the moment that a read of them reflects.
 
 use ledger::{
-    Amount, Balance, Comparison, Contract, ContractId, ContractRun, Instrument, Offset, Party,
-    Problem, ReconciliationReport,
+    Amount, Balance, Comparison, Contract, ContractId, Instrument, Offset, Party, Problem,
+    ReconciliationReport,
 };
 
 use super::registry::member_id;
@@ -79,36 +79,6 @@ impl TryFrom<v1::Contract> for Contract {
             instrument: contract.instrument.parse()?,
             amount: Amount::new(contract.amount)?,
             lot: optional(&contract.lot)?,
-        })
-    }
-}
-
-impl From<ContractRun> for v1::ContractRun {
-    fn from(run: ContractRun) -> Self {
-        Self {
-            owner: run.owner.into(),
-            instrument: run.instrument.into(),
-            first: Some(run.first.into()),
-            last: Some(run.last.into()),
-            count: run.count,
-            amount: run.amount,
-            lot: or_empty(run.lot),
-        }
-    }
-}
-
-impl TryFrom<v1::ContractRun> for ContractRun {
-    type Error = Problem;
-
-    fn try_from(run: v1::ContractRun) -> Result<Self, Problem> {
-        Ok(Self {
-            owner: run.owner.parse()?,
-            instrument: run.instrument.parse()?,
-            first: contract_id(run.first)?,
-            last: contract_id(run.last)?,
-            count: run.count,
-            amount: run.amount,
-            lot: optional(&run.lot)?,
         })
     }
 }

@@ -1,23 +1,42 @@
 //! Legs, what clients make of them, and their outcomes.
 
+mod update;
+
 use std::collections::BTreeSet;
 
 use ledger::{
-    Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Outcome,
-    Problem, Sides, Trade, TradeKey, TradeState, TradeStatus, Update,
+    Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Problem,
+    Sides, Trade, TradeKey, TradeState, TradeStatus,
 };
 use stream::MemberId;
 
-use super::{convert_all, garbled, invalid, optional, or_empty, try_convert_all};
+pub use self::update::Update;
+use self::update::status_of;
+use super::{garbled, invalid, optional, or_empty, try_convert_all};
 use crate::v1;
+
+fn kind_fields(kind: LegKind) -> (v1::leg::Kind, u32) {
+    match kind {
+        LegKind::Transfer => (v1::leg::Kind::Transfer, 0),
+        LegKind::Issue { contracts } => (v1::leg::Kind::Issue, contracts),
+        LegKind::Redeem => (v1::leg::Kind::Redeem, 0),
+    }
+}
+
+/// The generated `kind()` would read a kind that it does not know as a transfer.
+fn parse_kind(kind: i32, contracts: u32) -> Result<LegKind, Problem> {
+    match v1::leg::Kind::try_from(kind) {
+        Err(_) => Err(invalid("A leg is a transfer, an issue or a redemption")),
+        Ok(v1::leg::Kind::Issue) => Ok(LegKind::Issue { contracts: contracts.max(1) }),
+        Ok(_) if contracts > 1 => Err(invalid("Only an issue sets `contracts`")),
+        Ok(v1::leg::Kind::Transfer) => Ok(LegKind::Transfer),
+        Ok(v1::leg::Kind::Redeem) => Ok(LegKind::Redeem),
+    }
+}
 
 impl From<Leg> for v1::Leg {
     fn from(leg: Leg) -> Self {
-        let (kind, contracts) = match leg.kind {
-            LegKind::Transfer => (v1::leg::Kind::Transfer, 0),
-            LegKind::Issue { contracts } => (v1::leg::Kind::Issue, contracts),
-            LegKind::Redeem => (v1::leg::Kind::Redeem, 0),
-        };
+        let (kind, contracts) = kind_fields(leg.kind);
         Self {
             kind: kind.into(),
             sender: leg.sender.into(),
@@ -35,16 +54,8 @@ impl TryFrom<v1::Leg> for Leg {
     type Error = Problem;
 
     fn try_from(leg: v1::Leg) -> Result<Self, Problem> {
-        // The generated `kind()` would read a kind that it does not know as a transfer.
-        let kind = match v1::leg::Kind::try_from(leg.kind) {
-            Err(_) => return Err(invalid("A leg is a transfer, an issue or a redemption")),
-            Ok(v1::leg::Kind::Issue) => LegKind::Issue { contracts: leg.contracts.max(1) },
-            Ok(_) if leg.contracts > 1 => return Err(invalid("Only an issue sets `contracts`")),
-            Ok(v1::leg::Kind::Transfer) => LegKind::Transfer,
-            Ok(v1::leg::Kind::Redeem) => LegKind::Redeem,
-        };
         Ok(Self {
-            kind,
+            kind: parse_kind(leg.kind, leg.contracts)?,
             sender: leg.sender.parse()?,
             receiver: leg.receiver.parse()?,
             instrument: leg.instrument.parse()?,
@@ -106,53 +117,6 @@ fn parse_sides(names: &[String]) -> Result<BTreeSet<ledger::Party>, Problem> {
     names.iter().map(|name| name.parse()).collect()
 }
 
-impl From<Update> for v1::Update {
-    fn from(update: Update) -> Self {
-        let (status, problem) = match update.outcome {
-            Outcome::Committed => (v1::Status::Committed, None),
-            Outcome::Aborted(code) => (v1::Status::Aborted, Some(Problem::from(code).into())),
-        };
-        Self {
-            offset: update.offset.0,
-            requested_at: update.requested_at.0,
-            submitter: update.submitter.into(),
-            trade_id: update.trade_id.into(),
-            status: status.into(),
-            problem,
-            legs: convert_all(update.legs),
-            consumed: convert_all(update.consumed),
-            created: convert_all(update.created),
-            pruned: update.is_pruned,
-        }
-    }
-}
-
-impl TryFrom<v1::Update> for Update {
-    type Error = Problem;
-
-    fn try_from(update: v1::Update) -> Result<Self, Problem> {
-        let outcome = match (update.status(), &update.problem) {
-            (v1::Status::Committed, None) => Outcome::Committed,
-            // A reason that only a newer node knows must not stop a reader: the trade has aborted.
-            (v1::Status::Aborted, Some(problem)) => {
-                Outcome::Aborted(problem.code.parse().unwrap_or(Code::Malformed))
-            }
-            _ => return Err(garbled("outcome")),
-        };
-        Ok(Self {
-            offset: Offset(update.offset),
-            requested_at: Offset(update.requested_at),
-            submitter: update.submitter.parse()?,
-            trade_id: update.trade_id.parse()?,
-            outcome,
-            legs: try_convert_all(update.legs)?,
-            consumed: try_convert_all(update.consumed)?,
-            created: try_convert_all(update.created)?,
-            is_pruned: update.pruned,
-        })
-    }
-}
-
 impl From<TradeStatus> for v1::TradeStatus {
     fn from(TradeStatus { offset, state, in_flight }: TradeStatus) -> Self {
         let problem = state.problem().map(Into::into);
@@ -160,10 +124,7 @@ impl From<TradeStatus> for v1::TradeStatus {
             TradeState::Unknown => (v1::Status::Unknown, None),
             TradeState::Pending => (v1::Status::Pending, None),
             TradeState::Refused | TradeState::Overloaded => (v1::Status::Refused, None),
-            TradeState::Decided(update) => {
-                let update = v1::Update::from(update);
-                (update.status(), Some(update))
-            }
+            TradeState::Decided(update) => (status_of(update.outcome), Some(update.into())),
         };
         let in_flight = in_flight.map(|it| (*it).into());
         Self { status: status.into(), offset: offset.0, update, problem, in_flight }
@@ -181,9 +142,10 @@ impl TryFrom<v1::TradeStatus> for TradeStatus {
             (Ok(v1::Status::Pending), None) => TradeState::Pending,
             (Ok(v1::Status::Refused), None) if is_overloaded => TradeState::Overloaded,
             (Ok(v1::Status::Refused), None) => TradeState::Refused,
-            (Ok(status), Some(update)) if status == update.status() => {
-                TradeState::Decided(update.try_into()?)
-            }
+            (Ok(status), Some(update)) => match ledger::Update::try_from(update)? {
+                update if status == status_of(update.outcome) => TradeState::Decided(update),
+                _ => return Err(garbled("status")),
+            },
             _ => return Err(garbled("status")),
         };
         let in_flight = answer.in_flight.map(InFlight::try_from).transpose()?.map(Box::new);
@@ -220,6 +182,8 @@ impl TryFrom<v1::InFlight> for InFlight {
 
 #[cfg(test)]
 mod tests {
+    use ledger::{Outcome, Update};
+
     use ledger::{ContractId, ContractRun};
 
     use super::*;
