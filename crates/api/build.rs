@@ -21,6 +21,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         .extern_path(".harbourline.v1.Update", "crate::v1::Update")
         // A derived `Debug` would put memos in logs.
         .skip_debug([".harbourline.v1.Leg"])
+        .boxed(".harbourline.v1.ExchangeRequest.call.make_offer")
+        .boxed(".harbourline.v1.ExchangeResponse.answer.instruction")
+        .boxed(".harbourline.v1.ExchangeResponse.answer.offer")
         // The large variant is the usual one.
         .enum_attribute("ExchangeResponse.answer", "#[allow(clippy::large_enum_variant)]")
         .compile_fds_with_config(descriptors, messages)?;

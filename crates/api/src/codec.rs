@@ -111,7 +111,7 @@ fn merge_exchange(request: &mut ExchangeRequest, mut encoded: Bytes) -> Result<(
             Some(Call::Instruct(it)) => merge_and_cut(it, call),
             Some(Call::Coordinate(it)) => merge_and_cut(it, call),
             Some(Call::Cancel(it)) => merge_and_cut(it, call),
-            None => Ok(()),
+            _ => Ok(()),
         }?;
     }
     Ok(())
@@ -157,7 +157,7 @@ mod tests {
     }
 
     fn exchange(call: Call) -> ExchangeRequest {
-        ExchangeRequest { number: 7, call: Some(call), brief: true }
+        ExchangeRequest { number: 7, call: Some(call), brief: true, sent_us: 0 }
     }
 
     fn calls(legs: usize, sides: usize) -> [Call; 3] {

@@ -20,6 +20,7 @@ use tonic::{Request, Response, Status};
 use crate::cached::Cached;
 use crate::clock::Reading;
 use crate::doubt::Doubt;
+use crate::exchange::{Answered, Lane};
 use crate::replica::{Connection, Replica};
 use crate::{Profile, problems, selection};
 
@@ -30,8 +31,8 @@ const PATIENCE_WITH_A_STANDBY: Duration = Duration::from_secs(1);
 /// And if there is none, in which case giving up early would gain nothing.
 const PATIENCE_ALONE: Duration = Duration::from_secs(5);
 
-/// The most that its number adds to a call on an exchange.
-const NUMBER_BYTES: usize = 11;
+/// The most that its number and its time add to a call on an exchange.
+const NUMBER_BYTES: usize = 22;
 
 /// Names a method of the generated client, for [`Client::call`].
 macro_rules! rpc {
@@ -173,15 +174,16 @@ impl Client {
     }
 
     /// As [`Self::change`], on the stream that the connection keeps for trades.
-    pub(crate) async fn hand_in(
+    pub(crate) async fn hand_in<A: Answered>(
         &self,
         call: Call,
         doubt: &Doubt,
-    ) -> Result<v1::TradeStatus, Problem> {
-        let request = v1::ExchangeRequest { number: 0, call: Some(call), brief: self.brief };
-        self.within_bounds(request.encoded_len() + NUMBER_BYTES, doubt, move |connection| {
-            let (exchange, request) =
-                (connection.exchange(|| self.authorized(())), request.clone());
+    ) -> Result<A, Problem> {
+        let lane = Lane::of(&call, self.highest_offset());
+        let request =
+            v1::ExchangeRequest { number: 0, call: Some(call), brief: self.brief, sent_us: 0 };
+        self.within_bounds(request.encoded_len() + NUMBER_BYTES, doubt, |connection| {
+            let (exchange, request) = (connection.exchange(lane, || self.authorized(())), &request);
             async move { exchange.call(request).await }
         })
         .await

@@ -1,15 +1,17 @@
-//! The one stream of a connection on which trades are handed in.
+//! The streams of a connection on which trades are handed in.
 //!
 //! A call of its own costs headers, a token, two buffers and several tasks at each end. On a
 //! stream it costs its bytes, and calls that are ready together share one write.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use api::v1::exchange_request::{Call, Cancel};
 use api::v1::exchange_response::Answer;
 use api::v1::ledger_client::LedgerClient;
-use api::v1::{ExchangeRequest, ExchangeResponse, TradeStatus};
+use api::v1::{ExchangeRequest, ExchangeResponse};
+use ledger::Offset;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::ReceiverStream;
@@ -22,18 +24,65 @@ use crate::problems;
 /// As many as a node takes. Further calls wait their turn.
 const MAX_CALLS: usize = 32_768;
 
-type Answered = Result<TradeStatus, Miss>;
+/// Each lane has a stream of its own, so that no urgent call queues behind a day's instructions.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    Urgent,
+    CanWait,
+}
+
+impl Lane {
+    /// An instruction with this much time left can wait.
+    const TIME_TO_SPARE: Duration = Duration::from_secs(10);
+
+    pub fn of(call: &Call, now: Offset) -> Self {
+        let settle_by = match call {
+            Call::Instruct(it) => it.settle_by,
+            Call::Coordinate(it) => it.settle_by,
+            _ => 0,
+        };
+        if Offset(settle_by).since(now) >= Self::TIME_TO_SPARE {
+            Self::CanWait
+        } else {
+            Self::Urgent
+        }
+    }
+}
+
+/// What one kind of call is answered with.
+pub(crate) trait Answered: Sized {
+    fn of(answer: Answer) -> Option<Self>;
+}
+
+impl Answered for api::v1::TradeStatus {
+    fn of(answer: Answer) -> Option<Self> {
+        if let Answer::Status(it) = answer { Some(it) } else { None }
+    }
+}
+
+impl Answered for api::v1::InstructionStatus {
+    fn of(answer: Answer) -> Option<Self> {
+        if let Answer::Instruction(it) = answer { Some(*it) } else { None }
+    }
+}
+
+impl Answered for api::v1::Offer {
+    fn of(answer: Answer) -> Option<Self> {
+        if let Answer::Offer(it) = answer { Some(*it) } else { None }
+    }
+}
 
 /// The stream is closed when this is dropped.
 pub(crate) struct Exchange {
     requests: mpsc::Sender<ExchangeRequest>,
     state: Arc<Mutex<State>>,
+    opened_at: Instant,
 }
 
 #[derive(Default)]
 struct State {
     last_number: u64,
-    waiting: HashMap<u64, oneshot::Sender<Answered>>,
+    waiting: HashMap<u64, oneshot::Sender<Result<Answer, Miss>>>,
     /// Why the stream ended. Once this is set, nobody is waiting.
     end: Option<Miss>,
 }
@@ -50,7 +99,7 @@ impl Exchange {
             listener.end = listen(stub, request, &listener.state).await;
             drop(listener);
         });
-        Self { requests, state }
+        Self { requests, state, opened_at: Instant::now() }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -58,7 +107,8 @@ impl Exchange {
     }
 
     /// Dropping the future gives the call up at the node too.
-    pub async fn call(&self, request: ExchangeRequest) -> Answered {
+    pub async fn call<A: Answered>(&self, request: &ExchangeRequest) -> Result<A, Miss> {
+        let sent_us = 1 + self.opened_at.elapsed().as_micros() as u64;
         let room = self.requests.reserve_many(2).await;
         let (caller, answer) = oneshot::channel();
         let number = {
@@ -74,10 +124,10 @@ impl Exchange {
         // Without room the stream is ending, and the answer will say why.
         let mut room = room.into_iter().flatten();
         if let Some(room) = room.next() {
-            room.send(ExchangeRequest { number, ..request });
+            room.send(ExchangeRequest { number, sent_us, ..request.clone() });
         }
         let _unanswered = Unanswered { state: &self.state, number, room: room.next() };
-        answer.await.unwrap_or_else(|_| Err(ended()))
+        A::of(answer.await.map_err(|_| ended())??).ok_or_else(unknown_answer)
     }
 }
 
@@ -108,7 +158,7 @@ impl Drop for Unanswered<'_> {
         let (number, call) = (self.number, Some(Call::Cancel(Cancel {})));
         let was_waiting = self.state.lock().waiting.remove(&number).is_some();
         if was_waiting && let Some(room) = self.room.take() {
-            room.send(ExchangeRequest { number, call, brief: false });
+            room.send(ExchangeRequest { number, call, brief: false, sent_us: 0 });
         }
     }
 }
@@ -131,14 +181,17 @@ async fn listen(
             Err(status) => return broken(&status),
         };
         let answer = match answer {
-            Some(Answer::Status(status)) => Ok(status),
             Some(Answer::Problem(problem)) => Err(ledger::Problem::from(problem).into()),
-            None => Err(Miss::Broken(problems::unreachable("its answer is of an unknown kind"))),
+            answer => answer.ok_or_else(unknown_answer),
         };
         if let Some(caller) = state.lock().waiting.remove(&number) {
             let _ = caller.send(answer);
         }
     }
+}
+
+fn unknown_answer() -> Miss {
+    Miss::Broken(problems::unreachable("its answer is of an unknown kind"))
 }
 
 fn ended() -> Miss {

@@ -1,5 +1,6 @@
 //! Where instructions stand, and amending and cancelling them.
 
+use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
 use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
@@ -77,7 +78,8 @@ impl Client {
             if_revision: amendment.if_revision,
         };
         let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
-        let status = self.change(request, &doubt, rpc!(amend_instruction)).await;
+        let status =
+            self.hand_in::<v1::InstructionStatus>(Call::AmendInstruction(request), &doubt).await;
         let status = status.map_err(|last| {
             let subject =
                 format_args!("Amend the instruction {id} of {submitter} again to be sure.");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Party, Problem, Reference};
 
@@ -16,7 +17,7 @@ impl Client {
     pub async fn make_offer(&self, offer: &Offer, wait: Wait) -> Result<OfferStatus, Problem> {
         let request = v1::MakeOfferRequest { wait: wait != Wait::No, ..offer.into() };
         let doubt = Doubt::default();
-        self.accept_offer(self.change(request, &doubt, rpc!(make_offer)).await, &doubt)
+        self.accept_offer(self.hand_in(Call::MakeOffer(request.into()), &doubt).await, &doubt)
     }
 
     /// The same, with a settle-by time that is `span` from now. A repeat keeps the time of the first call.
@@ -84,7 +85,7 @@ impl Client {
             min_offset: self.floor().unwrap_or_default().0,
         };
         let doubt = Doubt::default();
-        self.accept_offer(self.change(request, &doubt, rpc!(cancel_offer)).await, &doubt)
+        self.accept_offer(self.hand_in(Call::CancelOffer(request), &doubt).await, &doubt)
     }
 
     /// Lifting the hold also withdraws the party's request to cancel.
@@ -104,7 +105,7 @@ impl Client {
             if_revision: amendment.if_revision,
         };
         let doubt = Doubt::default();
-        self.accept_offer(self.change(request, &doubt, rpc!(amend_offer)).await, &doubt)
+        self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)
     }
 
     fn accept_offer(

@@ -14,7 +14,7 @@ use tonic::Request;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::cached::Cached;
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, Lane};
 use crate::problems;
 
 /// Several large updates may be on their way to one reader.
@@ -36,7 +36,7 @@ pub(crate) struct Replica {
 
 pub(crate) struct Connection {
     stub: LedgerClient<Channel>,
-    exchange: Mutex<Option<Arc<Exchange>>>,
+    exchanges: [Mutex<Option<Arc<Exchange>>>; 2],
 }
 
 impl Connection {
@@ -45,8 +45,8 @@ impl Connection {
     }
 
     /// Opened when it is first wanted, and again if the node has refused or ended it.
-    pub fn exchange(&self, authorized: impl FnOnce() -> Request<()>) -> Arc<Exchange> {
-        let mut exchange = self.exchange.lock();
+    pub fn exchange(&self, lane: Lane, authorized: impl FnOnce() -> Request<()>) -> Arc<Exchange> {
+        let mut exchange = self.exchanges[lane as usize].lock();
         exchange.take_if(|exchange| exchange.has_ended());
         exchange.get_or_insert_with(|| Arc::new(Exchange::open(self.stub(), authorized()))).clone()
     }
@@ -123,5 +123,5 @@ async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>>
     });
     let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
     let stub = LedgerClient::new(channel).max_decoding_message_size(api::MAX_RESPONSE_BYTES);
-    Ok(Arc::new(Connection { stub, exchange: Mutex::default() }))
+    Ok(Arc::new(Connection { stub, exchanges: Default::default() }))
 }

@@ -11,7 +11,7 @@ use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use api::v1::{ExchangeRequest, ExchangeResponse};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
-use ledger::{Code, Problem, TradeState, TradeStatus};
+use ledger::{Code, Problem};
 use prost::Message;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Sleep, sleep};
@@ -105,15 +105,15 @@ impl Calls {
         let caller =
             match service.give_place(claims, account, unsent.clone(), || request.encoded_len()) {
                 Ok(caller) => caller,
-                Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
+                Err(problem) => return Ok(Some(answer(number, Err(problem)))),
             };
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         // The future is large, and spawning would otherwise copy it several times.
         let task = Box::pin(async move {
-            let whole = answer(number, service.take(caller, request.call).await, brief);
+            let whole = answer(number, service.take(caller, request.call, brief).await);
             match admit_outcome(&unsent, &whole) {
                 Ok(()) => (whole, unsent),
-                Err(problem) => (answer(number, Err(problem), brief), unsent),
+                Err(problem) => (answer(number, Err(problem)), unsent),
             }
         });
         let task = match pool {
@@ -125,15 +125,7 @@ impl Calls {
     }
 }
 
-fn answer(number: u64, result: Result<TradeStatus, Problem>, brief: bool) -> ExchangeResponse {
-    let answer = match result {
-        Ok(mut status) => {
-            if brief && let TradeState::Decided(update) = &mut status.state {
-                (update.legs, update.consumed, update.created) = Default::default();
-            }
-            Answer::Status(status.into())
-        }
-        Err(problem) => Answer::Problem(refused(problem).into()),
-    };
+fn answer(number: u64, result: Result<Answer, Problem>) -> ExchangeResponse {
+    let answer = result.unwrap_or_else(|problem| Answer::Problem(refused(problem).into()));
     ExchangeResponse { number, answer: Some(answer) }
 }

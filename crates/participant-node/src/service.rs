@@ -4,6 +4,7 @@
 //! the token allows, parses the request, and takes it to the ledger snapshot.
 
 mod consortium;
+mod dispatch;
 mod history;
 mod holdings;
 mod instructions;
@@ -19,7 +20,6 @@ use std::time::Duration;
 
 use access::{Account, Unsent};
 use api::token::Claims;
-use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
 use ledger::{Code, Offset, Party, Problem, TradeStatus};
@@ -192,27 +192,6 @@ impl Service {
             Err(problem) => problem,
         };
         Err(to_status(refused(self.shared.confirm(problem, directory_size).await)))
-    }
-
-    /// One call of an exchange, which is treated just as if it had come alone.
-    pub async fn take(&self, caller: Caller, call: Option<Call>) -> Taken {
-        let _keeps_its_place = caller.clone();
-        let directory_size = self.shared.directory_size();
-        let taken = match call {
-            Some(Call::Submit(body)) => submit::submit(&self.shared, caller, body).await,
-            Some(Call::SubmitSealed(body)) => {
-                submit::submit_sealed(&self.shared, caller, body).await
-            }
-            Some(Call::Instruct(body)) => submit::instruct(&self.shared, caller, body).await,
-            Some(Call::Coordinate(body)) => submit::coordinate(&self.shared, caller, body).await,
-            Some(Call::Cancel(_)) | None => {
-                Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
-            }
-        };
-        match taken {
-            Err(problem) => Err(self.shared.confirm(problem, directory_size).await),
-            taken => taken,
-        }
     }
 }
 

@@ -21,7 +21,9 @@ impl Exchange {
     }
 
     fn send(&self, number: u64, call: Call) {
-        self.0.unbounded_send(ExchangeRequest { number, call: Some(call), brief: false }).unwrap();
+        self.0
+            .unbounded_send(ExchangeRequest { number, call: Some(call), brief: false, sent_us: 0 })
+            .unwrap();
     }
 
     async fn answer(&mut self) -> (u64, Answer) {
@@ -93,4 +95,30 @@ async fn a_brief_answer_lacks_only_the_legs_and_the_contracts() {
     assert!(!full.legs.is_empty() && !full.consumed.is_empty() && !full.created.is_empty());
     let (legs, consumed, created) = Default::default();
     assert_eq!(brief, Update { legs, consumed, created, ..full });
+}
+
+#[tokio::test]
+async fn an_instruction_is_cancelled_on_the_stream_only_by_its_own_party() {
+    let test = market().await;
+    let mut exchange = Exchange::open(test.profile("bank-b")).await;
+    let side = v1::InstructRequest {
+        party: "bank-b".into(),
+        coordinator: "bank-a".into(),
+        trade_id: "t1".into(),
+        legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
+        settle_by: u64::MAX >> 1,
+        ..Default::default()
+    };
+    let v1::InstructRequest { party, coordinator, trade_id, .. } = side.clone();
+    let cancel = v1::CancelInstructionRequest { party, coordinator, trade_id, min_offset: 0 };
+    exchange.send(1, Call::Instruct(side));
+    assert!(matches!(exchange.answer().await, (1, Answer::Status(_))));
+
+    let mut neighbour = Exchange::open(test.profile("pension-fund")).await;
+    neighbour.send(1, Call::CancelInstruction(cancel.clone()));
+    let denied = neighbour.answer().await;
+    assert!(matches!(denied, (1, Answer::Problem(it)) if it.code == "PERMISSION_DENIED"));
+    exchange.send(2, Call::CancelInstruction(cancel));
+    let (2, Answer::Instruction(status)) = exchange.answer().await else { panic!("it failed") };
+    assert_eq!(status.state(), v1::instruction_status::State::Cancelled);
 }

@@ -76,7 +76,7 @@ async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour() {
             expires_at: u64::MAX,
             ..Default::default()
         });
-        v1::ExchangeRequest { number, call: Some(call), brief: true }
+        v1::ExchangeRequest { number, call: Some(call), brief: true, sent_us: 0 }
     });
     let answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap();
     let answers = in_time(answers.into_inner().collect::<Vec<_>>()).await;
@@ -162,6 +162,7 @@ async fn a_node_whose_clients_keep_it_busy_votes_from_another_thread() {
         number,
         call: Some(call.clone()),
         brief: true,
+        sent_us: 0,
     });
     let answers = greedy.stub().exchange(greedy.request(calls)).await.unwrap().into_inner();
     let hammering = tokio::spawn(answers.count());
@@ -194,7 +195,12 @@ async fn one_request_takes_little_more_memory_than_its_own_size() {
         sides: sides.clone(),
         ..Default::default()
     });
-    let calls = stream::iter([v1::ExchangeRequest { number: 1, call: Some(call), brief: true }]);
+    let calls = stream::iter([v1::ExchangeRequest {
+        number: 1,
+        call: Some(call),
+        brief: true,
+        sent_us: 0,
+    }]);
     let mut answers = raw.stub().exchange(raw.request(calls)).await.unwrap().into_inner();
     let answer = answers.message().await.unwrap().unwrap().answer;
     assert!(matches!(answer, Some(Answer::Problem(it)) if it.code == "TOO_LARGE"));

@@ -52,6 +52,7 @@ async fn calls_beyond_a_tokens_quota_are_refused_for_as_long_as_the_answer_says(
         number,
         call: Some(call.clone()),
         brief: true,
+        sent_us: 0,
     });
     let calls = Vec::from_iter(calls);
     let open =
@@ -59,7 +60,7 @@ async fn calls_beyond_a_tokens_quota_are_refused_for_as_long_as_the_answer_says(
     let answers = eventually("the exchange is opened", open).await.into_inner();
     let codes = answers.filter_map(async |answer| match answer.unwrap().answer? {
         v1::exchange_response::Answer::Problem(it) => (it.code == "QUOTA_EXCEEDED").then_some(()),
-        v1::exchange_response::Answer::Status(_) => None,
+        _ => None,
     });
     assert!(in_time(codes.count()).await > 50);
     let curl = Curl::of(&test, "pension-fund");

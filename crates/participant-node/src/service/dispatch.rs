@@ -1,0 +1,60 @@
+//! Takes each call of an exchange to the function that would have answered it had it come alone.
+
+use api::v1::exchange_request::Call;
+use api::v1::exchange_response::Answer;
+use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeState, TradeStatus};
+
+use crate::service::{Caller, Service, instructions, offers, submit};
+
+impl Service {
+    pub async fn take(
+        &self,
+        caller: Caller,
+        call: Option<Call>,
+        brief: bool,
+    ) -> Result<Answer, Problem> {
+        let (shared, _keeps_its_place) = (&self.shared, caller.clone());
+        let directory_size = shared.directory_size();
+        let trade = |mut status: TradeStatus| {
+            if brief && let TradeState::Decided(update) = &mut status.state {
+                (update.legs, update.consumed, update.created) = Default::default();
+            }
+            Answer::Status(status.into())
+        };
+        let instruction = |status: InstructionStatus| Answer::Instruction(Box::new(status.into()));
+        let offer = |status: OfferStatus| Answer::Offer(Box::new(status.into()));
+        // The rarer calls are boxed, so that they add nothing to the size of the others' tasks.
+        let answer = match call {
+            Some(Call::Submit(it)) => submit::submit(shared, caller, it).await.map(trade),
+            Some(Call::SubmitSealed(it)) => {
+                submit::submit_sealed(shared, caller, it).await.map(trade)
+            }
+            Some(Call::Instruct(it)) => submit::instruct(shared, caller, it).await.map(trade),
+            Some(Call::Coordinate(it)) => submit::coordinate(shared, caller, it).await.map(trade),
+            Some(Call::AmendInstruction(it)) => {
+                Box::pin(instructions::amend_instruction(shared, caller, it)).await.map(instruction)
+            }
+            Some(Call::CancelInstruction(it)) => {
+                Box::pin(instructions::cancel_instruction(shared, caller, it))
+                    .await
+                    .map(instruction)
+            }
+            Some(Call::MakeOffer(it)) => {
+                Box::pin(offers::make_offer(shared, caller, *it)).await.map(offer)
+            }
+            Some(Call::AmendOffer(it)) => {
+                Box::pin(offers::amend_offer(shared, caller, it)).await.map(offer)
+            }
+            Some(Call::CancelOffer(it)) => {
+                Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
+            }
+            Some(Call::Cancel(_)) | None => {
+                Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
+            }
+        };
+        match answer {
+            Err(problem) => Err(Box::pin(shared.confirm(problem, directory_size)).await),
+            answer => answer,
+        }
+    }
+}
