@@ -14,17 +14,23 @@ use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
 use crate::snapshot::DEFAULT_EXPIRY;
 use crate::snapshot::submissions::admission::refusal;
-use crate::{Topic, TradeCommand};
+use crate::{LedgerSnapshot, Progress, Topic, TradeCommand};
 
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
 /// told to try again.
 const MAX_LAG: Duration = Duration::from_secs(3);
+
+/// An older call makes its submission afresh, since that lapses some seconds after it was made.
+const KEEP_HELD_FOR: Duration = Duration::from_secs(2);
 
 pub struct SubmitCommand {
     trade_command: TradeCommand,
     until: Until,
     /// How far the node had read when it last sent the notice of a refusal.
     refusal_sent_at: Option<Offset>,
+    /// This is what admission control has held back. It is as good as a send that is slow on its way, and
+    /// making it again would cost most when there is least to spare.
+    held: Option<Box<Progress>>,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -51,7 +57,7 @@ impl SubmitCommand {
             false if trade_command.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { trade_command, until, refusal_sent_at: None }
+        Self { trade_command, until, refusal_sent_at: None, held: None }
     }
 
     /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
@@ -90,7 +96,7 @@ impl Command for SubmitCommand {
         rng: &mut impl CryptoRng,
     ) -> Result<Step<SubmitResult>, Problem> {
         let trade_command = &mut self.trade_command;
-        let (progress, closing) = node.ask(|snapshot| {
+        let advance = |snapshot: &LedgerSnapshot| {
             let progress = snapshot.advance(trade_command, rng)?;
             let state = &progress.status.state;
             let must_close =
@@ -98,7 +104,11 @@ impl Command for SubmitCommand {
             let closing = must_close
                 .then(|| snapshot.refusal(trade_command, *state == TradeState::Overloaded));
             Ok((progress, closing.transpose()?))
-        })?;
+        };
+        let (progress, closing) = match self.held.take() {
+            Some(held) => (*held, None),
+            None => node.ask(advance)?,
+        };
         if let Some(closing) = closing {
             let offset = progress.status.offset;
             if age + MAX_LAG < DEFAULT_EXPIRY {
@@ -118,8 +128,13 @@ impl Command for SubmitCommand {
             None => node.hears(&progress.awaited),
         };
         if let Err(shut) = admitted {
-            trade_command.was_not_sent();
-            return shut.hold_for(age, rng).map(Step::Held).ok_or_else(|| refusal(shut, rng));
+            let wait = shut.hold_for(age, rng);
+            if trade_command.was_sent() && wait.is_some_and(|it| age + it < KEEP_HELD_FOR) {
+                self.held = Some(progress.into());
+            } else {
+                trade_command.was_not_sent();
+            }
+            return wait.map(Step::Held).ok_or_else(|| refusal(shut, rng));
         }
         if let Some(submission) = progress.send {
             node.send(submission).inspect_err(|_| trade_command.was_not_sent())?;
@@ -148,7 +163,12 @@ impl PendingCommand<SubmitCommand> {
         (!answer.is_complete).then(|| Self {
             retry_at: Some(now),
             ..Self::new(
-                SubmitCommand { trade_command, until: Until::Sequenced, refusal_sent_at: None },
+                SubmitCommand {
+                    trade_command,
+                    until: Until::Sequenced,
+                    refusal_sent_at: None,
+                    held: None,
+                },
                 now,
             )
         })
