@@ -308,11 +308,18 @@ impl Sender {
     }
 
     /// See [`Outbox::glance`].
-    pub fn glance(
-        &self,
-        outline: impl FnOnce() -> Option<AdmissionRequest>,
-    ) -> Result<(), AdmissionError> {
-        self.link.outbox().glance(self.link.now(), outline)
+    pub fn glance(&self, call: &mut AdmissionRequest) -> Result<(), AdmissionError> {
+        self.link.outbox().glance(self.link.now(), call)
+    }
+
+    /// See [`Outbox::note_call_wait`].
+    pub fn note_call_wait(&self, wait: Duration) {
+        self.link.outbox().note_call_wait(wait);
+    }
+
+    /// How many first tries in 256 this node refuses, whichever other members they need.
+    pub fn shed(&self) -> u8 {
+        self.link.outbox().admission().shed(self.link.member)
     }
 
     /// See [`Outbox::set_saturated`].

@@ -77,7 +77,9 @@ pub fn refused(problem: Problem) -> Problem {
 
 /// Counts a call that admission control has stopped. Its client is not told if the node then holds it.
 pub fn count_stop(shut: &AdmissionError) {
-    METRICS.stopped.of(code_of(*shut).as_str()).inc();
+    if !matches!(shut, AdmissionError::Deferred(_)) {
+        METRICS.stopped.of(code_of(*shut).as_str()).inc();
+    }
 }
 
 #[derive(Default)]

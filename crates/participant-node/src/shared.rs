@@ -267,17 +267,30 @@ impl Shared {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
     }
 
-    /// Turns a call away before any work is done on it, if admission control would do so afterwards.
-    pub fn glance(
+    /// The one place where a call is admitted, before any work is done on it. It refuses the call, or
+    /// returns once the call may go on. A call that has no outline is about to fail for another reason.
+    pub async fn glance(
         &self,
         outline: impl FnOnce(&Context) -> Option<stream::AdmissionRequest>,
     ) -> Result<(), Problem> {
-        let serving = self.serving()?;
-        let context = serving.state.context();
-        match serving.link.glance(|| outline(&context)).inspect_err(count_stop) {
-            Err(shut) if !shut.is_brief() => Err(admission::refusal(shut, &mut rand::rng())),
-            _ => Ok(()),
+        let Some(mut call) = outline(&self.serving()?.state.context()) else { return Ok(()) };
+        let began = self.uptime();
+        while let Some(wait) = self.hold(&mut call, self.uptime() - began)? {
+            tokio::time::sleep(wait).await;
         }
+        Ok(())
+    }
+
+    /// How long a call of this `age` must wait before it asks again, unless it may go on now.
+    pub fn hold(
+        &self,
+        call: &mut stream::AdmissionRequest,
+        age: Duration,
+    ) -> Result<Option<Duration>, Problem> {
+        let Err(shut) = self.serving()?.link.glance(call) else { return Ok(None) };
+        count_stop(&shut);
+        let rng = &mut rand::rng();
+        shut.hold_for(age, rng).map(Some).ok_or_else(|| admission::refusal(shut, rng))
     }
 
     pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::AdmissionError> {
@@ -289,7 +302,7 @@ impl Shared {
     }
 
     pub fn is_silent(&self, member: stream::MemberId) -> bool {
-        self.hears(&[member]).is_err()
+        matches!(self.hears(&[member]), Err(stream::AdmissionError::Silent(_)))
     }
 
     /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.

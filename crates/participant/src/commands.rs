@@ -51,7 +51,7 @@ pub trait Node {
     /// Whether admission control lets this submission go out now.
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), AdmissionError>;
 
-    /// Whether none of these members is silent.
+    /// Whether none of these members is silent or overloaded.
     fn hears(&mut self, members: &[MemberId]) -> Result<(), AdmissionError>;
 
     /// Whether the node has sent something with this tag that may yet be sequenced after what it sends next.

@@ -11,7 +11,9 @@
 //! **Why none is starved:** an attempt that needs a silent member is [parked](parking) and has no appointment.
 //! A rescan has its own queue and a share of every period, however many repeats are turned away.
 //! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
+//! What has time to spare is [deferred] while a node that it needs has enough to do.
 
+mod deferred;
 mod line;
 mod look;
 mod parking;
@@ -26,8 +28,9 @@ use hashbrown::HashMap;
 use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
-use stream::{AdmissionError, Congestion, Submission, Work};
+use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
 
+use self::deferred::Deferred;
 use self::line::{Line, Ticket};
 pub use self::look::FollowUps;
 use self::look::{Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
@@ -53,7 +56,7 @@ const REFUSALS_PER_PERIOD: u32 = 16;
 const RESCAN_SHARE: u32 = 16;
 /// The most rows and tombstones that a rescan passes in one period.
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
-/// With this many attempts held back by overload, the node takes no new coordination at all.
+/// With this many attempts held back by overload, the node takes only coordinations that have time to spare.
 const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
 const WARN_WITHIN: Duration = Duration::from_secs(2);
@@ -64,6 +67,7 @@ pub struct Scheduler {
     appointments: HashMap<InstructionKey, (Offset, Kind)>,
     by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
     parking: Parking,
+    deferred: Deferred,
     line: Line,
     /// The attempts that overload has turned away, by when it first did.
     held_back: BTreeSet<(Offset, InstructionKey)>,
@@ -114,6 +118,7 @@ impl Scheduler {
             appointments: HashMap::new(),
             by_due: Default::default(),
             parking: Parking::default(),
+            deferred: Deferred::default(),
             line: Line::default(),
             held_back: BTreeSet::new(),
             rescan_from: None,
@@ -154,16 +159,18 @@ impl Scheduler {
         self.wants_rescan = true;
     }
 
-    /// How long the oldest attempt has been held back, or for ever if there are too many.
+    /// How long the oldest attempt has been held back. A new coordination needs eight times as long.
     pub fn backlog(&self, now: Offset) -> Duration {
         let oldest = self.held_back.first().map_or(now, |(since, _)| *since);
-        if self.held_back.len() < MAX_HELD_BACK { now.since(oldest) } else { Duration::MAX }
+        let is_full = self.held_back.len() >= MAX_HELD_BACK;
+        now.since(oldest).max(if is_full { TIME_TO_SPARE / 8 } else { Duration::ZERO })
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.sets_out > 0
             || self.waitlists.is_due(now)
+            || self.deferred.is_due(now, &self.reporter.congestion)
             || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
                 && self.period_ends <= now
     }
@@ -305,6 +312,7 @@ impl Scheduler {
             Finding::RepeatAt(due) | Finding::RefusedUntil(due) => {
                 self.put(case, due, Kind::Repeat)
             }
+            Finding::Deferred(wait) => self.wants_rescan |= !self.deferred.insert(case, wait),
             Finding::Silent(member, ticket) => self.parking.park(member, &case, ticket),
             Finding::Overloaded(ticket) => {
                 self.line.refusals.note(&ticket, &self.reporter.congestion.paced);
@@ -367,7 +375,11 @@ impl Scheduler {
             return Ok(Some(news));
         }
         let turn = self.waitlists.next_turn(db, context, now)?.map(|case| (case, true));
-        Ok(turn.or_else(|| due(REPEATS)).or_else(|| due(FOUND)))
+        // One that has had an appointment since it was deferred is looked at then.
+        let mut deferred =
+            std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion));
+        let deferred = || Some((deferred.find(|it| !self.appointments.contains_key(it))?, false));
+        Ok(turn.or_else(|| due(REPEATS)).or_else(deferred).or_else(|| due(FOUND)))
     }
 
     /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
-use ledger::{Code, Coordination, Instruction, InstructionState, Offset, Term, TradeState};
+use ledger::{Code, Coordination, Instruction, InstructionState, Term, TradeState};
 use participant::{CallError, LedgerSnapshot, Participant};
 use stream::{AdmissionError, Batch, Congestion, MemberId, Position};
 
@@ -124,7 +124,8 @@ fn every_expiry_is_pushed_and_a_replica_that_reads_them_in_one_batch_dates_them_
 
 /// The stage has no overload, so a copy of the coordinator's node meets it by itself.
 #[test]
-fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_caught_up() {
+fn a_node_that_overload_holds_back_says_so_to_coordinations_that_cannot_wait_until_it_has_caught_up()
+ {
     let mut stage = Stage::default();
     stage.fund("a", "1000 EUR");
     let names = Vec::from_iter((0..70).map(|number| format!("c/t{number}")));
@@ -147,19 +148,22 @@ fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_cau
         }
         let snapshot = core.state().snapshot();
         let snapshot = LedgerSnapshot::new(&*snapshot, core.context()).unwrap();
-        let sides = Coordination { key: key("c/new"), sides: ["a", "b"].map(party).into() };
-        let mut trade_command = snapshot.coordinate(sides, Term::SettleBy(Offset::MAX)).unwrap();
-        match snapshot.advance(&mut trade_command, &mut stage.rng) {
-            Err(CallError::Problem(problem)) => Err(problem.code),
-            progress => Ok(progress.unwrap().send.is_some()),
-        }
+        [Duration::from_secs(9), HOUR].map(|left| {
+            let sides = Coordination { key: key("c/new"), sides: ["a", "b"].map(party).into() };
+            let term = Term::SettleBy(snapshot.offset().plus(left));
+            let mut trade_command = snapshot.coordinate(sides, term).unwrap();
+            match snapshot.advance(&mut trade_command, &mut stage.rng) {
+                Err(CallError::Problem(problem)) => Err(problem.code),
+                progress => Ok(progress.unwrap().send.is_some()),
+            }
+        })
     };
-    assert_eq!(coordinate_after(Err(AdmissionError::Silent(10 * PERIOD))), Ok(true));
+    assert_eq!(coordinate_after(Err(AdmissionError::Silent(10 * PERIOD))), [Ok(true); 2]);
     assert_eq!(
         coordinate_after(Err(AdmissionError::Overloaded(10 * PERIOD))),
-        Err(Code::Overloaded)
+        [Err(Code::Overloaded), Ok(true)]
     );
-    assert_eq!(coordinate_after(Ok(())), Ok(true));
+    assert_eq!(coordinate_after(Ok(())), [Ok(true); 2]);
 }
 
 /// A copy of the coordinator's node starts with more attempts ready than one period of a rescan finds.

@@ -5,14 +5,19 @@
 //! advice from the leader, so a mistake costs a retry or a timeout, and never a wrong outcome.
 
 pub(crate) mod credits;
+mod deferral;
+mod in_flight;
 pub(crate) mod late_calls;
 pub(crate) mod liveness;
 pub(crate) mod own_rate_limit;
+mod shedding;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::wire::RateLimit;
+use self::deferral::{Deferral, Ticket};
+use self::shedding::Shedder;
+use crate::wire::{RateLimit, Status};
 use crate::{DedupKey, Liveness, MemberId, Submission, Timestamp};
 
 /// How far ahead of its pace a limiter lets work run. Work that was turned away before is late already,
@@ -37,6 +42,10 @@ const LONGEST_CARRIED_OVER: Duration = Duration::from_secs(2);
 const BRIEF: Duration = Duration::from_millis(600);
 /// But no call is held past this age.
 const LONGEST_HOLD: Duration = Duration::from_millis(1500);
+/// An instruction with at least this much time left can wait, and so is delayed and not refused.
+pub const TIME_TO_SPARE: Duration = Duration::from_secs(10);
+/// Its call is held until this age at most, which is well within a client's or a proxy's usual patience.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(20);
 /// Governance may raise a quota at any time, so nobody is sent away for longer.
 const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
 /// A limiter that has stopped nothing for this long has seen the end of an overload.
@@ -94,7 +103,16 @@ pub struct AdmissionRequest {
     pub recipients: Vec<MemberId>,
     /// The same each time that this work is offered.
     pub mark: DedupKey,
+    /// The same for every call of one trade, at every node.
+    pub trade: DedupKey,
     pub work: Work,
+    ticket: Option<Ticket>,
+}
+
+impl AdmissionRequest {
+    pub fn new(recipients: Vec<MemberId>, trade: DedupKey, mark: DedupKey, work: Work) -> Self {
+        Self { recipients, mark, trade, work, ticket: None }
+    }
 }
 
 /// Why admission control is shut, and the longest that the caller should be told to wait.
@@ -104,6 +122,8 @@ pub enum AdmissionError {
     Overloaded(Duration),
     /// The member's own quota has no room for this long.
     OverQuota(Duration),
+    /// The work can wait, and should ask again after this long.
+    Deferred(Duration),
 }
 
 /// A leaky bucket, and the line of those whom it has stopped.
@@ -151,12 +171,17 @@ impl RecipientLimiter {
     fn stop(&mut self, now: Duration) -> Duration {
         let began = self.overload.map_or(now, |(began, _)| began);
         (self.overload, self.has_held_up) = (Some((began, now)), true);
-        let lasted_s = now.saturating_sub(began).as_secs_f64();
         let per_s = self.per_s.unwrap_or(1.0);
         self.line = (self.line + 1.0).min(per_s * LONGEST_AFTER_OVERLOAD.as_secs_f64());
-        let longest_s = (lasted_s * RETRY_WITHIN_SHARE).max(lasted_s.powi(3) / 40.0);
-        Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_RETRY)
+        longest_retry(now.saturating_sub(began), Duration::from_secs_f64(self.line / per_s))
     }
+}
+
+/// For an overload that has `lasted` so long, and whose backlog would take so long `to_clear`.
+fn longest_retry(lasted: Duration, to_clear: Duration) -> Duration {
+    let lasted_s = lasted.as_secs_f64();
+    let longest_s = (lasted_s * RETRY_WITHIN_SHARE).max(lasted_s.powi(3) / 40.0);
+    Duration::from_secs_f64(longest_s.min(to_clear.as_secs_f64())).max(SHORTEST_RETRY)
 }
 
 #[derive(Default)]
@@ -165,6 +190,8 @@ pub struct AdmissionControl {
     liveness: Option<Liveness>,
     /// When each member that is still silent was first found to be.
     missed_since: BTreeMap<MemberId, Duration>,
+    pub(crate) shedder: Shedder,
+    pub(crate) deferral: Deferral,
     limiters: BTreeMap<MemberId, RecipientLimiter>,
     /// For when the leader is not taking this member's work as fast as it comes, whoever it is for.
     own_limiter: RecipientLimiter,
@@ -212,6 +239,16 @@ impl AdmissionControl {
                 self.missed_since.insert(member, overload.map_or(now, |(began, _)| began));
             }
         }
+    }
+
+    pub fn set_levels(&mut self, now: Duration, status: &Status) {
+        self.shedder.set_levels(now, status);
+        self.deferral.set_paused(now, &status.paused);
+    }
+
+    /// How many first tries in 256 are refused, of the trades that need no overloaded member but this one.
+    pub fn shed(&self, member: MemberId) -> u8 {
+        self.shedder.level(|it| it == member).map_or(0, |level| level.shed)
     }
 
     pub fn set_paces(&mut self, now: Duration, paces: &[RateLimit]) {
@@ -285,16 +322,26 @@ impl AdmissionControl {
         self.is_saturated || self.own_limiter.per_s.is_some()
     }
 
-    /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
-    /// charged nothing, and must still be admitted.
+    /// Refuses or defers a call before it has been paid for. What passes must still be [admitted](Self::admit).
     pub fn glance(
         &mut self,
         now: Duration,
-        outline: &AdmissionRequest,
+        call: &mut AdmissionRequest,
     ) -> Result<(), AdmissionError> {
-        let is_recipient = |member| outline.recipients.contains(&member);
-        let room = self.find_room(now, is_recipient, Some(outline.mark), outline.work, false);
-        room.map(drop).inspect_err(|_| self.remember_refusal(outline.mark))
+        if self.can_wait(call.work) {
+            let passed = self.deferral.ask(now, &call.recipients, &mut call.ticket);
+            passed.map_err(AdmissionError::Deferred)?;
+        } else if !matches!(call.work, Work::Waiting { settle_by, .. } if settle_by <= self.log_time)
+        {
+            self.shedder.check(now, call, || self.deferral.has_room(&call.recipients))?;
+        }
+        let is_recipient = |member| call.recipients.contains(&member);
+        let room = self.find_room(now, is_recipient, Some(call.mark), call.work, false);
+        room.map(drop).inspect_err(|_| self.remember_refusal(call.mark))
+    }
+
+    fn can_wait(&self, work: Work) -> bool {
+        matches!(work, Work::Waiting { settle_by, .. } if settle_by.since(self.log_time) >= TIME_TO_SPARE)
     }
 
     fn remember_refusal(&mut self, tag: DedupKey) {
@@ -331,8 +378,10 @@ impl AdmissionControl {
         let is_repeat = tag.is_some_and(|tag| self.refused.iter().any(|it| it.contains(&tag)));
         let is_late = matches!(work, Work::Waiting { settle_by, .. }
             if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
+        let stopped =
+            if self.can_wait(work) { AdmissionError::Deferred } else { AdmissionError::Overloaded };
         if is_full || is_late && self.is_saturated {
-            return Err(AdmissionError::Overloaded(self.own_limiter.stop(now)));
+            return Err(stopped(self.own_limiter.stop(now)));
         }
         let limiters = self.limiters.iter_mut().filter(|(reader, _)| is_recipient(**reader));
         let mut limiters: Vec<_> = limiters.map(|(_, limiter)| limiter).collect();
@@ -348,14 +397,14 @@ impl AdmissionControl {
             limiter.stop(now)
         });
         match waits.max() {
-            Some(longest) => Err(AdmissionError::Overloaded(longest)),
+            Some(longest) => Err(stopped(longest)),
             None => Ok(limiters),
         }
     }
 }
 
 impl AdmissionError {
-    /// Whether the trouble is so young or so slight thadmission control will probably open soon.
+    /// Whether the trouble is so young or so slight that admission control will probably open soon.
     pub fn is_brief(self) -> bool {
         matches!(self, Self::Silent(longest) | Self::Overloaded(longest) if longest <= BRIEF)
     }
@@ -363,6 +412,9 @@ impl AdmissionError {
     /// How long the node should hold a call of this `age` before it asks admission control again, or `None`
     /// if the client should be told. Asking again costs the node much less than a client's retry does.
     pub fn hold_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
+        if let Self::Deferred(wait) = self {
+            return (age < LONGEST_DEFERRAL).then(|| wait.min(LONGEST_DEFERRAL - age));
+        }
         let wait = self.is_brief().then(|| self.retry_after(rng));
         wait.filter(|wait| age + *wait <= LONGEST_HOLD)
     }
@@ -372,6 +424,7 @@ impl AdmissionError {
         match self {
             Self::Silent(longest) => rng.random_range(longest / 2..longest),
             Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
+            Self::Deferred(wait) => wait,
             Self::OverQuota(wait) => {
                 let spread = 2 * SHORTEST_RETRY;
                 wait.min(LONGEST_OVER_QUOTA - spread) + rng.random_range(Duration::ZERO..spread)

@@ -23,7 +23,7 @@ mod subscription;
 pub mod wire;
 
 pub use admission::liveness::Liveness;
-pub use admission::{AdmissionError, AdmissionRequest, Work};
+pub use admission::{AdmissionError, AdmissionRequest, TIME_TO_SPARE, Work};
 pub use charter::{Amendment, Approval, Basis, Charter, Council, GovernorKeys, Order};
 pub use epoch_history::EpochHistory;
 pub use fail_slow::{Limp, Sample};

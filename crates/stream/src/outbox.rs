@@ -55,6 +55,12 @@ pub struct Congestion {
     /// This member's own API, or its share of the log, is full.
     pub is_own: bool,
     pub liveness: Option<Liveness>,
+    /// See [`Status::paused`].
+    pub paused: Vec<MemberId>,
+    /// How many more submissions that can wait the member should send, if that is bounded.
+    pub room: Option<usize>,
+    /// Work that can wait has lately had to, here or for some reader.
+    pub is_deferring: bool,
 }
 
 impl Congestion {
@@ -152,6 +158,12 @@ pub struct Outbox {
     typical_delay: Option<Duration>,
     is_delay_due: bool,
     is_saturation_due: bool,
+    /// The least that a call has waited in front of the API since the last report.
+    call_wait: Option<Duration>,
+    /// Whether the report that is due has had its [`Request::Queueing`].
+    has_told_queueing: bool,
+    /// The latest time that it has been given.
+    now: Duration,
     previews: Vec<Preview>,
     /// As of the last turn, and as the leader was last told it.
     wall_clock: Timestamp,
@@ -193,6 +205,9 @@ impl Outbox {
             typical_delay: None,
             is_delay_due: false,
             is_saturation_due: false,
+            call_wait: None,
+            has_told_queueing: false,
+            now: Duration::ZERO,
             previews: Vec::new(),
             wall_clock: Timestamp::ZERO,
             told_clock: Timestamp::ZERO,
@@ -229,6 +244,7 @@ impl Outbox {
         }
         if lane == Lane::NewWork {
             self.usage = self.usage.map(|usage| usage.plus(submission.quota_bytes()));
+            self.admission.deferral.in_flight.note_sent(self.now);
         }
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
@@ -344,6 +360,7 @@ impl Outbox {
         if submission.class == Class::Urgent {
             return Ok(());
         }
+        self.now = now;
         self.check_quota()?;
         let lane = Lane::from(submission.class);
         let is_full = self.reaches_leader()
@@ -354,25 +371,36 @@ impl Outbox {
             .inspect_err(|it| self.note_refusal(now, *it))
     }
 
-    /// Turns work away early, if [`Self::admit`] would. `outline` is asked only while there is a pace,
-    /// or may be a backlog.
+    /// Decides on a call before any work is done on it. A call that is [held](AdmissionError::hold_for)
+    /// asks again with the same `call`, which keeps its place in line.
     pub fn glance(
         &mut self,
         now: Duration,
-        outline: impl FnOnce() -> Option<AdmissionRequest>,
+        call: &mut AdmissionRequest,
     ) -> Result<(), AdmissionError> {
         self.check_quota()?;
-        let may_be_backlog = self.late_calls.may_count(self.log_time);
-        let outline = (self.admission.is_pacing() || may_be_backlog).then(outline).flatten();
-        if let Some(AdmissionRequest { work: Work::Waiting { settle_by, .. }, .. }) = outline
-            && may_be_backlog
+        if let Work::Waiting { settle_by, .. } = call.work
+            && self.late_calls.may_count(self.log_time)
             && settle_by <= self.log_time
             && self.late_calls.add(now)
         {
             self.tell_overload(now);
         }
-        let passed = outline.map_or(Ok(()), |outline| self.admission.glance(now, &outline));
-        passed.inspect_err(|shut| self.note_refusal(now, *shut))
+        self.admission.glance(now, call).inspect_err(|shut| self.note_refusal(now, *shut))
+    }
+
+    /// A call has waited this long before the member's API came to it.
+    pub fn note_call_wait(&mut self, wait: Duration) {
+        self.call_wait = Some(self.call_wait.map_or(wait, |least| least.min(wait)));
+    }
+
+    /// Clients time their own calls, so they are believed only while the API is saturated.
+    fn take_queueing(&mut self) -> Option<Duration> {
+        let calls = self.call_wait.take().filter(|_| self.admission.is_saturated);
+        let sends =
+            self.check_quota().is_ok().then(|| self.admission.deferral.in_flight.wait(self.now));
+        let wait = calls.unwrap_or_default().saturating_add(sends.unwrap_or_default());
+        (!wait.is_zero()).then_some(wait)
     }
 
     /// The leader enforces the quota, by making work wait. This is so that clients are told instead.
@@ -383,7 +411,8 @@ impl Outbox {
 
     /// Whether these members are all keeping up, for work that waits for them before it can be sent.
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), AdmissionError> {
-        self.admission.hears(now, members.iter().copied())
+        self.admission.hears(now, members.iter().copied())?;
+        self.admission.shedder.check_calm(now, members)
     }
 
     /// Whether calls are queueing in front of this member's API. The leader then marks in the log
@@ -395,12 +424,16 @@ impl Outbox {
 
     /// What this member's own admission control knows of who cannot keep up.
     pub fn congestion(&self) -> Congestion {
+        let deferral = &self.admission.deferral;
         Congestion {
             through: self.log_time,
             paced: self.admission.paced(),
             is_held_up: self.admission.has_held_up(),
             is_own: self.admission.is_own_overloaded() && self.check_quota().is_ok(),
             liveness: self.admission.liveness(),
+            paused: deferral.paused.clone(),
+            room: Some(deferral.in_flight.room()),
+            is_deferring: deferral.is_deferring(self.now),
         }
     }
 
@@ -448,6 +481,7 @@ impl Outbox {
 
     /// A tick can make a request due.
     pub fn tick(&mut self, now: Duration) {
+        self.now = now;
         let elapsed = self.route.tick(now);
         self.leaderless_for += elapsed;
         self.unreported_for += elapsed;
@@ -512,7 +546,12 @@ impl Outbox {
             {
                 Some(Request::Delay(delay))
             }
+            Stage::Welcomed if self.is_report_due() && !self.has_told_queueing => {
+                self.has_told_queueing = true;
+                self.take_queueing().map(Request::Queueing).or_else(|| self.next_request())
+            }
             Stage::Welcomed if self.is_report_due() => {
+                self.has_told_queueing = false;
                 (self.unreported_deliveries, self.unreported_for) = (0, Duration::ZERO);
                 self.reported_through = self.read_through;
                 Some(Request::HasRead(self.read_through))
@@ -528,10 +567,17 @@ impl Outbox {
         self.route.heard();
         match reply {
             Reply::Status(status) => {
+                if self.stage != Stage::Welcomed {
+                    self.admission.deferral.in_flight.note_new_leader(now);
+                }
                 self.queues[Lane::NewWork as usize].take_back_what_is_aside();
                 self.pace(now, &status);
                 self.settle(&status);
                 self.queues[Lane::NewWork as usize].renew_credits(&status);
+                let Queue { sent, unsent, credits, .. } = &self.queues[Lane::NewWork as usize];
+                let left = (sent.len() + unsent.len()).saturating_sub(credits.waiting_count);
+                self.admission.deferral.in_flight.note_settled(now, left);
+                self.admission.set_levels(now, &status);
             }
             Reply::Recalled(count)
                 if self.queues[Lane::NewWork as usize].recall == Recall::Sent =>

@@ -22,6 +22,12 @@ pub const WINDOW_WEIGHT: usize = 1 << 20;
 /// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
 pub const REPORT_READ_EVERY: usize = 64;
 
+/// The leader tells a member what has been settled after this much new work, or at the next heartbeat.
+pub const REPORT_SETTLED_EVERY: usize = 16;
+
+/// A shorter line that is slow to move is one expensive envelope or a slow machine, and no overload.
+pub const SHORT_LINE: usize = 64;
+
 /// Submissions keep their order within a lane, except that new work may pass what waits for [`Credit`].
 /// No lane waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +98,8 @@ pub enum Request {
     /// Forget the new work from this connection that has yet to be taken. The member sends no more of
     /// that until [`Reply::Recalled`]. Only in answer to [`Status::is_blocked`].
     Recall,
+    /// With each report, while it is so: new work waits this long in front of the member's API and in its outbox.
+    Queueing(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +194,10 @@ pub struct Status {
     pub shedding: bool,
     /// Some of this member's new work is waiting for its turn, or for a reader.
     pub is_holding: bool,
+    /// The readers that have enough to do, so that this member should keep back work that can wait.
+    pub paused: Vec<MemberId>,
+    /// For the members that are overloaded, and last for the ledger as a whole.
+    pub levels: Vec<Level>,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<RateLimit>,
     /// For the readers that lag and for which this connection's new work has had to wait.
@@ -202,6 +214,21 @@ pub struct Status {
     pub archived_through: Timestamp,
     /// The archive has pruned this member's envelopes at least up to here.
     pub pruned_through: Timestamp,
+}
+
+/// How far the trades that need one member must give way. Every node is told the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Level {
+    /// [`MemberId::SEQUENCER`] stands for the ledger as a whole.
+    pub member: MemberId,
+    /// How many first tries in 256 are refused. While there is a level, all retries are.
+    pub shed: u8,
+}
+
+impl Level {
+    pub fn is_for_all(&self) -> bool {
+        [MemberId::SEQUENCER, MemberId::MEDIATOR].contains(&self.member)
+    }
 }
 
 /// How much new work any one sender should give a reader.

@@ -21,7 +21,7 @@ pub async fn make_offer(
     let (waits, offer, timeline) = (body.wait, Offer::try_from(body)?, shared.timeline()?);
     timeline.deadline("`settle_by`", offer.settle_by)?;
     offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
-    shared.glance(|context| admission::of_offer(&offer, context))?;
+    shared.glance(|context| admission::of_offer(&offer, context)).await?;
     let status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
     report(shared, status).await
 }

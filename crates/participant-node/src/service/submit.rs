@@ -17,6 +17,7 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     caller.acting_for(&body.submitter)?;
     let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
+    shared.glance(|context| admission::of_trade(&trade, context)).await?;
     let expires_at = expiry(given, shared)?;
     let trade_command =
         shared.ask(|snapshot| snapshot.submit(&trade, expires_at, &mut rand::rng()))?;
@@ -30,7 +31,7 @@ pub async fn submit_sealed(
 ) -> Taken {
     let submitter = caller.acting_for(&body.submitter)?;
     let sealed = Sealed::decode(&body.sealed)?;
-    shared.glance(|_| admission::of_sealed(&sealed))?;
+    shared.glance(|_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
     run(shared, caller, trade_command, body.wait, false, None).await
 }
@@ -44,7 +45,7 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     };
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
-    shared.glance(|context| admission::of_instruction(&instruction, term, context))?;
+    shared.glance(|context| admission::of_instruction(&instruction, term, context)).await?;
     let term = or_default(term, shared)?;
     let trade_command =
         shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
@@ -60,7 +61,7 @@ pub async fn coordinate(
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
-    shared.glance(|context| admission::of_coordination(&coordination, term, context))?;
+    shared.glance(|context| admission::of_coordination(&coordination, term, context)).await?;
     let term = or_default(term, shared)?;
     let mut entry = None;
     if let Term::Once(at) = term {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
+use stream::AdmissionError;
 
 use crate::commands::barrier::SEND_AGAIN_AFTER;
 use crate::commands::{Command, LOOK_AGAIN, Node, PendingCommand, Step};
@@ -19,6 +20,9 @@ use crate::{LedgerSnapshot, Progress, Topic, TradeCommand};
 /// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
 /// told to try again.
 const MAX_LAG: Duration = Duration::from_secs(3);
+/// A side that has not come by then has probably been refused. Calls that went on waiting for such sides
+/// would soon take all of their client's places.
+const SIDES_DUE_UNDER_OVERLOAD: Duration = Duration::from_secs(1);
 
 /// An older call makes its submission afresh, since that lapses some seconds after it was made.
 const KEEP_HELD_FOR: Duration = Duration::from_secs(2);
@@ -125,7 +129,10 @@ impl Command for SubmitCommand {
         let admitted = match &progress.send {
             Some(submission) => node.admit(submission, trade_command.work()),
             None if progress.awaited.is_empty() => Ok(()),
-            None => node.hears(&progress.awaited),
+            None => match node.hears(&progress.awaited) {
+                Err(AdmissionError::Overloaded(_)) if age < SIDES_DUE_UNDER_OVERLOAD => Ok(()),
+                heard => heard,
+            },
         };
         if let Err(shut) = admitted {
             let wait = shut.hold_for(age, rng);

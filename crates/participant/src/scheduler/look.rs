@@ -13,6 +13,7 @@ use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 
 use crate::matching::{FollowUp, MatchState};
+use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
 use crate::state::schema::{InstructionKey, InstructionRecord};
 use crate::{CallError, Context, LedgerSnapshot};
@@ -53,6 +54,8 @@ pub enum Finding {
     Overloaded(Ticket),
     /// An older attempt has just been turned away.
     MustWait(Ticket),
+    /// The follow-up has time to spare, and there is no room for it now.
+    Deferred(Wait),
 }
 
 /// All that a look reads.
@@ -186,6 +189,21 @@ impl Look {
         let has_other_funds =
             self.has_turn || found.lack.is_some() && match_state.life.lack.is_none();
         match found.next {
+            // A turn at the funds is paced by its waitlist, and would be lost by waiting.
+            Some((due, follow_up))
+                if due <= now
+                    && !self.has_turn
+                    && match_state.life.term.retries()
+                    && let Some(wait) = Wait::of(
+                        follow_up,
+                        due..match_state.deadline(),
+                        &found.needed_members,
+                        congestion,
+                    )
+                    && now < wait.until =>
+            {
+                Ok(Finding::Deferred(wait))
+            }
             Some((due, follow_up)) if due <= now => {
                 match snapshot.do_chore(match_state, follow_up, rng)? {
                     Some((submission, work)) => offer(submission, work, ticket, rng),

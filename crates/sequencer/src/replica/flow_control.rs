@@ -10,6 +10,11 @@
 //! envelope counts by its size, as it may hold many. Of either kind, a sender that has
 //! [`MAX_UNREAD_BYTES`] there gets no more in, since one envelope can be as large as thousands.
 //!
+//! A reader that has shown itself to be fast earns a larger allowance of requests, which lasts it for
+//! [`UNREAD_SPAN`]. Otherwise no one sender could give it more than [`MAX_UNREAD`] in a round trip. Its own
+//! node may use all of that, and so may a member whose quota governance has raised. Any other sender may
+//! only be [`MAX_UNREAD`] ahead of all the rest together, so that a flood gains nothing by it.
+//!
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
 //! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
 //! uses it while the reader lags, and grows back once the reader has caught up.
@@ -20,23 +25,34 @@
 
 pub(crate) mod delays;
 pub(crate) mod failure_detector;
+pub(crate) mod levels;
 pub(crate) mod overloads;
 pub(crate) mod pacing;
 pub(crate) mod shares;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stream::wire::{Credit, RateLimit};
-use stream::{Class, MemberId, Submission, Timestamp};
+use stream::wire::{Credit, RateLimit, SHORT_LINE};
+use stream::{Class, MemberId, Policy, Quota, Submission, Timestamp};
 
+use crate::replica::flow_control::levels::Reading;
 use crate::replica::flow_control::pacing::{Gauge, PACE_FROM_UNREAD};
 
 /// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
 /// milliseconds of the mediator's time.
 const MAX_UNREAD: [u16; 2] = [512, 4096];
+/// Besides what is on its way. It is well over the delay at which admission aims.
+const UNREAD_SPAN: Duration = Duration::from_millis(150);
+/// Work that can wait is paused for a reader whose line lasts it this long, besides what is on its way.
+const BUSY_SPAN: Duration = Duration::from_millis(60);
+/// A longer way to a reader and back is taken for a queue, even if there has never been a shorter.
+const LONGEST_WAY: Duration = Duration::from_millis(250);
+/// For a reader of 100,000 envelopes a second.
+const LARGEST_WINDOW: u16 = 16_384;
 /// An ordinary sender reaches the count first.
 const MAX_UNREAD_BYTES: u32 = 2 << 20;
 /// About four votes, which cost the mediator as much as the envelope that holds them.
@@ -45,8 +61,7 @@ const VOTE_UNIT_BYTES: usize = 212;
 const MAX_VOTE_UNITS: usize = 17;
 /// A reader reports between batches, and an entry is never split. If a sender's whole allowance came
 /// in one, a reader could be busy with it for so long that it passed for silent.
-const MAX_REQUESTS_PER_ENTRY: u16 = 128;
-const MAX_REQUEST_BYTES_PER_ENTRY: usize = MAX_UNREAD_BYTES as usize / 4;
+const ENTRIES_PER_WINDOW: u16 = 4;
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// A window is halved while its reader is this far behind, which is further than it gets when senders
 /// keep to their paces. It grows while the reader is less than half as far behind.
@@ -127,17 +142,61 @@ impl Line {
 
 #[derive(Default)]
 struct Reader {
+    member: Option<MemberId>,
+    /// The members whose quotas governance has raised.
+    large_senders: Arc<BTreeSet<MemberId>>,
     lines: [Line; 2],
     through: Timestamp,
     gauge: Gauge,
-    /// For the senders whose allowance of requests is less than [`MAX_UNREAD`]. Its order is never used.
+    /// The least time from the stamping of an envelope to the report that it has been read.
+    way: Option<Duration>,
+    /// As of its last report, the other member that had the most requests in its line.
+    heaviest: Option<MemberId>,
+    /// As of then, how many requests last it for [`BUSY_SPAN`], and how many for [`UNREAD_SPAN`].
+    enough: usize,
+    earned_window: u16,
+    /// When its line was last short. It is flooded if pausing has not shortened it in [`PATIENCE`].
+    short_at: Duration,
+    is_flooded: bool,
+    /// For the senders whose allowance of requests is less than the full one. Its order is never used.
     windows: FxHashMap<MemberId, u16>,
 }
 
 impl Reader {
+    fn full_window(&self) -> u16 {
+        self.earned_window.clamp(MAX_UNREAD[Kind::Request as usize], LARGEST_WINDOW)
+    }
+
+    /// Its unread requests, without those of the heaviest sender unless that is `sender`.
+    fn unread_for(&self, sender: Option<MemberId>) -> usize {
+        let Line { oldest_first, by_sender } = &self.lines[Kind::Request as usize];
+        let heaviest = self.heaviest.filter(|_| self.heaviest != sender);
+        oldest_first.len()
+            - heaviest.and_then(|it| by_sender.get(&it)).map_or(0, |it| it.count.into())
+    }
+
+    fn is_busy_for(&self, sender: Option<MemberId>) -> bool {
+        self.unread_for(if self.is_flooded { sender } else { self.heaviest })
+            >= SHORT_LINE + self.enough
+    }
+
     fn allowance(&self, kind: Kind, sender: MemberId) -> u16 {
-        let window = self.windows.get(&sender).filter(|_| matches!(kind, Kind::Request));
-        window.copied().unwrap_or(MAX_UNREAD[kind as usize])
+        match kind {
+            Kind::Request if let Some(window) = self.windows.get(&sender) => *window,
+            Kind::Request
+                if Some(sender) == self.member || self.large_senders.contains(&sender) =>
+            {
+                self.full_window()
+            }
+            Kind::Request => {
+                let Line { oldest_first, by_sender } = &self.lines[kind as usize];
+                let own = by_sender.get(&sender).map_or(0, |share| share.count);
+                let ahead =
+                    oldest_first.len() - usize::from(own) + usize::from(MAX_UNREAD[kind as usize]);
+                ahead.min(self.full_window().into()) as u16
+            }
+            Kind::Vote => MAX_UNREAD[kind as usize],
+        }
     }
 
     /// The reader has just reported, and its furthest replica is `lag` behind the head.
@@ -163,10 +222,15 @@ pub struct FlowControl {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
+    large_senders: Arc<BTreeSet<MemberId>>,
+    /// When the last entry was begun, by the replica's clock and by the log's.
+    stamped: (Duration, Timestamp),
+    /// The readers whose lines have been long since they last reported.
+    busy: BTreeSet<MemberId>,
     /// By sender and reader.
     limits: BTreeMap<(MemberId, MemberId), SenderLimit>,
     /// By sender, how many and their weighted bytes. Never iterated.
-    requests_in_entry: FxHashMap<MemberId, (u16, usize)>,
+    requests_in_entry: FxHashMap<MemberId, Share>,
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
@@ -194,7 +258,19 @@ impl FlowControl {
         if index >= self.readers.len() {
             self.readers.resize_with(index + 1, || None);
         }
-        self.readers[index].get_or_insert_default()
+        self.readers[index].get_or_insert_with(|| {
+            let large_senders = self.large_senders.clone();
+            Box::new(Reader { member: Some(member), large_senders, ..Reader::default() })
+        })
+    }
+
+    pub fn set_policy(&mut self, policy: &Policy) {
+        let usual = Quota::default().bytes_per_s;
+        let large = policy.terms.iter().filter(|(_, terms)| terms.quota.bytes_per_s > usual);
+        self.large_senders = Arc::new(large.map(|(member, _)| *member).collect());
+        for reader in self.readers.iter_mut().flatten() {
+            reader.large_senders = self.large_senders.clone();
+        }
     }
 
     /// Of a member's replicas, the one that is furthest counts. `through` is at most `head`.
@@ -204,7 +280,8 @@ impl FlowControl {
         head: Timestamp,
         member: MemberId,
         through: Timestamp,
-    ) {
+    ) -> Reading {
+        let time = self.stamped.1.plus(now.saturating_sub(self.stamped.0));
         let reader = self.reader(member);
         let behind = head.since(through.max(reader.through));
         reader.resize_windows(behind);
@@ -212,12 +289,41 @@ impl FlowControl {
         gauge.has_moved |= through > *furthest;
         *furthest = through.max(*furthest);
         votes.forget_through(through);
+        let read = requests.oldest_first.partition_point(|(at, ..)| *at <= through);
+        let newest = requests.oldest_first.range(..read).next_back();
+        let took = newest.map_or(LONGEST_WAY, |(at, ..)| time.since(*at));
         gauge.read += requests.forget_through(through);
         let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, ..)| head.since(*at));
         gauge.judge(now, (requests.oldest_first.len(), lag), || {
             requests.by_sender.values().map(|share| usize::from(share.count)).collect()
         });
+        let others = requests.by_sender.iter().filter(|(sender, _)| **sender != member);
+        reader.heaviest = others.map(|(sender, it)| (it.count, *sender)).max().map(|it| it.1);
+        let way = *reader.way.insert(took.min(reader.way.unwrap_or(LONGEST_WAY)));
+        reader.enough = gauge.read_within(way + BUSY_SPAN) as usize;
+        reader.earned_window = gauge.read_within(way + UNREAD_SPAN) as u16;
+        let unread = requests.oldest_first.len();
+        let to_read = PATIENCE.mul_f64(unread as f64 / gauge.read_within(PATIENCE).max(1.0));
+        let per_s = gauge.latest_per_s;
+        let counted = if gauge.is_excused(now) { 0 } else { reader.unread_for(None) };
+        if !reader.is_busy_for(reader.heaviest) {
+            reader.short_at = now;
+        }
+        reader.is_flooded = now >= reader.short_at + PATIENCE;
+        if reader.short_at == now {
+            self.busy.remove(&member);
+        }
         self.set_limits(now, member, behind);
+        Reading { per_s, lag: behind, to_read: to_read.saturating_sub(way), unread, counted }
+    }
+
+    /// See [`Status::paused`](stream::wire::Status::paused). No one sender can keep them paused for another.
+    pub fn busy_for(&self, sender: MemberId) -> impl Iterator<Item = MemberId> {
+        self.busy.iter().copied().filter(move |member| {
+            self.readers[usize::from(member.0)]
+                .as_ref()
+                .is_some_and(|it| it.is_busy_for(Some(sender)))
+        })
     }
 
     fn set_limits(&mut self, now: Duration, member: MemberId, lag: Duration) {
@@ -268,7 +374,8 @@ impl FlowControl {
         paces.collect()
     }
 
-    pub fn begin_entry(&mut self) {
+    pub fn begin_entry(&mut self, now: Duration, time: Timestamp) {
+        self.stamped = (now, time);
         self.requests_in_entry.clear();
     }
 
@@ -281,12 +388,13 @@ impl FlowControl {
         submission: &Submission,
     ) -> Result<(), MemberId> {
         if let Some(Kind::Request) = kind(sender, submission) {
-            let (count, bytes) = self.requests_in_entry.entry(sender).or_default();
-            if *count == MAX_REQUESTS_PER_ENTRY || *bytes >= MAX_REQUEST_BYTES_PER_ENTRY {
+            let own_window = self.reader(sender).full_window();
+            let taken = self.requests_in_entry.entry(sender).or_default();
+            if taken.fills(Kind::Request, own_window / ENTRIES_PER_WINDOW) {
                 return Err(sender);
             }
-            *count += 1;
-            *bytes += submission.cost_per_byte() * submission.payload_bytes();
+            taken.count += 1;
+            taken.bytes += (submission.cost_per_byte() * submission.payload_bytes()) as u32;
         }
         self.admit(time, sender, submission)
     }
@@ -321,13 +429,18 @@ impl FlowControl {
         for (recipient, part) in &submission.parts {
             let bytes = submission.window_bytes(part).min(MAX_UNREAD_BYTES as usize) as u32;
             let unit_bytes = bytes.div_ceil(units.into());
-            let Reader { lines, gauge, .. } = self.reader(*recipient);
+            let Reader { lines, gauge, enough, .. } = self.reader(*recipient);
             let Line { oldest_first, by_sender } = &mut lines[kind as usize];
             oldest_first.extend((0..units).map(|_| (time, sender, unit_bytes)));
             let share = by_sender.entry(sender).or_default();
             share.count += units;
             share.bytes += unit_bytes * u32::from(units);
-            gauge.sent += usize::from(matches!(kind, Kind::Request));
+            if let Kind::Request = kind {
+                gauge.sent += 1;
+                if oldest_first.len() >= SHORT_LINE + *enough {
+                    self.busy.insert(*recipient);
+                }
+            }
         }
         Ok(())
     }
@@ -405,7 +518,7 @@ mod tests {
         let admitted = [START, START.plus(PATIENCE * 2)].map(|time| {
             let count = (0..100).filter(|_| unread.admit(time, SENDER, &large).is_ok()).count();
             (0..5).for_each(|_| {
-                unread.has_read(Duration::ZERO, time, MemberId(3), time.minus(SLOW_LAG))
+                unread.has_read(Duration::ZERO, time, MemberId(3), time.minus(SLOW_LAG));
             });
             count
         });

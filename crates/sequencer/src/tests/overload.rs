@@ -1,4 +1,4 @@
-//! Whadmission control lets in when a reader cannot keep up, and how long that then waits.
+//! What admission control lets in when a reader cannot keep up, and how long that then waits.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -77,7 +77,10 @@ impl Market {
             ..submission(Class::NewWork, (number as u64).to_be_bytes().to_vec(), recipients)
         };
         let outbox = &mut self.world.members[trade.sender].outbox;
-        let Err(shut) = outbox.admit(self.world.now, &request, Work::New) else {
+        let (now, mark) = (self.world.now, DedupKey((number as u128).to_le_bytes()));
+        let members = recipients.iter().copied().map(MemberId).collect();
+        let passed = outbox.glance(now, &mut AdmissionRequest::new(members, mark, mark, Work::New));
+        let Err(shut) = passed.and_then(|()| outbox.admit(now, &request, Work::New)) else {
             trade.sent_ms = Some(self.now_ms);
             return outbox.send(request).unwrap();
         };
@@ -294,13 +297,12 @@ fn a_glance_uses_up_no_room_and_stops_only_what_the_door_would() {
     let passes = |outbox: &mut stream::Outbox, reader, number: u128| {
         let (recipients, mark) =
             (vec![stream::MemberId(reader)], DedupKey((!number).to_le_bytes()));
-        outbox
-            .glance(now, || Some(stream::AdmissionRequest { recipients, mark, work: Work::New }))
-            .is_ok()
+        outbox.glance(now, &mut AdmissionRequest::new(recipients, mark, mark, Work::New)).is_ok()
     };
-    assert!((0..10_000).all(|number| passes(outbox, 2, number)));
+    let above_the_level = (0..10_000).find(|number| passes(outbox, 2, *number)).unwrap();
+    assert!((0..10_000).all(|_| passes(outbox, 2, above_the_level)));
     while outbox.admit(now, &submission(Class::NewWork, "", &[2]), Work::New).is_ok() {}
-    assert!(!passes(outbox, 2, 0) && passes(outbox, 3, 1));
+    assert!(!passes(outbox, 2, above_the_level) && passes(outbox, 3, 10_000));
 }
 
 #[test]
@@ -485,9 +487,9 @@ fn call_late(world: &mut World, quarters: u32, members: usize, each: u32) -> boo
         for member in &mut world.members[..members] {
             for _ in 0..each {
                 let work = Work::Waiting { rank: 0, settle_by: Timestamp(1) };
-                let outline =
-                    AdmissionRequest { recipients: Vec::new(), mark: DedupKey([0; 16]), work };
-                member.outbox.glance(world.now, || Some(outline)).unwrap();
+                let mark = DedupKey([0; 16]);
+                let mut call = AdmissionRequest::new(Vec::new(), mark, mark, work);
+                member.outbox.glance(world.now, &mut call).unwrap();
             }
         }
         world.run_ms(250);

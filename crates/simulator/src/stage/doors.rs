@@ -49,7 +49,7 @@ impl Door<'_> {
     }
 
     pub fn glance(&mut self, outline: Option<AdmissionRequest>) -> Result<(), AdmissionError> {
-        self.0.glance(self.1, || outline)
+        outline.map_or(Ok(()), |mut call| self.0.glance(self.1, &mut call))
     }
 }
 

@@ -29,6 +29,13 @@ const LONGEST_DELAY: Duration = Duration::from_millis(500);
 /// For a call before or after the timed part, when no fault is to be waited out.
 const CALL_PATIENCE: Duration = Duration::from_secs(60);
 
+/// For the calls that cannot wait, and for those that can. A bank would not queue the first behind a batch.
+type Turns = [Semaphore; 2];
+
+fn turns(count: usize) -> Turns {
+    [count; 2].map(Semaphore::new)
+}
+
 /// A client, and the process that answers it, if there is only one.
 #[derive(Clone)]
 pub struct Line {
@@ -41,7 +48,7 @@ pub struct Host {
     /// Moves between the replicas as they fail, as an application's would.
     pub any: Line,
     pub replicas: Vec<Line>,
-    calls: Semaphore,
+    calls: Turns,
 }
 
 impl Host {
@@ -62,7 +69,7 @@ impl Host {
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
             persist(|| any.client.prepare_to_seal()).await.map_err(failed)?;
-            Ok(Self { any, replicas, calls: Semaphore::new(MAX_CALLS_PER_HOST) })
+            Ok(Self { any, replicas, calls: turns(MAX_CALLS_PER_HOST) })
         });
         futures::future::try_join_all(hosts).await
     }
@@ -86,7 +93,7 @@ pub struct Context {
     /// The trades that are not the trace's, by their submitters and ids.
     others: RwLock<FxHashMap<(PartyId, SmolStr), TradeIndex>>,
     head: AtomicU64,
-    calls: Semaphore,
+    calls: Turns,
     /// The first offset that a node reported. A read before the ledger's founding would be an error.
     pub first_head: std::sync::OnceLock<Offset>,
 }
@@ -110,7 +117,7 @@ impl Context {
             epoch,
             others: RwLock::default(),
             head: AtomicU64::new(0),
-            calls: Semaphore::new(MAX_CALLS),
+            calls: turns(MAX_CALLS),
             first_head: Default::default(),
             trace,
         }
@@ -143,8 +150,9 @@ impl Context {
     }
 
     /// Waits until a trade may be handed to the party's node. The turn lasts until it is dropped.
-    pub async fn turn(&self, party: PartyId) -> impl Sized {
-        (self.host(party).calls.acquire().await, self.calls.acquire().await)
+    pub async fn turn(&self, party: PartyId, can_wait: bool) -> impl Sized {
+        let kind = usize::from(can_wait);
+        (self.host(party).calls[kind].acquire().await, self.calls[kind].acquire().await)
     }
 
     /// A moment on the clock of the checker's record.

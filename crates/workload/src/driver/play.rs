@@ -22,6 +22,8 @@ use crate::trace::{Due, PartyId, TradeIndex};
 
 /// How long after it was due a trade is still resent, and may still be sequenced.
 pub(super) const TRADE_LIFETIME: Duration = Duration::from_secs(15);
+/// A trade with a later settle-by time is resent until then, or for this long.
+const LONGEST_HAND_IN: Duration = Duration::from_secs(120);
 /// How soon the pacing thread notices that the replay has been given up.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
@@ -260,8 +262,9 @@ async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrack
         trade.settle_by_ms.map_or(since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
     let expires_at = start.offset.plus(lasts_until);
     let deadline = trade.settle_by_ms.map(|_| start.moment + lasts_until);
-    let sending =
-        Sending { context, trade: *index, expires_at, until: moment + TRADE_LIFETIME, deadline };
+    let until =
+        (moment + TRADE_LIFETIME).max(deadline.unwrap_or(moment).min(moment + LONGEST_HAND_IN));
+    let sending = Sending { context, trade: *index, expires_at, until, deadline };
     let count = match sending.traded(trade).await {
         None => return,
         Some(Sent::Committed) => &shared.committed,

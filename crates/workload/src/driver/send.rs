@@ -126,7 +126,10 @@ impl Sending<'_> {
     {
         let (mut delays, mut may_be_out) = (Delays::default(), false);
         loop {
-            let Ok(turn) = timeout_at(self.until.into(), self.context.turn(party)).await else {
+            let can_wait =
+                self.deadline.is_some_and(|it| it >= Instant::now() + stream::TIME_TO_SPARE);
+            let Ok(turn) = timeout_at(self.until.into(), self.context.turn(party, can_wait)).await
+            else {
                 return gave_up(may_be_out, Code::Unavailable.into());
             };
             let began = Instant::now();

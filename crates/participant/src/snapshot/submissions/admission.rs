@@ -4,7 +4,7 @@
 //! gets in, the refusals alone would make the rest late.
 
 use commit::codec::encode;
-use ledger::{Code, Coordination, Instruction, Offer, Problem, Term, TradeKey};
+use ledger::{Code, Coordination, Instruction, Offer, Problem, Term, Trade, TradeKey};
 use rand::CryptoRng;
 use seal::Sealed;
 use stream::{AdmissionError, AdmissionRequest, DedupKey, MemberId, Work};
@@ -15,14 +15,19 @@ use crate::Context;
 /// for new work here, and is known by its id once it has been opened.
 pub fn of_sealed(sealed: &Sealed) -> Option<AdmissionRequest> {
     let mark = DedupKey(*sealed.parts.last_key_value()?.1.last_chunk()?);
-    Some(AdmissionRequest {
-        recipients: sealed.parts.keys().copied().collect(),
-        mark,
-        work: Work::New,
-    })
+    Some(AdmissionRequest::new(sealed.parts.keys().copied().collect(), mark, mark, Work::New))
 }
 
-/// One that waits must also find room at the nodes that will confirm its legs. So this node stops taking
+/// For a trade that the node is to seal.
+pub fn of_trade(trade: &Trade, context: &Context) -> Option<AdmissionRequest> {
+    let (mut recipients, mark) = (vec![context.me(), MemberId::MEDIATOR], hash(&trade.key));
+    for leg in &trade.legs {
+        recipients.extend(context.directory.confirmers(leg).ok()?);
+    }
+    Some(AdmissionRequest::new(recipients, mark, mark, Work::New))
+}
+
+/// An instruction must also find room at the nodes that will confirm its legs. So this node stops taking
 /// instructions for an overloaded issuer while the attempts that it has promised still get through.
 pub fn of_instruction(
     side: &Instruction,
@@ -30,14 +35,14 @@ pub fn of_instruction(
     context: &Context,
 ) -> Option<AdmissionRequest> {
     let mut recipients = vec![context.me(), context.directory.host(&side.key.submitter).ok()?];
-    for leg in side.legs.iter().filter(|_| term.retries()) {
+    for leg in &side.legs {
         recipients.extend(context.directory.confirmers(leg).ok()?);
     }
-    let mark = hash(&(&side.key, &side.party));
-    Some(AdmissionRequest { recipients, mark, work: work_of_notice(&side.key, term) })
+    let (trade, mark) = (hash(&side.key), hash(&(&side.key, &side.party)));
+    Some(AdmissionRequest::new(recipients, trade, mark, work_of_notice(&side.key, term)))
 }
 
-/// Of one that waits. These are the recipients of its attempts that the coordinator knows of.
+/// These are the recipients of its attempts that the coordinator knows of.
 pub fn of_coordination(
     it: &Coordination,
     term: Term,
@@ -46,7 +51,7 @@ pub fn of_coordination(
     let hosts = it.sides.iter().filter_map(|side| context.directory.host(side).ok());
     let recipients = hosts.chain([context.me(), MemberId::MEDIATOR]).collect();
     let work = work_of_notice(&it.key, term);
-    term.retries().then(|| AdmissionRequest { recipients, mark: hash(it), work })
+    Some(AdmissionRequest::new(recipients, hash(&it.key), hash(it), work))
 }
 
 pub fn of_offer(offer: &Offer, context: &Context) -> Option<AdmissionRequest> {
@@ -55,13 +60,16 @@ pub fn of_offer(offer: &Offer, context: &Context) -> Option<AdmissionRequest> {
         recipients.extend(context.directory.confirmers(&leg).ok()?);
     }
     let mark = hash(&(&offer.terms.party, &offer.reference));
-    Some(AdmissionRequest { recipients, mark, work: work_of_offer(offer) })
+    Some(AdmissionRequest::new(recipients, hash_of_terms(offer), mark, work_of_offer(offer)))
 }
 
 /// Two offers share no id, so they get the same rank from the terms on which they must agree.
-pub(crate) fn work_of_offer(Offer { terms, settle_by, .. }: &Offer) -> Work {
-    let shared = (terms.deliverer(), terms.receiver(), &terms.instrument, terms.quantity);
-    Work::Waiting { rank: hash(&shared).0[0], settle_by: *settle_by }
+fn hash_of_terms(Offer { terms, .. }: &Offer) -> DedupKey {
+    hash(&(terms.deliverer(), terms.receiver(), &terms.instrument, terms.quantity))
+}
+
+pub(crate) fn work_of_offer(offer: &Offer) -> Work {
+    Work::Waiting { rank: hash_of_terms(offer).0[0], settle_by: offer.settle_by }
 }
 
 pub(crate) fn work_of_notice(key: &TradeKey, term: Term) -> Work {
@@ -80,7 +88,9 @@ pub fn refusal(shut: AdmissionError, rng: &mut impl CryptoRng) -> Problem {
     let why = match shut {
         AdmissionError::Silent(_) => "A node that the trade needs is not keeping up",
         AdmissionError::OverQuota(_) => "This member has used up the quota that governance gave it",
-        AdmissionError::Overloaded(_) => "The ledger cannot take more now",
+        AdmissionError::Overloaded(_) | AdmissionError::Deferred(_) => {
+            "The ledger cannot take more now"
+        }
     };
     let what = format!("{why}, so this send did not go out");
     Problem::new(code_of(shut), what).retry_after(shut.retry_after(rng))
@@ -90,6 +100,6 @@ pub fn code_of(shut: AdmissionError) -> Code {
     match shut {
         AdmissionError::Silent(_) => Code::NodeSilent,
         AdmissionError::OverQuota(_) => Code::QuotaExceeded,
-        AdmissionError::Overloaded(_) => Code::Overloaded,
+        AdmissionError::Overloaded(_) | AdmissionError::Deferred(_) => Code::Overloaded,
     }
 }

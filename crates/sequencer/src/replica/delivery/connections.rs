@@ -168,7 +168,10 @@ impl Connections {
             Reply::Preview(preview) => preview.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Liveness(liveness) => liveness.bytes(),
             Reply::Status(status) => {
-                size_of_val(&status.paces[..]) + size_of_val(&status.credits[..])
+                size_of_val(&status.paused[..])
+                    + size_of_val(&status.levels[..])
+                    + size_of_val(&status.paces[..])
+                    + size_of_val(&status.credits[..])
             }
             _ => 0,
         };

@@ -44,6 +44,8 @@ pub struct Gauge {
     excused_until: Duration,
     judged_at: Duration,
     read_per_s: f64,
+    /// Since it was last but one judged. The average is slow to show what a reader can do once it has to.
+    pub latest_per_s: f64,
     busy_at: Duration,
     per_sender_per_s: Option<f64>,
     is_swamped: bool,
@@ -57,6 +59,16 @@ impl Gauge {
     pub fn pace(&self, now: Duration) -> Option<(u32, bool)> {
         let per_s = self.per_sender_per_s.filter(|_| now < self.judged_at + RELEASE_AFTER)?;
         Some((per_s.ceil() as u32, self.is_swamped))
+    }
+
+    /// Whether the reader has been waiting for its stream, and may still be catching up on it.
+    pub fn is_excused(&self, now: Duration) -> bool {
+        now < self.excused_until
+    }
+
+    /// How many envelopes the reader has lately got through in a `span`.
+    pub fn read_within(&self, span: Duration) -> f64 {
+        self.read_per_s.max(self.latest_per_s) * span.as_secs_f64()
     }
 
     /// The reader has just reported. It has `unread` envelopes, of which the oldest has waited `lag`,
@@ -94,11 +106,12 @@ impl Gauge {
             self.busy_at = now;
         }
         self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
+        self.latest_per_s = read as f64 / elapsed.as_secs_f64();
         let is_overloaded = unread >= PACE_FROM_UNREAD
             && now >= self.excused_until
             && lag >= 2 * IDLE_BELOW
-            && wait_s >= PACE_FROM.as_secs_f64();
-        let speed_per_s = read as f64 / elapsed.as_secs_f64();
+            && queued as f64 >= self.read_within(PACE_FROM);
+        let speed_per_s = self.latest_per_s;
         self.fastest_per_s = self.fastest_per_s.max(speed_per_s);
         if self.per_sender_per_s.is_none() {
             self.recovered_per_s =

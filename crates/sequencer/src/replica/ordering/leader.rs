@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stream::wire::{Lane, RateLimit, Refusal, Reply, Status, WINDOW_WEIGHT};
+use stream::wire::{
+    Lane, Level, REPORT_SETTLED_EVERY, RateLimit, Refusal, Reply, Status, WINDOW_WEIGHT,
+};
 use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
 
 use crate::Retention;
@@ -22,6 +24,7 @@ use crate::replica::archiving::Backlog;
 use crate::replica::delivery::connections::{ConnectionId, Connections};
 use crate::replica::flow_control::delays::Delays;
 use crate::replica::flow_control::failure_detector::FailureDetector;
+use crate::replica::flow_control::levels::Levels;
 use crate::replica::flow_control::overloads::Overloads;
 use crate::replica::flow_control::shares::{Shares, Written};
 use crate::replica::flow_control::{FlowControl, PATIENCE};
@@ -80,7 +83,7 @@ struct MemberSession {
     settled: [u64; 3],
     unsettled_weight: [usize; 3],
     unreported_weight: usize,
-    has_unreported_starts: bool,
+    unreported_new_work: usize,
     reported_at: Duration,
     /// When the member last said how far it has read.
     heard_at: Option<Duration>,
@@ -94,6 +97,15 @@ struct MemberSession {
     laggards: BTreeSet<MemberId>,
     /// It has been told that it is blocked since its last recall. So answers to those are as few as statuses.
     may_recall: bool,
+    /// Its last status paused some reader.
+    is_paused: bool,
+}
+
+impl MemberSession {
+    fn is_report_due(&self) -> bool {
+        self.unreported_weight >= WINDOW_WEIGHT / 4
+            || self.unreported_new_work >= REPORT_SETTLED_EVERY
+    }
 }
 
 struct Proposal {
@@ -112,6 +124,10 @@ pub struct Leader {
     unanswered: BTreeSet<ConnectionId>,
     queue: FairQueue,
     unread: FlowControl,
+    pub controllers: Levels,
+    levels: Vec<Level>,
+    /// See [`Levels::queueing`].
+    queueing: Vec<MemberId>,
     paces: Vec<RateLimit>,
     paced_at: Duration,
     /// When a member was last told to hold new work back.
@@ -152,6 +168,8 @@ pub struct Leader {
 impl Leader {
     /// `history` must have applied the whole of this leader's log, and `tip` is its head in a new epoch.
     pub fn new(term: u64, tip: Stamp, history: &History, retention: Retention) -> Self {
+        let mut unread = FlowControl::default();
+        unread.set_policy(&history.policy);
         Self {
             term,
             delays: Delays::default(),
@@ -159,7 +177,10 @@ impl Leader {
             member_sessions: BTreeMap::new(),
             unanswered: BTreeSet::new(),
             queue: FairQueue::default(),
-            unread: FlowControl::default(),
+            unread,
+            controllers: Levels::default(),
+            levels: Vec::new(),
+            queueing: Vec::new(),
             paces: Vec::new(),
             paced_at: Duration::ZERO,
             refused_at: None,
@@ -246,7 +267,7 @@ impl Leader {
             settled,
             unsettled_weight,
             unreported_weight: 0,
-            has_unreported_starts: false,
+            unreported_new_work: 0,
             reported_at: now,
             heard_at: None,
             lag: Duration::ZERO,
@@ -254,6 +275,7 @@ impl Leader {
             awaited: None,
             laggards: BTreeSet::new(),
             may_recall: false,
+            is_paused: false,
         };
         self.member_sessions.insert(connection, member_session);
         self.report(now, connection, time, connections);
@@ -343,7 +365,8 @@ impl Leader {
         }
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
-        self.unread.has_read(now, head.max(through), member_session.member, through);
+        let reading = self.unread.has_read(now, head.max(through), member_session.member, through);
+        self.controllers.note_reading(now, member_session.member, reading);
         self.queue.release(Some(member_session.member));
     }
 
@@ -404,7 +427,7 @@ impl Leader {
     ) -> Vec<u8> {
         // Time alone may have made room.
         self.queue.release(None);
-        self.unread.begin_entry();
+        self.unread.begin_entry(now, time);
         self.choose_previews(history, connections);
         if self.tip.resumed.at <= self.archived_through {
             self.tip.recorded_order_at = self.tip.resumed.at;
@@ -481,6 +504,7 @@ impl Leader {
                 self.written.add(sender, weight);
                 if class == Class::Registry {
                     self.policy.amend(&submission);
+                    self.unread.set_policy(&self.policy);
                 }
                 draft.push(origin, &submission);
                 self.previews.push(timestamp, sender, &submission);
@@ -557,16 +581,17 @@ impl Leader {
     pub fn settle(&mut self, now: Duration, history: &History, connections: &mut Connections) {
         self.tags_in_flight.forget_through(history.offset());
         let done = self.in_flight.partition_point(|entry| entry.index <= history.applied_index);
+        self.in_flight.range(..done).for_each(|it| self.controllers.note_commit(now - it.at));
         let mut due = Vec::new();
         for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
             let Some(member_session) = self.member_sessions.get_mut(&connection) else { continue };
             member_session.settled[lane as usize] += 1;
-            member_session.has_unreported_starts |= lane == Lane::NewWork;
             member_session.unsettled_weight[lane as usize] -= weight;
             // Nobody waits for a report until its window is nearly used, so most ride on heartbeats.
-            let was_due = member_session.unreported_weight >= WINDOW_WEIGHT / 4;
+            let was_due = member_session.is_report_due();
             member_session.unreported_weight += weight;
-            if !was_due && member_session.unreported_weight >= WINDOW_WEIGHT / 4 {
+            member_session.unreported_new_work += usize::from(lane == Lane::NewWork);
+            if !was_due && member_session.is_report_due() {
                 due.push(connection);
             }
         }
@@ -578,13 +603,16 @@ impl Leader {
         // A reader that has just been given a pace is news. The rest rides on heartbeats.
         let mut has_news = false;
         if now >= self.paced_at + PACE_EVERY {
+            self.levels = self.controllers.steer(now);
+            self.queueing = self.controllers.queueing().collect();
             let (old, new) = (std::mem::take(&mut self.paces), self.unread.paces(now));
             let is_known =
                 |pace: &RateLimit| old.binary_search_by_key(&pace.reader, |it| it.reader);
             has_news = new.iter().any(|pace| is_known(pace).is_err());
             (self.paces, self.paced_at) = (new, now);
+            let shed = self.levels.iter().map(|level| level.member);
             let whole = (self.backlog != Backlog::Clear).then_some(MemberId::SEQUENCER);
-            for member in self.paces.iter().map(|pace| pace.reader).chain(whole) {
+            for member in self.paces.iter().map(|pace| pace.reader).chain(shed).chain(whole) {
                 self.overloads.note(now, time..time, member);
             }
             self.overloads.review(now);
@@ -594,11 +622,16 @@ impl Leader {
                 connections.close(*connection);
             }
         }
-        let is_calm = self.paces.is_empty() && self.backlog == Backlog::Clear;
+        let is_calm =
+            self.paces.is_empty() && self.levels.is_empty() && self.backlog == Backlog::Clear;
         let due = self.member_sessions.iter().filter(|(_, member_session)| {
-            let is_quiet = !member_session.has_unreported_starts
+            let is_quiet = member_session.unreported_new_work == 0
                 && member_session.unsettled_weight[Lane::NewWork as usize] == 0;
-            let every = if is_quiet && is_calm { QUIET_HEARTBEAT } else { HEARTBEAT };
+            let every = if is_quiet && is_calm && !member_session.is_paused {
+                QUIET_HEARTBEAT
+            } else {
+                HEARTBEAT
+            };
             has_news
                 || now >= member_session.reported_at + every
                 || member_session.edition < self.failure_detector.edition()
@@ -634,8 +667,8 @@ impl Leader {
         (
             member_session.reported_at,
             member_session.unreported_weight,
-            member_session.has_unreported_starts,
-        ) = (now, 0, false);
+            member_session.unreported_new_work,
+        ) = (now, 0, 0);
         self.overloads.add_reader(now, member_session.member);
         let held_for_quota =
             self.held_for_quota.get(&member_session.member).copied().unwrap_or_default();
@@ -676,12 +709,17 @@ impl Leader {
         if has_waited(SHED_AFTER) {
             self.overloads.note(now, time..time, member_session.member);
         }
+        let busy = self.unread.busy_for(member_session.member).chain(self.queueing.iter().copied());
+        let paused = Vec::from_iter(busy.filter(|it| self.failure_detector.is_present(*it)));
+        member_session.is_paused = !paused.is_empty();
         let status = Status {
+            paused,
             settled: member_session.settled,
             time,
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
+            levels: self.levels.clone(),
             paces,
             credits,
             is_blocked: blocked_by.is_some(),
@@ -695,7 +733,11 @@ impl Leader {
                 .copied()
                 .unwrap_or_default(),
         };
-        if status.shedding || !status.paces.is_empty() {
+        if status.shedding
+            || !status.paces.is_empty()
+            || !status.levels.is_empty()
+            || member_session.is_paused
+        {
             self.refused_at = Some(now);
         }
         connections.send(connection, Reply::Status(status));

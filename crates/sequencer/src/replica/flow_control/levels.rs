@@ -1,0 +1,198 @@
+//! Admission levels, each steered by a delay with a proportional-integral controller, as in PIE.
+//!
+//! A member's delay is all the queueing that a trade meets at its node: in front of its API, in its
+//! outbox, and in its stream. The ledger's is that of the median member, and that of the log's commits.
+//!
+//! **Invariant.** A member can raise no level but its own, which concerns only the trades that need it.
+//! It holds because a member moves the median by one place at most, and because a reader's delay leaves
+//! out what its heaviest other sender has caused. That sender is held by its window and its pace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stream::MemberId;
+use stream::wire::{Level, SHORT_LINE};
+
+/// A trade passes a node two or three times, so a ledger that keeps its p99 under 250 ms never gets here.
+const SHED_FROM: Duration = Duration::from_millis(180);
+/// Long enough that batches are large and nobody is idle, and short enough to be final within a second.
+const AIM: Duration = Duration::from_millis(80);
+/// On the logarithm of the share that is admitted: for each second of excess delay, and for each second
+/// that this has lasted.
+const GAINS: (f64, f64) = (2.5, 4.0);
+/// How fast that logarithm rises once the queue has gone: at first, and after a further second.
+const RECOVERY: (f64, f64) = (0.5, 2.5);
+/// At this logarithm, one first try in twenty is admitted.
+const LEAST: f64 = -3.0;
+/// A reader that suddenly reads at less than this share of its usual speed has stalled, and is left to its
+/// pace, which lets a backlog in sooner afterwards.
+const STALLED_BELOW: f64 = 1.0 / 3.0;
+const LONGEST_STALL: Duration = Duration::from_secs(3);
+const CATCH_UP_WITHIN: Duration = Duration::from_millis(400);
+/// Where processors are shared, the busiest members queue longest. So a member's delay counts only beyond
+/// this many times the ledger's, or they would bear all of an overload that all have caused.
+const TIMES_THE_COMMON: u32 = 3;
+/// A member that has not reported for this long is the failure detector's business.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A member tells of its own queues with every report, for as long as it has any.
+const OWN_WAIT_LASTS: Duration = Duration::from_millis(100);
+/// A member's least lag is taken for its distance, up to this.
+const FURTHEST: Duration = Duration::from_millis(150);
+/// Members choose their figures, and a longer delay calls for nothing more.
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
+
+/// What a member's report shows of its stream.
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    /// How far its furthest replica is behind the head.
+    pub lag: Duration,
+    /// How long its unread envelopes will take, at its recent speed.
+    pub to_read: Duration,
+    pub unread: usize,
+    /// How many of those count towards its level.
+    pub counted: usize,
+    /// How fast it has just been reading.
+    pub per_s: f64,
+}
+
+#[derive(Default)]
+struct Controller {
+    delay: Duration,
+    /// `None` while nothing is shed.
+    integral: Option<f64>,
+    idle_for: Duration,
+}
+
+impl Controller {
+    fn steer(&mut self, member: MemberId, delay: Duration, elapsed: Duration) -> Option<Level> {
+        let is_draining = delay < self.delay && delay > SHED_FROM;
+        self.delay = (self.delay + delay.min(LONGEST_DELAY)) / 2;
+        self.idle_for = if self.delay < AIM / 2 { self.idle_for + elapsed } else { Duration::ZERO };
+        let excess_s = self.delay.as_secs_f64() - AIM.as_secs_f64();
+        // The integral must not wind up while the queue of a sudden overload is worked off.
+        let slope = match self.idle_for.as_secs_f64().min(1.0) {
+            0.0 if is_draining => 0.0,
+            0.0 => -GAINS.1 * excess_s.min(2.0 * SHED_FROM.as_secs_f64()),
+            idle_s => RECOVERY.0 + (RECOVERY.1 - RECOVERY.0) * idle_s,
+        };
+        self.integral = (self.integral.or((self.delay >= SHED_FROM).then_some(0.0)))
+            .map(|it| (it + slope * elapsed.as_secs_f64()).clamp(LEAST, 0.0))
+            .filter(|it| *it < 0.0 || excess_s > 0.0);
+        let admitted = (self.integral? - GAINS.0 * excess_s).clamp(LEAST, 0.0).exp();
+        Some(Level { member, shed: (256.0 * (1.0 - admitted)) as u8 })
+    }
+}
+
+/// A delay, less the least that it has been.
+#[derive(Default)]
+struct Excess {
+    least: Option<Duration>,
+    latest: Duration,
+}
+
+impl Excess {
+    fn note(&mut self, delay: Duration) {
+        self.latest = delay - *self.least.insert(delay.min(self.least.unwrap_or(FURTHEST)));
+    }
+}
+
+#[derive(Default)]
+struct Member {
+    reading: Reading,
+    lag: Excess,
+    reported_at: Duration,
+    excused_until: Duration,
+    /// When it last kept up, and how fast it had been reading by then.
+    kept_up_at: Duration,
+    usual_per_s: f64,
+    /// How long its calls and its sends are queueing, and when it said so.
+    own_wait: (Duration, Duration),
+    controller: Controller,
+}
+
+impl Member {
+    fn own_wait(&self) -> Duration {
+        let (wait, said_at) = self.own_wait;
+        if self.reported_at < said_at + OWN_WAIT_LASTS { wait } else { Duration::ZERO }
+    }
+
+    /// The lag is the wait of the oldest envelope, which shows a change only once that has been read. The
+    /// length of the line shows it at once, but overstates the wait at a reader that has had little to do.
+    fn wait_in_stream(&self) -> Duration {
+        self.reading.to_read.min(self.lag.latest * 3 / 2)
+    }
+
+    fn delay(&self) -> Duration {
+        let Reading { unread, counted, .. } = self.reading;
+        let share = if unread < SHORT_LINE || self.reported_at < self.excused_until {
+            0.0
+        } else {
+            counted as f64 / unread as f64
+        };
+        self.wait_in_stream().mul_f64(share) + self.own_wait()
+    }
+}
+
+#[derive(Default)]
+pub struct Levels {
+    members: BTreeMap<MemberId, Member>,
+    commit: Excess,
+    ledger: Controller,
+    steered_at: Duration,
+}
+
+impl Levels {
+    pub fn note_reading(&mut self, now: Duration, member: MemberId, reading: Reading) {
+        let back = || Member { excused_until: now + CATCH_UP_WITHIN, ..Member::default() };
+        let member = self.members.entry(member).or_insert_with(back);
+        member.lag.note(reading.lag.min(LONGEST_DELAY));
+        if member.lag.latest < AIM / 2 {
+            member.kept_up_at = now;
+            member.usual_per_s += (reading.per_s - member.usual_per_s) / 8.0;
+        } else if reading.per_s < STALLED_BELOW * member.usual_per_s
+            && now < member.kept_up_at + LONGEST_STALL
+            && member.controller.integral.is_none()
+        {
+            member.excused_until = now + CATCH_UP_WITHIN;
+        }
+        (member.reading, member.reported_at) = (reading, now);
+    }
+
+    /// See [`Request::Queueing`](stream::wire::Request::Queueing).
+    pub fn note_own_wait(&mut self, now: Duration, member: MemberId, wait: Duration) {
+        self.members.entry(member).and_modify(|it| it.own_wait = (wait.min(LONGEST_DELAY), now));
+    }
+
+    /// The members whose own new work is queueing.
+    pub fn queueing(&self) -> impl Iterator<Item = MemberId> {
+        self.members.iter().filter(|(_, it)| it.own_wait() > AIM).map(|(member, _)| *member)
+    }
+
+    pub fn note_commit(&mut self, took: Duration) {
+        self.commit.note(took);
+    }
+
+    /// Returns the levels that stand from now on, in ascending order.
+    pub fn steer(&mut self, now: Duration) -> Vec<Level> {
+        let elapsed = (now - std::mem::replace(&mut self.steered_at, now)).min(SHED_FROM);
+        self.members.retain(|_, it| now < it.reported_at + STALE_AFTER);
+        let common = self.ledgers_delay();
+        let ledger = self.ledger.steer(MemberId::SEQUENCER, common, elapsed);
+        let levels = self.members.iter_mut().filter_map(|(id, it)| {
+            it.controller.steer(*id, it.delay().saturating_sub(TIMES_THE_COMMON * common), elapsed)
+        });
+        levels.chain(ledger).collect()
+    }
+
+    /// A ledger that is slow while it has little to do would be no faster with less.
+    fn ledgers_delay(&self) -> Duration {
+        let unread = self.members.values().map(|it| it.reading.unread.min(SHORT_LINE / 2));
+        if unread.sum::<usize>() <= SHORT_LINE {
+            return Duration::ZERO;
+        }
+        let mut delays =
+            Vec::from_iter(self.members.values().map(|it| it.wait_in_stream() + it.own_wait()));
+        let middle = (delays.len() - 1) / 2;
+        *delays.select_nth_unstable(middle).1 + self.commit.latest
+    }
+}

@@ -1,0 +1,94 @@
+//! Priority-based load shedding, as in WeChat's DAGOR: which trades a node refuses at an admission level.
+//!
+//! **Invariant.** Nodes that have been told the same levels refuse the same trades, and only trades that
+//! need a member which has a level. It holds because a trade's rank is a hash of its id alone. The
+//! hash is keyed by the leader's epoch, which no client is told, and changes with the log's time. So no
+//! client can choose ids that always pass, and no id is refused for ever.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::admission::{
+    AdmissionError, AdmissionRequest, CALM_AFTER, LONGEST_AFTER_OVERLOAD, longest_retry,
+};
+use crate::wire::{Level, Status};
+use crate::{DedupKey, MemberId, Timestamp};
+
+/// The sides of a trade that straddles a change may differ. Their clocks differ by a heartbeat, so
+/// that is one trade in a hundred.
+const ROTATE_EVERY: Duration = Duration::from_secs(8);
+/// Twice this many refusals are remembered at most. One that is forgotten passes for a first try.
+const REFUSALS_PER_GENERATION: usize = 200_000;
+
+#[derive(Default)]
+pub(crate) struct Shedder {
+    levels: Vec<Level>,
+    key: [u8; blake3::KEY_LEN],
+    /// By the member that was overloaded, the first and the last refusal of its latest overload.
+    overloads: BTreeMap<MemberId, Range<Duration>>,
+    /// The trades that have been refused, each with the member whose level did it. The newer
+    /// generation comes first. They are never iterated.
+    refused: [HashMap<DedupKey, MemberId>; 2],
+}
+
+impl Shedder {
+    pub fn set_levels(&mut self, now: Duration, status: &Status) {
+        self.levels.clone_from(&status.levels);
+        self.overloads.retain(|_, it| now < it.end + LONGEST_AFTER_OVERLOAD);
+        if self.overloads.is_empty() && !self.refused[0].is_empty() {
+            self.refused = Default::default();
+        }
+        let period = status.time.since(Timestamp::ZERO).as_secs() / ROTATE_EVERY.as_secs();
+        self.key[..8].copy_from_slice(&status.epoch);
+        self.key[8..16].copy_from_slice(&period.to_le_bytes());
+    }
+
+    /// The highest level that a trade meets if it needs these members.
+    pub fn level(&self, is_needed: impl Fn(MemberId) -> bool) -> Option<Level> {
+        let levels = self.levels.iter().filter(|it| it.is_for_all() || is_needed(it.member));
+        levels.max_by_key(|it| it.shed).copied()
+    }
+
+    /// Fails if calls have lately been refused for the sake of one of these members, or of the ledger.
+    pub fn check_calm(&self, now: Duration, members: &[MemberId]) -> Result<(), AdmissionError> {
+        let members = members.iter().chain([&MemberId::MEDIATOR, &MemberId::SEQUENCER]);
+        let mut overloads = members.filter_map(|member| self.overloads.get(member));
+        overloads.find(|it| now < it.end + 2 * CALM_AFTER).map_or(Ok(()), |overload| {
+            let lasted = now.saturating_sub(overload.start);
+            Err(AdmissionError::Overloaded(longest_retry(lasted, LONGEST_AFTER_OVERLOAD)))
+        })
+    }
+
+    /// A retry is late already, so it gets only the room that first tries leave. Otherwise the backlog
+    /// of an overload would begin the next.
+    ///
+    /// A coordinator does not know the issuers that its trade needs. But it is usually a side too, and
+    /// the level that refused its instruction then counts for its coordination.
+    pub fn check(
+        &mut self,
+        now: Duration,
+        call: &AdmissionRequest,
+        has_room: impl FnOnce() -> bool,
+    ) -> Result<(), AdmissionError> {
+        let refused_for = self.refused.iter().find_map(|it| it.get(&call.trade)).copied();
+        let level = self.level(|it| refused_for == Some(it) || call.recipients.contains(&it));
+        let rank = || blake3::keyed_hash(&self.key, &call.trade.0).as_bytes()[0];
+        let Level { member, shed } = match (level, refused_for) {
+            (Some(level), Some(_)) => level,
+            (Some(level), None) if rank() < level.shed => level,
+            (None, Some(member)) if !has_room() => Level { member, shed: 0 },
+            _ => return Ok(()),
+        };
+        if self.refused[0].len() == REFUSALS_PER_GENERATION {
+            self.refused[1] = std::mem::take(&mut self.refused[0]);
+        }
+        self.refused[0].insert(call.trade, member);
+        let overload = self.overloads.get(&member).filter(|it| now < it.end + CALM_AFTER);
+        let began = overload.map_or(now, |it| it.start);
+        self.overloads.insert(member, began..now);
+        // A slight overload leaves a small backlog, which need not be spread over as long.
+        let to_clear = LONGEST_AFTER_OVERLOAD * (8 + u32::from(shed)).min(128) / 128;
+        Err(AdmissionError::Overloaded(longest_retry(now.saturating_sub(began), to_clear)))
+    }
+}
