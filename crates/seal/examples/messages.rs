@@ -1,6 +1,6 @@
 //! What a trade's messages cost each role, with no store and no network.
 //!
-//! `cargo run --release -p harbourline-seal --example messages [TRADES_PER_ROUND]`
+//! `cargo run --release -p harbourline-seal --example messages [TRADES_PER_ROUND [instructed]]`
 //!
 //! One thread plays 150 participants in turn, each with its own keys and directory, so that its
 //! caches are about as cold as theirs. A trade has four legs among four parties, in the cash and
@@ -16,17 +16,21 @@ use std::time::{Duration, Instant};
 use commit::codec::{decode, encode};
 use commit::{Ballot, Decision, Keyring, Member, Message, Roster, Vote, Vouched};
 use envelope::{SecretKeys, Seed};
-use harbourline_seal::{Channels, Directory, Listing, Opened, Registry, open, seal};
-use ledger::{Amount, InstrumentKind, Leg, Party, Trade, TradeKey};
+use harbourline_seal::{
+    Channels, Contribution, Directory, Listing, Opened, Registry, Release, Sealed, assemble,
+    check_contributions, open, seal,
+};
+use ledger::{Amount, Coordination, Instruction, InstrumentKind, Leg, Party, Trade, TradeKey};
 use mediator::Mediator;
 use rand::RngExt;
-use stream::{Batch, Class, Delivery, MemberId, Position, Submission, Timestamp};
+use stream::{Batch, Class, Delivery, MemberId, Position, Preview, Submission, Timestamp};
 
 const PARTICIPANTS: u16 = 150;
 const PARTIES: u16 = 600;
 const INSTRUMENTS: u16 = 2_500;
 /// What is sequenced in two milliseconds at the top of the peak.
 const TRADES_PER_ROUND: usize = 32;
+const ENVELOPES_PER_PREVIEW: usize = 4;
 /// The first trades agree on keys, and are not counted.
 const TRADES: (usize, usize) = (64_000, 32_000);
 
@@ -55,6 +59,7 @@ struct World {
     nodes: BTreeMap<MemberId, Node>,
     mediator: Mediator,
     client: (Seed, Channels),
+    is_instructed: bool,
     now: Timestamp,
     unread: BTreeMap<MemberId, Vec<Delivery>>,
     meter: Meter,
@@ -113,6 +118,7 @@ impl World {
             mediator: Mediator::new(secrets[&MemberId::MEDIATOR].clone(), governance.public()),
             registry: Registry { roster, directory },
             client: (Seed::random(&mut rand::rng()), Channels::default()),
+            is_instructed: std::env::args().nth(2).is_some(),
             now: Timestamp(1_800_000_000_000_000),
             unread: BTreeMap::new(),
             meter: Meter::default(),
@@ -136,11 +142,45 @@ impl World {
         }
     }
 
+    /// Each side's node contributes, and the submitter's assembles the request.
+    fn coordinate(&mut self, Trade { key, legs }: &Trade) -> Sealed {
+        let Self { registry, nodes, meter, now, .. } = self;
+        let (node, rng) =
+            (|party: &Party| &nodes[&registry.directory.host(party).unwrap()], &mut rand::rng());
+        let coordination = Coordination {
+            key: key.clone(),
+            sides: legs.iter().map(|it| it.sender.clone()).collect(),
+        };
+        let sides = Vec::from_iter(coordination.sides.iter().map(|party| {
+            let legs = legs.iter().filter(|it| it.has_side(party)).cloned().collect();
+            let side = Instruction { party: party.clone(), key: key.clone(), legs, sides: None };
+            let (Node { keyring, directory }, release) =
+                (node(party), Some(Release { as_of: *now, edition: 0 }));
+            meter.time("sides contribute", || {
+                Contribution::new(&side, *now, release, keyring, directory, rng).unwrap()
+            })
+        }));
+        let Node { keyring, directory } = node(&key.submitter);
+        meter.time("coordinator checks", || {
+            sides.iter().for_each(|it| it.check(keyring, directory).unwrap())
+        });
+        let draft = meter.time("coordinator assembles", || {
+            check_contributions(&sides).unwrap();
+            assemble(&coordination, &sides, *now, directory, rng).unwrap()
+        });
+        meter.time("coordinator encrypts", move || {
+            draft.encrypt_as_host(keyring, directory, rng).unwrap()
+        })
+    }
+
     fn submit(&mut self, trade: &Trade) {
         let (key, channels) = &self.client;
-        let sealed = self.meter.time("client seals", || {
-            seal(trade, self.now, &self.registry, key, channels, &mut rand::rng()).unwrap()
-        });
+        let sealed = match self.is_instructed {
+            true => self.coordinate(trade),
+            false => self.meter.time("client seals", || {
+                seal(trade, self.now, &self.registry, key, channels, &mut rand::rng()).unwrap()
+            }),
+        };
         let host = self.registry.directory.host(&trade.key.submitter).unwrap();
         let Node { keyring, directory } = &self.nodes[&host];
         let (common, parts) = self.meter.time("host vouches", || {
@@ -151,6 +191,22 @@ impl World {
         });
         let (class, expires_at) = (Class::NewWork, Timestamp::MAX);
         self.sequence("request", host, Submission { class, expires_at, once: None, common, parts });
+    }
+
+    /// The votes are previewed a few at a time, as they are when a commit takes a round trip between sites.
+    fn preview(&mut self, mut after: Timestamp) {
+        for deliveries in self.unread[&MemberId::MEDIATOR].clone().chunks(ENVELOPES_PER_PREVIEW) {
+            let (through, deliveries) = (deliveries.last().unwrap().timestamp, deliveries.to_vec());
+            let preview = Preview { epoch: Default::default(), after, through, deliveries };
+            after = through;
+            let verdicts = self.meter.time("mediator", || {
+                self.mediator.on_preview(&preview);
+                self.mediator.early_verdicts()
+            });
+            verdicts
+                .into_iter()
+                .for_each(|(_, it)| self.sequence("verdict", MemberId::MEDIATOR, it));
+        }
     }
 
     fn mediate(&mut self) {
@@ -190,11 +246,12 @@ impl World {
     fn round(&mut self, ids: &[usize]) {
         ids.iter().for_each(|id| self.submit(&trade(*id)));
         self.mediate();
-        let mut flights = BTreeMap::new();
+        let (mut flights, read) = (BTreeMap::new(), self.mediator.offset());
         for (member, requests) in std::mem::take(&mut self.unread) {
             let views = self.confirm(member, &requests);
             flights.extend(requests.iter().map(|it| (member, it.timestamp)).zip(views));
         }
+        self.preview(read);
         self.mediate();
         for (member, verdicts) in std::mem::take(&mut self.unread) {
             for delivery in verdicts {
