@@ -1,7 +1,7 @@
 //! How notices travel: all that are for one recipient in one part, under the key that it shares with the sender.
 //!
-//! A part's purpose tells its form. What was written before an upgrade may be sequenced after it, so the
-//! form of format 4 is still read.
+//! A part either spells its names out or gives their numbers, and its purpose tells which. Format 4 has only the
+//! first form. Later formats use it for the few notices whose reader may have an older directory.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,13 @@ use commit::codec::{MAX_STRINGS, Malformed, decode_bounded, encode, require};
 use commit::{Keyring, Message};
 use envelope::Purpose;
 use ledger::{NameWidths, Offset};
-use seal::legacy::v4;
 use seal::{Directory, compact};
 use stream::{Class, DedupKey, Delivery, MemberId, Submission};
 
 use super::Notice;
 
-const PURPOSE: Purpose = "harbourline compact notice";
+const SPELLED: Purpose = "harbourline notice";
+const NUMBERED: Purpose = "harbourline compact notice";
 
 impl Notice {
     /// For notices that name no party and no instrument.
@@ -29,7 +29,7 @@ impl Notice {
         Self::padded_submission(notices, once, expires_at, author, NameWidths::default())
     }
 
-    /// It spells the names out, for a reader whose directory may be older than the notice.
+    /// It spells the names out, and each counts as the longest of its kind.
     pub(crate) fn padded_submission(
         notices: impl IntoIterator<Item = (MemberId, Self)>,
         once: DedupKey,
@@ -37,7 +37,7 @@ impl Notice {
         author: &Keyring,
         widths: NameWidths,
     ) -> Result<Submission, Malformed> {
-        Self::write(notices, once, expires_at, author, &Directory::default(), widths)
+        Self::write(notices, once, expires_at, author, |it| (SPELLED, widths.pad(|| encode(&it))))
     }
 
     pub(crate) fn numbered_submission(
@@ -47,7 +47,18 @@ impl Notice {
         author: &Keyring,
         directory: &Directory,
     ) -> Result<Submission, Malformed> {
-        Self::write(notices, once, expires_at, author, directory, directory.name_widths())
+        if !author.protocol().allows(Feature::CompactMessages) {
+            return Self::padded_submission(
+                notices,
+                once,
+                expires_at,
+                author,
+                directory.name_widths(),
+            );
+        }
+        Self::write(notices, once, expires_at, author, |it| {
+            (NUMBERED, compact::write_checked(&it, directory))
+        })
     }
 
     fn write(
@@ -55,18 +66,14 @@ impl Notice {
         once: DedupKey,
         expires_at: Offset,
         author: &Keyring,
-        directory: &Directory,
-        widths: NameWidths,
+        plaintext: impl Fn(&[Self]) -> (Purpose, Vec<u8>),
     ) -> Result<Submission, Malformed> {
         let mut by_recipient = BTreeMap::<MemberId, Vec<Self>>::new();
         for (recipient, notice) in notices {
             by_recipient.entry(recipient).or_default().push(notice);
         }
         let parts = by_recipient.into_iter().map(|(recipient, notices)| {
-            let (purpose, plaintext) = match author.protocol().allows(Feature::CompactMessages) {
-                true => (PURPOSE, compact::write_checked(&notices, directory)),
-                false => (v4::NOTICE, widths.pad(|| encode(&notices))),
-            };
+            let (purpose, plaintext) = plaintext(&notices);
             Ok((recipient, author.encrypt_for(recipient, purpose, &plaintext)?.into()))
         });
         Ok(Submission {
@@ -117,9 +124,9 @@ impl Notice {
         let may_change_mandates = delivery.is_copied() || delivery.sender == reader.me();
         let max_names = if may_change_mandates { MAX_STRINGS } else { compact::MAX_NAMES };
         let is_read = require(reader.protocol().allows(Feature::CompactMessages));
-        match is_read.and_then(|()| decrypt(PURPOSE)) {
+        match is_read.and_then(|()| decrypt(NUMBERED)) {
             Ok(plaintext) => compact::read_checked(&plaintext, max_names, directory),
-            Err(Malformed) => decode_bounded(&decrypt(v4::NOTICE)?),
+            Err(Malformed) => decode_bounded(&decrypt(SPELLED)?),
         }
     }
 }

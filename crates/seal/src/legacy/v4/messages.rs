@@ -21,8 +21,6 @@ use crate::{CommandHash, Directory, Draft, Header, KeyIds, Salted, SideTags, Val
 
 const VIEW: Purpose = "harbourline view";
 const PARCEL: Purpose = "harbourline parcel";
-/// A notice of format 4 spells its names out, and is [padded](ledger::NameWidths).
-pub const NOTICE: Purpose = "harbourline notice";
 
 #[derive(Serialize, Deserialize)]
 struct View {
