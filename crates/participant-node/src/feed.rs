@@ -17,6 +17,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
 use crate::Config;
+use crate::helpers::SerialQueue;
 use crate::metrics::{METRICS, Vitals};
 use crate::placement::{Loop, Place};
 use crate::reader::Stop;
@@ -27,10 +28,10 @@ use crate::shared::{Serving, Shared};
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 256;
 /// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
-const WORTH_LOOKING_AHEAD: usize = 24;
+const WORTH_LOOKING_AHEAD: usize = 16;
 /// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
-const DELIVERIES_PER_OPENER: usize = 48;
-const MAX_OPENERS: usize = 3;
+const DELIVERIES_PER_OPENER: usize = 96;
+const MAX_OPENERS: usize = 2;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node
@@ -47,6 +48,8 @@ pub struct Feed {
     helpers: Handle,
     /// It bounds the batches that wait for a helper, since each holds a snapshot.
     openers: Arc<Semaphore>,
+    /// They tell the calls and streams of each batch, once its rows can be read.
+    announcements: Arc<SerialQueue>,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
     place: Place,
@@ -107,6 +110,7 @@ impl Feed {
         Self {
             journal: Journal::new(&config.data_dir),
             awaits_mirror: false,
+            announcements: Arc::default(),
             openers: Semaphore::new(2 * MAX_OPENERS).into(),
             config,
             core,
@@ -195,9 +199,9 @@ impl Feed {
                 });
             }
         }
+        let later = (helpers, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, *place);
-        let rewinds =
-            apply(core, batch, &own_votes, &self.journal, serving, &self.shared, helpers)?;
+        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared, later)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -273,7 +277,7 @@ fn apply(
     journal: &Journal,
     serving: &Arc<Serving>,
     shared: &Shared,
-    helpers: Option<&Handle>,
+    (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
     if !core.is_pruning()
@@ -313,12 +317,7 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.on_congestion(serving.link.congestion());
-    if let Some(helpers) = helpers {
-        for follow_ups in core.hand_out_follow_ups()? {
-            let serving = serving.clone();
-            helpers.spawn_blocking(move || follow_ups.run(&mut rand::rng(), offer_to(&serving)));
-        }
-    }
+    let follow_ups = if helpers.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
     core.follow_up(&mut rand::rng(), offer_to(serving))?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);
@@ -331,7 +330,18 @@ fn apply(
         shared.set_serving(Some(serving.clone()));
         shared.set_alarm(Alarm::ArchiveGap, None);
     }
-    shared.signals.raise(&effects.touched, core.position().offset);
+    let (signals, mut touched, through) =
+        (shared.signals.clone(), effects.touched, core.position().offset);
+    let senders = helpers.map(|it| (it.clone(), serving.clone()));
+    // Waking a thread is dear, so a busy core wakes one, and that one wakes the others.
+    announcements.push(helpers, move || {
+        for (set, (helpers, serving)) in follow_ups.into_iter().zip(senders.into_iter().cycle()) {
+            helpers.spawn_blocking(move || set.run(&mut rand::rng(), offer_to(&serving)));
+        }
+        touched.sort_unstable();
+        touched.dedup();
+        signals.raise(&touched, through);
+    });
     // What it reads again after a start has been counted before.
     if had_caught_up {
         METRICS.count_outcomes(&effects.outcomes);

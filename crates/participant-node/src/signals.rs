@@ -65,7 +65,7 @@ impl Signals {
         listener
     }
 
-    /// The core calls this for every batch, in order, once its rows can be read. It ends at `through`.
+    /// It is called for every batch, in order, once its rows can be read. It ends at `through`.
     pub fn raise(&self, topics: &[Topic], through: Offset) {
         let due = self.note(topics);
         self.raised_through.store(through.0, Ordering::Release);

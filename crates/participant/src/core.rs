@@ -96,6 +96,7 @@ pub enum Fault {
 #[derive(Default)]
 pub struct Effects {
     pub votes: Vec<Submission>,
+    /// A topic may be here more than once.
     pub touched: Vec<Topic>,
     /// Of the trades that were decided, each with how long after its request. For operators.
     pub outcomes: Vec<(Outcome, Duration)>,

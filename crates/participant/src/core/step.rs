@@ -98,8 +98,6 @@ impl Step<'_> {
             LAST_DELIVERY.put(&mut self.db, &(), &last.timestamp);
         }
         POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
-        self.effects.touched.sort_unstable();
-        self.effects.touched.dedup();
         (self.db.into_changes(), self.effects)
     }
 

@@ -713,7 +713,7 @@ impl ParticipantNode {
         if store.is_whole() && !(batch.deliveries.is_empty() && effects.touched.is_empty()) {
             super::merged_streams::check(core, before, &effects.touched)?;
         }
-        self.touched.extend(effects.touched);
+        self.touched.extend(std::collections::BTreeSet::from_iter(effects.touched));
         env.witness
             .retractions
             .entry(member_of(self.node.participant))
