@@ -2,17 +2,18 @@
 //!
 //! A node wakes with cold caches, so what a lookup costs is the memory that it touches. Here that
 //! is one slot of a hash table and one stretch of bytes, and a write allocates nothing. The price
-//! is that a scan looks at every change, and that a value which is replaced keeps its space.
+//! is that the first scan looks at every change, and that a value which is replaced keeps its space.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
 use std::iter;
-use std::ops::Range;
-use std::sync::LazyLock;
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, LazyLock};
 
 use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use parking_lot::Mutex;
 
 use crate::{Read, Rows, StoreError};
 
@@ -54,6 +55,8 @@ pub struct Overlay {
     /// Each change's key, and then its value.
     bytes: Vec<u8>,
     changes: HashTable<Change>,
+    /// The changes in order, for each range of tags that has been [scanned](Self::scan_staged) since the last write.
+    indexes: Mutex<HashMap<RangeInclusive<u8>, Arc<[Change]>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -142,6 +145,7 @@ impl Overlay {
             is_deletion: value.is_none(),
             is_new,
         };
+        self.indexes.get_mut().clear();
         let is_same = |it: &Change| it.hash == hash && it.key(&self.bytes) == key;
         match self.changes.entry(hash, is_same, |it| it.hash) {
             Entry::Occupied(entry) if entry.get().is_new && value.is_none() => {
@@ -168,10 +172,8 @@ impl Overlay {
 
     /// What must be written to the store beneath, in the order of the keys.
     pub(crate) fn sorted(&self) -> Vec<crate::Change<'_>> {
-        let changes = self.changes.iter().map(|it| (it.key(&self.bytes), it.value(&self.bytes)));
-        let mut sorted = Vec::from_iter(changes.map(|it| (prefix(it.0), it)));
-        sorted.sort_unstable_by_key(|(prefix, (key, _))| (*prefix, *key));
-        sorted.into_iter().map(|(_, change)| change).collect()
+        let changes = self.in_order(&(0..=u8::MAX), |_| true);
+        changes.iter().map(|it| (it.key(&self.bytes), it.value(&self.bytes))).collect()
     }
 
     /// The value that it gives a key, if it changes it.
@@ -196,16 +198,49 @@ impl Overlay {
 
     /// `beneath` is the scan of the same keys without this overlay.
     pub(crate) fn scan<'a>(&'a self, beneath: Rows<'a>, keys: &Range<Vec<u8>>) -> Rows<'a> {
-        let keys = &keys.start[..]..&keys.end[..];
-        let tags = tag(keys.start)..=tag(keys.end);
+        let is_among = |key: &[u8]| (&keys.start[..]..&keys.end[..]).contains(&key);
+        let changes = self.in_order(&(tag(&keys.start)..=tag(&keys.end)), is_among);
+        self.lay_over(beneath, changes.into_iter())
+    }
+
+    /// The same, for an overlay that is scanned many times between two writes. It sorts a table only once.
+    pub(crate) fn scan_staged<'a>(&'a self, beneath: Rows<'a>, keys: &Range<Vec<u8>>) -> Rows<'a> {
+        let mut indexes = self.indexes.lock();
+        let index = indexes.entry(tag(&keys.start)..=tag(&keys.end));
+        let index = index.or_insert_with_key(|tags| self.in_order(tags, |_| true).into()).clone();
+        drop(indexes);
+        let place = |key: &[u8]| index.partition_point(|it| it.key(&self.bytes) < key);
+        let places = place(&keys.start)..place(&keys.end);
+        self.lay_over(beneath, places.map(move |place| index[place]))
+    }
+
+    fn in_order(
+        &self,
+        tags: &RangeInclusive<u8>,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Vec<Change> {
         if !tags.clone().any(|it| self.tags.may_have(&[it])) {
+            return Vec::new();
+        }
+        let key = |change: &Change| change.key(&self.bytes);
+        let wanted = self.changes.iter().filter(|it| tags.contains(&it.tag) && is_wanted(key(it)));
+        let mut wanted = Vec::from_iter(wanted.map(|it| (prefix(key(it)), it)));
+        wanted.sort_unstable_by(|one, other| {
+            one.0.cmp(&other.0).then_with(|| key(one.1).cmp(key(other.1)))
+        });
+        wanted.into_iter().map(|(_, change)| *change).collect()
+    }
+
+    fn lay_over<'a>(
+        &'a self,
+        beneath: Rows<'a>,
+        changes: impl ExactSizeIterator<Item = Change> + 'a,
+    ) -> Rows<'a> {
+        if changes.len() == 0 {
             return beneath;
         }
-        let changed = self.changes.iter().filter(|it| tags.contains(&it.tag));
-        let changed = changed.filter(|it| keys.contains(&it.key(&self.bytes)));
-        let mut changed = Vec::from_iter(changed.map(|it| (it.key(&self.bytes), it)));
-        changed.sort_unstable_by_key(|(key, _)| *key);
-        let (mut stored, mut changed) = (beneath.peekable(), changed.into_iter().peekable());
+        let changed = changes.map(|it| (it.key(&self.bytes), it));
+        let (mut stored, mut changed) = (beneath.peekable(), changed.peekable());
         Box::new(iter::from_fn(move || {
             loop {
                 let order = match (stored.peek(), changed.peek()) {

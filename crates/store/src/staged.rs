@@ -152,7 +152,7 @@ impl Read for Snapshot {
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
         let stored = self.flushed.borrow_dependent().scan(keys.clone());
-        self.overlays.iter().fold(stored, |rows, overlay| overlay.scan(rows, &keys))
+        self.overlays.iter().fold(stored, |rows, overlay| overlay.scan_staged(rows, &keys))
     }
 
     fn scan_limit(
