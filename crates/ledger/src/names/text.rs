@@ -17,7 +17,7 @@ pub enum Text {
     Long(Arc<str>),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Eq)]
 #[repr(C, align(8))]
 pub struct Short {
     padded: [u8; INLINE_BYTES],
@@ -31,6 +31,13 @@ impl Short {
         let ends = self.padded.first_chunk().zip(self.padded.last_chunk());
         let (first, last) = ends.expect("it is longer than either word");
         (u128::from_be_bytes(*first), u64::from_be_bytes(*last))
+    }
+}
+
+impl PartialEq for Short {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.words() == other.words()
     }
 }
 

@@ -49,12 +49,14 @@ impl Step<'_> {
         }
         let (case, row) =
             ((side.party.clone(), side.key.clone()), (side.key.clone(), side.party.clone()));
-        if let Some(earlier) = self.contributors(&side.key)?.get(&side.party) {
+        let mut all = self.contributors(&side.key)?;
+        if let Some(earlier) = all.get(&side.party) {
             let is_older = |it: Contribution| as_of(&it) < as_of(side);
             if now <= earlier.until && !CONTRIBUTIONS.get(&self.db, &row)?.is_some_and(is_older) {
                 return Ok(());
             }
             self.forget_contribution(&case)?;
+            all.remove(&side.party);
         }
         let coordinator = (side.key.submitter.clone(), side.key.clone());
         let life = side
@@ -74,10 +76,11 @@ impl Step<'_> {
             DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
             return Ok(());
         }
-        let parcels = side.parcels.keys().map(|member| (*member, Bytes::new())).collect();
-        CONTRIBUTIONS.insert(&mut self.db, &row, &Contribution { parcels, ..side.clone() });
+        let mut outline = side.clone();
+        outline.parcels.values_mut().for_each(|parcel| *parcel = Bytes::new());
+        CONTRIBUTIONS.insert(&mut self.db, &row, &outline);
         PARCELS.insert(&mut self.db, &row, &side.parcels);
-        self.set_terms(&case, Some(kept))?;
+        self.set_terms_among(all, &case, Some(kept))?;
         // Only the call of a coordination that is to fail at once is waiting for it.
         self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
@@ -115,8 +118,15 @@ impl Step<'_> {
     }
 
     pub(crate) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
-        let mut sides = self.contributors(trade)?.into_keys();
-        sides.try_for_each(|side| self.forget_contribution(&(side, trade.clone())))
+        let all = self.contributors(trade)?;
+        if !all.is_empty() {
+            CONTRIBUTORS.delete(&mut self.db, trade);
+        }
+        all.into_iter().try_for_each(|(side, kept)| {
+            let case = (side, trade.clone());
+            self.delete_contribution(&case);
+            self.change_terms(&case, Some(kept), None)
+        })
     }
 
     /// A coordination that outlasts it no longer has that side.
@@ -145,10 +155,14 @@ impl Step<'_> {
     }
 
     fn forget_contribution(&mut self, case: &InstructionKey) -> Result<(), StoreError> {
-        let row = (case.1.clone(), case.0.clone());
+        self.delete_contribution(case);
+        self.set_terms(case, None)
+    }
+
+    fn delete_contribution(&mut self, (side, trade): &InstructionKey) {
+        let row = (trade.clone(), side.clone());
         CONTRIBUTIONS.delete(&mut self.db, &row);
         PARCELS.delete(&mut self.db, &row);
-        self.set_terms(case, None)
     }
 
     fn contributors(&self, trade: &TradeKey) -> Result<Contributors, StoreError> {
@@ -156,28 +170,43 @@ impl Step<'_> {
     }
 
     /// Keeps the index, the timer and the charge of a contribution in step.
-    fn set_terms(
+    fn set_terms(&mut self, case: &InstructionKey, terms: Option<Kept>) -> Result<(), StoreError> {
+        self.set_terms_among(self.contributors(&case.1)?, case, terms)
+    }
+
+    fn set_terms_among(
         &mut self,
+        mut all: Contributors,
         case @ (side, trade): &InstructionKey,
         terms: Option<Kept>,
     ) -> Result<(), StoreError> {
-        let mut all = self.contributors(trade)?;
-        let (is_first, mut change) = (all.is_empty(), 0);
-        if let Some(earlier) = all.remove(side) {
+        let (is_first, earlier) = (all.is_empty(), all.remove(side));
+        all.extend(terms.map(|kept| (side.clone(), kept)));
+        match (is_first, all.is_empty()) {
+            (_, true) => CONTRIBUTORS.delete(&mut self.db, trade),
+            (true, _) => CONTRIBUTORS.insert(&mut self.db, trade, &all),
+            _ => CONTRIBUTORS.put(&mut self.db, trade, &all),
+        }
+        self.change_terms(case, earlier, terms)
+    }
+
+    /// It moves the timer and the charge, and leaves the index to the caller.
+    fn change_terms(
+        &mut self,
+        case: &InstructionKey,
+        earlier: Option<Kept>,
+        terms: Option<Kept>,
+    ) -> Result<(), StoreError> {
+        let mut change = 0;
+        if let Some(earlier) = earlier {
             self.clear_expiry(&(earlier.until, case.clone(), Timer::Contribution));
             change -= i64::from(earlier.charge);
         }
         if let Some(kept) = terms {
             self.set_expiry((kept.until, case.clone(), Timer::Contribution));
             change += i64::from(kept.charge);
-            all.insert(side.clone(), kept);
         }
-        match (is_first, all.is_empty()) {
-            (_, true) => CONTRIBUTORS.delete(&mut self.db, trade),
-            (true, _) => CONTRIBUTORS.insert(&mut self.db, trade, &all),
-            _ => CONTRIBUTORS.put(&mut self.db, trade, &all),
-        }
-        let host = self.context.directory.host(side);
+        let host = self.context.directory.host(&case.0);
         host.map_or(Ok(()), |host| self.add(&CONTRIBUTION_CHARGES, &host, change))
     }
 }

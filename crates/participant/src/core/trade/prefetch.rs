@@ -5,8 +5,8 @@ use seal::Authority;
 use store::{Prefetched, Read, StoreError};
 
 use crate::state::schema::{
-    ALLEGERS, CONTRIBUTIONS, CONTRIBUTORS, HOLDINGS, INSTRUCTION_RECORDS, INSTRUCTIONS, LocalTrade,
-    REFUSALS, Role, TRADES, WITHDRAWALS,
+    ALLEGEMENTS, ALLEGERS, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL, HOLDINGS,
+    INSTRUCTION_RECORDS, INSTRUCTIONS, LocalTrade, REFUSALS, Role, TRADES, WITHDRAWALS,
 };
 use crate::state::table::{Key, Row, Table};
 use crate::{Context, Notice};
@@ -60,6 +60,16 @@ impl Prefetch<'_> {
                 self.contributions(key, &coordination.sides)?;
                 self.coordination(key)
             }
+            Notice::Allegement { from, key, to, .. } => {
+                let context = self.context;
+                for party in
+                    to.keys().chain([from]).take(ledger::MAX_SIDES).filter(|it| context.hosts(it))
+                {
+                    self.fetch(ALLEGEMENTS, &((party.clone(), key.clone()), from.clone()))?;
+                    self.case(party, key)?;
+                }
+                self.fetch(TRADES, key)
+            }
             Notice::Contribution(side) => self.coordination(&side.key),
             _ => Ok(()),
         }
@@ -86,8 +96,13 @@ impl Prefetch<'_> {
         key: &TradeKey,
         sides: impl IntoIterator<Item = &'p Party>,
     ) -> Fetched {
-        let mut sides = sides.into_iter().take(ledger::MAX_SIDES);
-        sides.try_for_each(|side| self.fetch(CONTRIBUTIONS, &(key.clone(), side.clone())))
+        for side in sides.into_iter().take(ledger::MAX_SIDES) {
+            self.fetch(CONTRIBUTIONS, &(key.clone(), side.clone()))?;
+            if let Some(host) = self.context.directory.parties.get(side) {
+                self.fetch(DROPPED_UNTIL, &host)?;
+            }
+        }
+        Ok(())
     }
 
     fn funds(&mut self, Instruction { party, legs, .. }: &Instruction) -> Fetched {

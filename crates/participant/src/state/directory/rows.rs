@@ -3,18 +3,22 @@
 //! A row never changes, so nothing is ever invalidated. Only rows that exist are remembered, so only
 //! governance chooses what the cache's hash is given.
 
+use std::cell::RefCell;
 use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use seal::{Number, Source};
 use serde::Serialize;
 use store::{Read, StoreError};
+use thread_local::ThreadLocal;
 
 use crate::state::table::{Key, Row, Table};
 
 /// A table's cache is emptied when it has this many rows, which take about 10 MiB.
 const CACHED_ROWS: usize = 1 << 17;
+/// A thread's own cache is emptied at this many.
+const RECENT_ROWS: usize = 3 << 10;
 
 /// The first error that a look-up has met. It stays until the store is opened again.
 #[derive(Clone, Default)]
@@ -43,21 +47,37 @@ impl Backing {
         Self { latest: Arc::new(latest), failure: Failure::default() }
     }
 
-    pub fn cached<K, V>(&self, table: Table<K, V>) -> CachedRows<K, V> {
-        CachedRows { table, backing: self.clone(), cache: papaya::HashMap::default() }
+    pub fn cached<K: Send, V: Send>(&self, table: Table<K, V>) -> CachedRows<K, V> {
+        CachedRows {
+            table,
+            backing: self.clone(),
+            cache: papaya::HashMap::default(),
+            recent: ThreadLocal::new(),
+        }
     }
 }
 
-pub struct CachedRows<K, V> {
+pub struct CachedRows<K: Send, V: Send> {
     table: Table<K, V>,
     backing: Backing,
     cache: papaya::HashMap<K, V, FxBuildHasher>,
+    /// A trade asks about the same few names some hundred times, and this answers without atomic instructions.
+    recent: ThreadLocal<RefCell<FxHashMap<K, V>>>,
 }
 
-impl<K: Key + Clone + Eq + Hash, V: Row> CachedRows<K, V> {
+impl<K: Key + Clone + Eq + Hash + Send, V: Row> CachedRows<K, V> {
     fn get(&self, key: &K) -> Option<V> {
+        let mut recent = self.recent.get_or_default().borrow_mut();
+        if let Some(row) = recent.get(key) {
+            return Some(row.clone());
+        }
         let cached = self.cache.pin().get(key).cloned();
-        cached.or_else(|| self.read(key))
+        let row = cached.or_else(|| self.read(key))?;
+        if recent.len() >= RECENT_ROWS {
+            recent.clear();
+        }
+        recent.insert(key.clone(), row.clone());
+        Some(row)
     }
 
     #[cold]
@@ -80,7 +100,7 @@ impl<K: Value + Key + AsRef<str> + Hash + Ord> Name for K {}
 pub trait Value: Row + PartialEq {}
 impl<V: Row + PartialEq> Value for V {}
 
-pub struct SectionRows<K, V> {
+pub struct SectionRows<K: Send, V: Send> {
     pub by_name: CachedRows<K, (Number, V)>,
     pub by_number: CachedRows<u32, K>,
 }
