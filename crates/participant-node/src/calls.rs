@@ -118,7 +118,7 @@ impl Shared {
         self.reach(earliest).await?;
         let (shared, turn) = (self.clone(), account.turn_to_read().await);
         let reading = tokio::task::spawn_blocking(move || {
-            let answer = shared.ask_at_length(|snapshot| {
+            let answer = shared.ask(|snapshot| {
                 let at = if at == ReadAt::Exactly(earliest) { earliest } else { snapshot.offset() };
                 Ok((at, read(snapshot, at)?))
             });

@@ -226,18 +226,6 @@ impl Shared {
         }
     }
 
-    /// As [`Self::ask`], for a question that scans. It may wait for the disk.
-    pub fn ask_at_length<T>(
-        &self,
-        question: impl FnOnce(&LedgerSnapshot) -> Result<T, CallError>,
-    ) -> Result<T, Problem> {
-        let serving = self.serving()?;
-        if let Err(error) = serving.state.flush() {
-            serving.fail(error);
-        }
-        self.ask(question)
-    }
-
     pub fn comparisons(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
         let serving = self.serving()?;
         self.ask(|snapshot| {
