@@ -16,6 +16,7 @@ import rules_governance  # noqa: F401
 import rules_harsh  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
+import rules_offers
 import rules_operation  # noqa: F401
 import rules_overload  # noqa: F401
 import rules_quotas  # noqa: F401
@@ -35,7 +36,7 @@ from promises import (
 )  # fmt: skip
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
-ALL_FORGERIES |= rules_controls.FORGERIES
+ALL_FORGERIES |= rules_controls.FORGERIES | rules_offers.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
@@ -112,7 +113,7 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
+    numbers = sorted(PROMISES, key=lambda number: ("CHRITVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
     for reason, some in left_out(books).items():
         if names := [number for number in numbers if number in some]:
             print(f"left out {' '.join(names)}, as {reason}")

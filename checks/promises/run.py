@@ -15,6 +15,7 @@ import harsh
 import large
 import limping
 import lost
+import offers
 import probes
 import quorums
 import quotas
@@ -92,6 +93,7 @@ class Check:
         if self.wide:
             bystanders.register(self.faults)
             self.wide.controls.open(self.faults)
+            bystanders.register(self.faults, offers.HOST, offers.ISSUER)
         if self.extended:
             self.history.open(rng)
         self.api.calm = False

@@ -9,6 +9,7 @@ from collections import Counter
 import controls
 import faults
 import limping
+import offers
 import scripted
 import storage
 from sides import MUDDLES
@@ -60,6 +61,7 @@ class Cases:
         "another time was refused", "a number that no float holds committed", "a fraction was refused",
         "a repeated key was refused", "a stranger asked for a register", "a reconciliation was listed",
         *(f"{node} compared its books" for node in PARTICIPANTS),
+        *(f"offers were {plot}" for plot in offers.PLOTS),
     }  # fmt: skip
 
     def __init__(self, record):
@@ -77,6 +79,8 @@ class Cases:
             case {"event": "answer", "update": {"code": "NO_MANDATE"}} if self.trades[entry["key"]].get("narrow"):
                 if self.granted:
                     yield "a narrow mandate denied a trade"
+            case {"event": "offer_plot"}:
+                yield f"offers were {entry['plot']}"
             case {"event": "consent"}:
                 self.granted = entry["terms"] and entry["grantee"] != BROKER
             case {"event": "consents"} if any(any(row[3:]) for row in entry["rows"].values()):

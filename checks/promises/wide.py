@@ -6,6 +6,7 @@ from deadlines import Deadlines
 from deals import Deals
 from exactness import Exactness
 from governing import Governing
+from offers import Offers
 from receipts import Receipts
 from refusals import Refusals
 from watching import Watching
@@ -24,6 +25,7 @@ class Wide:
         self.receipts = Receipts(self.api, check.trading, check.reading)
         self.governing = Governing(self.api, check.trading)
         self.watching = Watching(self.api, check.trading)
+        self.offers = Offers(self.api, check.trading)
         self.provider = None
 
     def configure(self):
@@ -42,6 +44,7 @@ class Wide:
         if self.provider:
             jobs += self.controls.jobs()
             deadlines = Deadlines(self.deals)
+            jobs += [self.offers.offer_on] * self.check.clients(DEALING_CLIENTS)
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
@@ -52,3 +55,5 @@ class Wide:
         self.governing.close()
         self.deals.close(rng)
         self.receipts.close(rng)
+        if self.provider:
+            self.offers.close()
