@@ -6,7 +6,7 @@ microseconds, and means the same moment on every node.
 
 from dataclasses import MISSING, asdict, dataclass, field, fields, is_dataclass
 from types import UnionType
-from typing import Any, Literal, TypeVar, cast, get_args, get_origin
+from typing import Any, Literal, TypeVar, Union, cast, get_args, get_origin
 
 Json = dict[str, Any]
 Status = Literal["unknown", "pending", "committed", "aborted", "refused"]
@@ -330,7 +330,7 @@ def parse(kind: type[T], value: Any) -> T:
 
 def _parse(kind: Any, value: Any) -> Any:
     origin = get_origin(kind)
-    if origin is UnionType:
+    if origin in (UnionType, Union):
         return None if value in (None, "PRIORITY_UNSPECIFIED") else _parse(get_args(kind)[0], value)
     if origin is list:
         return [_parse(get_args(kind)[0], item) for item in value]
