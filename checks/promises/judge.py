@@ -31,8 +31,8 @@ from forgeries_exact import EXACT_FORGERIES
 from forgeries_survival import SURVIVAL_FORGERIES
 from forgeries_wide import WIDE_FORGERIES
 from promises import (
-    EXTENDED_ONLY, GOVERNANCE_ONLY, HARSH_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_GOVERNANCE, NOT_IN_HARSH,
-    NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, NOT_IN_UPGRADE, PROMISES, UPGRADE_ONLY, WIDE_ONLY,
+    EXTENDED_ONLY, GOVERNANCE_ONLY, HARSH_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_EXTENDED, NOT_IN_GOVERNANCE,
+    NOT_IN_HARSH, NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, NOT_IN_UPGRADE, PROMISES, UPGRADE_ONLY, WIDE_ONLY,
 )  # fmt: skip
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
@@ -92,6 +92,7 @@ def left_out(books):
     """The promises that this form of the check cannot exercise, by the reason."""
     return {
         "they need an extended run": () if books.extended else EXTENDED_ONLY,
+        "an extended run prunes the history that they read": NOT_IN_EXTENDED if books.extended else (),
         "they need a wide run": () if books.wide else WIDE_ONLY,
         "they need the nodes' files, or to know which fault is on": LOCAL_ONLY if books.attached else (),
         "they need a run that loses the sequencers' disks": () if books.lost else LOST_ONLY,

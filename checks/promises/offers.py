@@ -1,7 +1,10 @@
 """Desks that trade by offers. Their parties and instruments are in no other rule's books."""
 
 import itertools
+import math
+import threading
 import time
+from collections.abc import Callable
 from functools import partial
 from random import Random
 from typing import Any
@@ -35,6 +38,19 @@ class Offers:
     def __init__(self, api: Api, trading: Trading) -> None:
         self.api, self.record, self.stopping = api, api.record, trading.stopping
         self.numbers, self.must_settle = itertools.count(), []
+        self.end: float = math.inf
+        self.followers: list[threading.Thread] = []
+
+    def open(self, clients: int) -> list[Callable[[Random], None]]:
+        self.follow()
+        return [self.offer_on] * clients
+
+    def follow(self) -> None:
+        """Starts to read each desk's stream from its beginning, at every replica."""
+        for party, member in HOST.items():
+            for node in REPLICAS[member]:
+                self.followers.append(threading.Thread(target=self.read_stream, args=(party, node), daemon=True))
+                self.followers[-1].start()
 
     def offer_on(self, rng: Random) -> None:
         while not self.stopping.wait(rng.uniform(0.2, 1)):
@@ -110,7 +126,9 @@ class Offers:
         self.record.add("offer_plot", plot=plot, offers=offers)
 
     def close(self) -> None:
-        """Gives the nodes time to settle what they can, and then reads each desk's stream at every replica."""
+        """Gives the nodes time to settle what they can, and then reads again what was followed under faults."""
+        if not self.followers:
+            return
         deadline, rng = time.time() + 45 * self.api.patience, Random(0)
         for offer in self.must_settle:
             name = {"party": offer["party"], "reference": offer["reference"], "min_offset": self.api.highest}
@@ -119,20 +137,21 @@ class Offers:
                 if reply and reply.settled_quantity == reply.quantity:
                     break
                 time.sleep(0.2)
-        end = in_seconds(3)
-        for party, member in HOST.items():
-            for node in REPLICAS[member]:
-                self.read_stream(party, node, end)
+        self.end = in_seconds(3)
+        self.follow()
+        deadline = time.time() + 60 * self.api.patience
+        for follower in self.followers:
+            follower.join(max(0, deadline - time.time()))
 
-    def read_stream(self, party: str, node: str, end: int) -> None:
+    def read_stream(self, party: str, node: str) -> None:
         after, changes, updates = 0, [], []
-        for _ in range(10 * self.api.patience):
+        while True:
             stream = self.api.open(node, party, "FollowUpdates", 30, party=party, after=after, offers=True)
             try:
                 for batch in stream:
-                    changes += [plain(it) for it in batch.offers if it.offset <= end]
-                    updates += [self.api.update(it) for it in batch.updates if it.offset <= end]
-                    if (after := batch.offset) >= end:
+                    changes += [plain(it) for it in batch.offers if it.offset <= self.end]
+                    updates += [self.api.update(it) for it in batch.updates if it.offset <= self.end]
+                    if (after := batch.offset) >= self.end:
                         stream.cancel()
                         self.record.add("offer_stream", party=party, node=node, changes=changes, updates=updates)
                         return

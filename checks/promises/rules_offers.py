@@ -96,7 +96,7 @@ def ends_as_it_must(books: Books) -> Iterator[tuple]:
 def is_pushed(books: Books) -> Iterator[tuple]:
     all_lives, by_party = lives(books), streams(books)
     for stream in books.events["offer_stream"]:
-        yield stream["changes"] == by_party[stream["party"]]["changes"], (stream["node"], "differs from its twin")
+        yield stream["changes"] == by_party[stream["party"]]["changes"], (stream["node"], "differs from its twin, or from a replay")
     for told in filter(None, (call["offer"] for call in books.events["offer_call"])):
         life = all_lives[told["reference"]]
         pushed = [change for change in life if change["offset"] <= told["offset"]][-1]

@@ -44,7 +44,7 @@ class Wide:
         if self.provider:
             jobs += self.controls.jobs()
             deadlines = Deadlines(self.deals)
-            jobs += [self.offers.offer_on] * self.check.clients(DEALING_CLIENTS)
+            jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
@@ -55,5 +55,4 @@ class Wide:
         self.governing.close()
         self.deals.close(rng)
         self.receipts.close(rng)
-        if self.provider:
-            self.offers.close()
+        self.offers.close()
