@@ -184,15 +184,16 @@ impl Mediator {
         let (epoch, is_caught_up) = (self.position.epoch, self.is_caught_up());
         let Some(lookahead) = &mut self.lookahead else { return Vec::new() };
         let votes = lookahead.beyond(self.position).filter(|_| is_caught_up);
-        let verdicts = votes.filter_map(|(requested_at, casts)| {
-            let Undecided { request, tally, premise } = self.undecided.get_mut(requested_at)?;
+        let decided = Vec::from_iter(votes.filter_map(|(requested_at, casts)| {
+            let Undecided { tally, premise, .. } = self.undecided.get_mut(&requested_at)?;
             let mut tally = premise.is_none_or(|it| it.epoch != epoch).then(|| tally.clone())?;
             let (decision, timestamp) =
                 casts.iter().find_map(|it| Some((tally.count(it.voter, it.ballot)?, it.at)))?;
-            let premise = *premise.insert(Premise { epoch, timestamp });
-            Some((premise, request.verdict(decision, &self.keyring)))
-        });
-        verdicts.collect()
+            Some((requested_at, decision, *premise.insert(Premise { epoch, timestamp })))
+        }));
+        fork_join(&decided, VERDICTS_PER_THREAD, &mut None, |(requested_at, decision, premise)| {
+            (*premise, self.undecided[requested_at].request.verdict(*decision, &self.keyring))
+        })
     }
 
     fn amend(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
