@@ -317,7 +317,11 @@ impl Keyring {
         digest: &Hash,
     ) -> Result<Tag, Malformed> {
         let theirs = self.roster.keys_ever(other).next().ok_or(Malformed)?;
-        let keys = self.pair(other)?.first.get_or_init(|| self.first_secret().pair_with(theirs));
+        let (pair, both) = (self.pair(other)?, [self.me, other]);
+        let keys = match self.roster.retired.iter().any(|it| both.contains(&it.member)) {
+            true => pair.first.get_or_init(|| self.first_secret().pair_with(theirs)),
+            false => &pair.current,
+        };
         Ok(keys.tags.tag(purpose, direction(self.me.min(other), self.me.max(other)), &digest.0))
     }
 
