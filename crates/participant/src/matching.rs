@@ -70,6 +70,8 @@ pub struct Assessment {
     pub high_needs: Vec<Shortfall>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, FollowUp)>,
+    /// The party coordinates, and every side but its own has released.
+    pub is_last_side: bool,
     /// If it has a settle-by time: the nodes that its trade is known to need.
     pub needed_members: FlatSet<MemberId>,
 }
@@ -85,6 +87,7 @@ impl Assessment {
             rank: Rank::default(),
             high_needs: Vec::new(),
             next: None,
+            is_last_side: false,
             needed_members: FlatSet::new(),
         }
     }
@@ -213,11 +216,12 @@ impl MatchState {
             let confirms = |member| it.parcels.contains_key(&member);
             it.release.is_some_and(|release| !context.has_rekeyed(release.edition, confirms))
         };
-        let is_ready = !released.is_empty()
+        let can_serve = !released.is_empty()
             && !restraints.is_held
-            && unready.len() == usize::from(self.pays_directly())
             && released.iter().all(is_current)
             && !obstacles.iter().any(Obstacle::is_objection);
+        let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
+        let is_last_side = can_serve && unready == [&self.case.0];
         let state = if obstacles.is_empty() {
             InstructionState::Pending
         } else if obstacles.iter().any(|it| matches!(it, Obstacle::InstructedOtherwise(_))) {
@@ -280,6 +284,7 @@ impl MatchState {
             rank,
             high_needs,
             next,
+            is_last_side,
             needed_members,
         })
     }

@@ -114,7 +114,7 @@ impl Look {
         self,
         scene: &Scene,
         rng: &mut impl CryptoRng,
-        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+        send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<Report, StoreError> {
         let now = scene.snapshot.offset();
         let open = MatchState::read(scene.db, &self.case)?.filter(|it| it.life.fate(now).is_none());
@@ -137,11 +137,11 @@ impl Look {
         match_state: &MatchState,
         &Scene { db, snapshot, congestion, refusals }: &Scene,
         rng: &mut impl CryptoRng,
-        send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<Finding, CallError> {
         let (now, context) = (snapshot.offset(), snapshot.context());
         // With a ticket, the message is an attempt.
-        let offer = |submission: Submission, work, ticket: Option<Ticket>, rng| {
+        let mut offer = |submission: Submission, work, ticket: Option<Ticket>, rng: &mut _| {
             // Its coming back changes the case. Only its expiry shows that it was lost, which may be too late.
             // So it is repeated once half of the time left has gone, and the sequencer takes only one copy.
             let sent_at = now.max(congestion.through);
@@ -165,15 +165,14 @@ impl Look {
             needed_members: found.needed_members.to_vec(),
         });
         if let Some(ticket) = &ticket {
-            let mut needed = ticket.needed_members.iter().chain([&MemberId::MEDIATOR]);
-            if let Some(silent) = needed.find(|it| congestion.is_silent(**it)) {
+            if let Some(silent) = silent_among(&ticket.needed_members, congestion) {
                 if match_state.has_match_to_bind()
                     && let Some((answer, work)) =
                         snapshot.do_chore(match_state, FollowUp::Allege, rng)?
                 {
                     return offer(answer, work, None, rng);
                 }
-                return Ok(Finding::Silent(*silent, ticket.clone()));
+                return Ok(Finding::Silent(silent, ticket.clone()));
             }
             if refusals.must_wait(&ticket.needed_members) {
                 return Ok(Finding::MustWait(ticket.clone()));
@@ -205,6 +204,23 @@ impl Look {
                 Ok(Finding::Deferred(wait))
             }
             Some((due, follow_up)) if due <= now => {
+                // A coordinator whose turn has come need not release to itself, which saves a round of the log.
+                // If anything stands in the way it does, and the attempt then waits like any other.
+                // One with controls always does, since that is how a twin learns that the funds are promised.
+                let needed = &found.needed_members;
+                if follow_up == FollowUp::Release
+                    && self.has_turn
+                    && found.is_last_side
+                    && match_state.life.control.is_none()
+                    && silent_among(needed, congestion).is_none()
+                    && !refusals.must_wait(needed)
+                    && let Ok(Some(attempt)) =
+                        snapshot.attempt(match_state, match_state.side.as_ref(), rng)
+                    && let sent @ Finding::RepeatAt(_) =
+                        offer(attempt, Work::Promised(Duration::ZERO), None, rng)?
+                {
+                    return Ok(sent);
+                }
                 match snapshot.do_chore(match_state, follow_up, rng)? {
                     Some((submission, work)) => offer(submission, work, ticket, rng),
                     None => Ok(Finding::Nothing),
@@ -217,4 +233,9 @@ impl Look {
             None => Ok(Finding::Nothing),
         }
     }
+}
+
+/// An attempt needs these members, and the mediator.
+fn silent_among(needed: &[MemberId], congestion: &Congestion) -> Option<MemberId> {
+    needed.iter().copied().chain([MemberId::MEDIATOR]).find(|it| congestion.is_silent(*it))
 }

@@ -24,7 +24,9 @@ impl LedgerSnapshot<'_> {
     ) -> Answer<Option<(Submission, Work)>> {
         Ok(match (follow_up, &match_state.side) {
             (FollowUp::Assemble, _) => {
-                self.attempt(match_state, rng)?.map(|it| (it, Work::Promised(Duration::ZERO)))
+                let own = match_state.least_side().filter(|_| match_state.pays_directly());
+                self.attempt(match_state, own.as_deref(), rng)?
+                    .map(|it| (it, Work::Promised(Duration::ZERO)))
             }
             (FollowUp::Recall, _) => {
                 Some((self.word(match_state, CoordinatorSignal::Recall)?, Work::Unpaced))
@@ -71,16 +73,17 @@ impl LedgerSnapshot<'_> {
         Ok(self.note_to_self(notice, &("recount", case, self.offset), life.term.end())?)
     }
 
-    fn attempt(
+    /// The coordinator's `own` side goes straight in, with no release in the log.
+    pub(crate) fn attempt(
         &self,
         match_state: &MatchState,
+        own: Option<&Instruction>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Option<Submission>> {
         let (key, life) = (match_state.case.1.clone(), &match_state.life);
         let coordination =
             Coordination { key, sides: life.coordinates.iter().flatten().cloned().collect() };
-        let own = match_state.least_side().filter(|_| match_state.pays_directly());
-        Ok(self.assemble(&coordination, life.term, own.as_deref(), rng)?.map(|request| {
+        Ok(self.assemble(&coordination, life.term, own, rng)?.map(|request| {
             // The first has the id's own tag, so that it cannot cross a trade under mandates.
             let later =
                 life.attempts.last().map(|last| ("attempt", &coordination.key, last.requested_at));
