@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::pin::Pin;
+use std::time::Duration;
 
 use access::Unsent;
 use api::v1::exchange_request::Call;
@@ -17,8 +18,12 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Sleep, sleep};
 use tonic::{Status, Streaming};
 
+use crate::call_ages::CallAges;
 use crate::metrics::refused;
 use crate::service::{Caller, Service, admit_outcome};
+
+/// Admission control is told the wait of one call of a stream this often.
+const TIME_EVERY: Duration = Duration::from_millis(2);
 
 pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 
@@ -81,6 +86,8 @@ struct Calls {
     /// An answer is counted by itself until the stream takes it.
     tasks: JoinSet<(ExchangeResponse, Unsent)>,
     unanswered: HashMap<u64, AbortHandle>,
+    ages: CallAges,
+    time_next_at: Duration,
 }
 
 impl Calls {
@@ -91,7 +98,7 @@ impl Calls {
         opener: &Caller,
         request: ExchangeRequest,
     ) -> Result<Option<ExchangeResponse>, Status> {
-        let ExchangeRequest { number, brief, .. } = request;
+        let ExchangeRequest { number, brief, sent_us, .. } = request;
         if let Some(Call::Cancel(_)) = request.call {
             self.unanswered.remove(&number).inspect(|task| task.abort());
             return Ok(None);
@@ -108,8 +115,14 @@ impl Calls {
                 Err(problem) => return Ok(Some(answer(number, Err(problem)))),
             };
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
+        let now = service.shared.uptime();
+        let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {
+            self.time_next_at = now + TIME_EVERY;
+            self.ages.made_at(sent_us, now)
+        });
         // The future is large, and spawning would otherwise copy it several times.
         let task = Box::pin(async move {
+            made_at.inspect(|it| service.shared.note_call(*it));
             let whole = answer(number, service.take(caller, request.call, brief).await);
             match admit_outcome(&unsent, &whole) {
                 Ok(()) => (whole, unsent),

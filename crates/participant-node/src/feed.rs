@@ -69,7 +69,7 @@ impl Loop for Feed {
     }
 
     fn turn(&mut self, context: &mut Context, now: Instant) -> Poll<Stop> {
-        if let Some(is_saturated) = self.saturation.sample_if_due(now) {
+        if let Some(is_saturated) = self.saturation.sample_if_due(now, self.shared.workers.pool()) {
             self.serving.link.set_saturated(is_saturated);
         }
         if let Err(stop) = self.read(context) {

@@ -15,6 +15,7 @@
 //! They meet in `shared.rs`.
 
 mod backups;
+mod call_ages;
 mod calls;
 mod certificates;
 mod coordinations;

@@ -26,10 +26,13 @@ impl Saturation {
         Self { sampled_at: Instant::now(), busy: busy_times(&api), in_a_row: 0, api }
     }
 
-    /// Whether the API is saturated, if a sample was due.
-    pub fn sample_if_due(&mut self, now: Instant) -> Option<bool> {
+    /// Whether the API or its `pool` of workers is saturated, if a sample was due.
+    pub fn sample_if_due(&mut self, now: Instant, pool: Option<&Handle>) -> Option<bool> {
         let elapsed = Some(now - self.sampled_at).filter(|it| *it >= SAMPLE_EVERY)?;
-        let before = std::mem::replace(&mut self.busy, busy_times(&self.api));
+        // The threads of the pool share one queue, so their mean counts.
+        let mean = |all: Vec<Duration>| all.iter().sum::<Duration>() / all.len() as u32;
+        let busy = busy_times(&self.api).into_iter().chain(pool.map(busy_times).map(mean));
+        let before = std::mem::replace(&mut self.busy, busy.collect());
         let limit = elapsed.mul_f64(BUSY_SHARE);
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
         self.in_a_row = if is_busy { self.in_a_row.saturating_add(1) } else { 0 };
@@ -53,11 +56,11 @@ mod tests {
     async fn a_thread_that_never_rests_is_saturated_until_it_does() {
         let mut saturation = Saturation::new(Handle::current());
         let samples = async {
-            while saturation.sample_if_due(Instant::now()) != Some(true) {
+            while saturation.sample_if_due(Instant::now(), None) != Some(true) {
                 std::thread::sleep(Duration::from_millis(10));
                 tokio::task::yield_now().await;
             }
-            while saturation.sample_if_due(Instant::now()) != Some(false) {
+            while saturation.sample_if_due(Instant::now(), None) != Some(false) {
                 sleep(SAMPLE_EVERY).await;
             }
         };

@@ -281,6 +281,13 @@ impl Shared {
         shut.hold_for(age, rng).map(Some).ok_or_else(|| admission::refusal(shut, rng))
     }
 
+    /// Tells admission control how long a call has waited, which was made at this [uptime](Self::uptime).
+    pub fn note_call(&self, made_at: Duration) {
+        if let Some(serving) = &*self.serving.read() {
+            serving.link.note_call_wait(self.uptime().saturating_sub(made_at));
+        }
+    }
+
     pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::AdmissionError> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }

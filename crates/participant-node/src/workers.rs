@@ -76,8 +76,13 @@ impl Workers {
         load.is_high.then(|| self.pool.get_or_init(start_pool))?.as_ref().map(Runtime::handle)
     }
 
+    /// Returns the pool once it has been started.
+    pub fn pool(&self) -> Option<&Handle> {
+        self.pool.get()?.as_ref().map(Runtime::handle)
+    }
+
     fn busy_time(&self) -> Duration {
-        let Some(Some(pool)) = self.pool.get() else { return Duration::ZERO };
+        let Some(pool) = self.pool() else { return Duration::ZERO };
         let metrics = pool.metrics();
         (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
     }
