@@ -3,6 +3,8 @@
 //! A call of its own costs headers, a token, two buffers and several tasks at each end. On a
 //! stream it costs its bytes, and calls that are ready together share one write.
 
+mod linger;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,10 +16,10 @@ use api::v1::{ExchangeRequest, ExchangeResponse};
 use ledger::Offset;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::transport::Channel;
 use tonic::{Request, Status};
 
+use self::linger::{AnswerTime, Lingering};
 use crate::client::Miss;
 use crate::problems;
 
@@ -82,9 +84,15 @@ pub(crate) struct Exchange {
 #[derive(Default)]
 struct State {
     last_number: u64,
-    waiting: HashMap<u64, oneshot::Sender<Result<Answer, Miss>>>,
+    waiting: HashMap<u64, Waiting>,
+    answer_time: Arc<AnswerTime>,
     /// Why the stream ended. Once this is set, nobody is waiting.
     end: Option<Miss>,
+}
+
+struct Waiting {
+    caller: oneshot::Sender<Result<Answer, Miss>>,
+    began: Instant,
 }
 
 impl Exchange {
@@ -92,8 +100,8 @@ impl Exchange {
     pub fn open(stub: LedgerClient<Channel>, authorized: Request<()>) -> Self {
         // Each call also holds room for its own cancellation.
         let (requests, queue) = mpsc::channel(2 * MAX_CALLS);
-        let request = authorized.map(|()| ReceiverStream::new(queue));
         let state = Arc::<Mutex<State>>::default();
+        let request = authorized.map(|()| Lingering::new(queue, state.lock().answer_time.clone()));
         let mut listener = Listener { state: state.clone(), end: ended() };
         tokio::spawn(async move {
             listener.end = listen(stub, request, &listener.state).await;
@@ -108,7 +116,8 @@ impl Exchange {
 
     /// Dropping the future gives the call up at the node too.
     pub async fn call<A: Answered>(&self, request: &ExchangeRequest) -> Result<A, Miss> {
-        let sent_us = 1 + self.opened_at.elapsed().as_micros() as u64;
+        let began = Instant::now();
+        let sent_us = 1 + (began - self.opened_at).as_micros() as u64;
         let room = self.requests.reserve_many(2).await;
         let (caller, answer) = oneshot::channel();
         let number = {
@@ -118,7 +127,7 @@ impl Exchange {
             }
             state.last_number += 1;
             let number = state.last_number;
-            state.waiting.insert(number, caller);
+            state.waiting.insert(number, Waiting { caller, began });
             number
         };
         // Without room the stream is ending, and the answer will say why.
@@ -140,7 +149,7 @@ struct Listener {
 impl Drop for Listener {
     fn drop(&mut self) {
         let mut state = self.state.lock();
-        for (_, caller) in state.waiting.drain() {
+        for (_, Waiting { caller, .. }) in state.waiting.drain() {
             let _ = caller.send(Err(self.end.clone()));
         }
         state.end = Some(self.end.clone());
@@ -166,7 +175,7 @@ impl Drop for Unanswered<'_> {
 /// Hands each answer to its caller, and returns why the stream ended.
 async fn listen(
     mut stub: LedgerClient<Channel>,
-    request: Request<ReceiverStream<ExchangeRequest>>,
+    request: Request<Lingering<ExchangeRequest>>,
     state: &Mutex<State>,
 ) -> Miss {
     let mut answers = match stub.exchange(request).await {
@@ -184,9 +193,13 @@ async fn listen(
             Some(Answer::Problem(problem)) => Err(ledger::Problem::from(problem).into()),
             answer => answer.ok_or_else(unknown_answer),
         };
-        if let Some(caller) = state.lock().waiting.remove(&number) {
-            let _ = caller.send(answer);
+        let mut state = state.lock();
+        let Some(Waiting { caller, began }) = state.waiting.remove(&number) else { continue };
+        if answer.is_ok() {
+            state.answer_time.note(began.elapsed());
         }
+        drop(state);
+        let _ = caller.send(answer);
     }
 }
 

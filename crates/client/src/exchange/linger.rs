@@ -1,0 +1,118 @@
+//! Adaptive batching of calls, like the `linger` of a Kafka producer.
+//!
+//! Waking a node costs it more than the call that it is woken for. So while answers are slow anyway, as
+//! they are on a busy ledger, a stream rests after each write for a small share of an answer's time, and
+//! the calls that gather leave together. A call that comes after a longer pause leaves at once.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::Stream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+/// A stream rests for one part in this many of the time that a quick answer takes.
+const REST_ONE_PART_IN: u64 = 5;
+/// A shorter rest would gather too little to pay for its timer.
+const SHORTEST_REST_US: u64 = 3_000;
+const LONGEST_REST_US: u64 = 12_000;
+
+/// A running estimate of the lower quartile of the answers' times, in microseconds. Calls that wait long
+/// for their counterparties do not show in it, and nor do the few that are answered at once.
+#[derive(Default)]
+pub struct AnswerTime(AtomicU64);
+
+impl AnswerTime {
+    pub fn note(&self, taken: Duration) {
+        let estimate = self.0.load(Relaxed);
+        let step = 1 + estimate / 64;
+        let next = match taken > Duration::from_micros(estimate) {
+            true => estimate + step,
+            false => estimate.saturating_sub(3 * step),
+        };
+        let [least, most] = [SHORTEST_REST_US / 2, LONGEST_REST_US].map(|it| it * REST_ONE_PART_IN);
+        self.0.store(next.clamp(least, most), Relaxed);
+    }
+
+    fn rest(&self) -> Option<Duration> {
+        let rest_us = self.0.load(Relaxed) / REST_ONE_PART_IN;
+        (rest_us >= SHORTEST_REST_US).then(|| Duration::from_micros(rest_us))
+    }
+}
+
+/// Gives what is queued in bursts. The connection writes each burst as one frame.
+pub struct Lingering<T> {
+    queue: mpsc::Receiver<T>,
+    answer_time: Arc<AnswerTime>,
+    is_in_burst: bool,
+    rests_until: Option<Instant>,
+    /// The first call of the next burst waits here until the rest is over.
+    first: Option<(T, Pin<Box<Sleep>>)>,
+}
+
+impl<T> Lingering<T> {
+    pub fn new(queue: mpsc::Receiver<T>, answer_time: Arc<AnswerTime>) -> Self {
+        Self { queue, answer_time, is_in_burst: false, rests_until: None, first: None }
+    }
+}
+
+impl<T: Unpin> Stream for Lingering<T> {
+    type Item = T;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<T>> {
+        loop {
+            if let Some((_, rest)) = &mut self.first {
+                ready!(rest.as_mut().poll(context));
+                return Poll::Ready(self.first.take().map(|(call, _)| call));
+            }
+            let Poll::Ready(next) = self.queue.poll_recv(context) else {
+                // The runtime also interrupts a long burst, so that other tasks get their turn.
+                if self.queue.is_empty() && std::mem::take(&mut self.is_in_burst) {
+                    self.rests_until = self.answer_time.rest().map(|rest| Instant::now() + rest);
+                }
+                return Poll::Pending;
+            };
+            self.is_in_burst = true;
+            match (next, self.rests_until.take().filter(|end| Instant::now() < *end)) {
+                (Some(call), Some(end)) => self.first = Some((call, Box::pin(sleep_until(end)))),
+                (next, _) => return Poll::Ready(next),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, StreamExt};
+
+    use super::*;
+
+    fn after_answers(pattern_ms: &[u64]) -> AnswerTime {
+        let time = AnswerTime::default();
+        pattern_ms.iter().cycle().take(1000).for_each(|ms| time.note(Duration::from_millis(*ms)));
+        time
+    }
+
+    #[test]
+    fn a_stream_rests_only_while_most_answers_are_slow_and_never_for_long() {
+        assert_eq!(after_answers(&[8, 9, 10]).rest(), None);
+        assert_eq!(after_answers(&[8, 60_000]).rest(), None);
+        let slow = after_answers(&[1, 900, 900, 900, 900]);
+        assert_eq!(slow.rest(), Some(Duration::from_micros(LONGEST_REST_US)));
+    }
+
+    #[tokio::test]
+    async fn a_first_call_leaves_at_once_and_those_that_follow_leave_together_after_the_rest() {
+        let ((calls, queue), began) = (mpsc::channel(8), Instant::now());
+        let mut bursts = Lingering::new(queue, after_answers(&[900]).into()).ready_chunks(8);
+        calls.try_send(1).unwrap();
+        assert_eq!(bursts.next().now_or_never(), Some(Some(vec![1])));
+        [2, 3].into_iter().for_each(|call| calls.try_send(call).unwrap());
+        drop(calls);
+        assert_eq!(bursts.collect::<Vec<_>>().await, [[2, 3]]);
+        assert!(began.elapsed() >= Duration::from_micros(LONGEST_REST_US));
+    }
+}
