@@ -4,6 +4,7 @@
 //! stream it costs its bytes, and calls that are ready together share one write.
 
 mod linger;
+mod throttle;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tonic::transport::Channel;
 use tonic::{Request, Status};
 
 use self::linger::{AnswerTime, Lingering};
+use self::throttle::Throttle;
 use crate::client::Miss;
 use crate::problems;
 
@@ -86,6 +88,7 @@ struct State {
     last_number: u64,
     waiting: HashMap<u64, Waiting>,
     answer_time: Arc<AnswerTime>,
+    throttle: Throttle,
     /// Why the stream ended. Once this is set, nobody is waiting.
     end: Option<Miss>,
 }
@@ -93,6 +96,7 @@ struct State {
 struct Waiting {
     caller: oneshot::Sender<Result<Answer, Miss>>,
     began: Instant,
+    mark: Option<u64>,
 }
 
 impl Exchange {
@@ -125,9 +129,11 @@ impl Exchange {
             if let Some(end) = &state.end {
                 return Err(end.clone());
             }
+            let mark = request.call.as_ref().and_then(|call| state.throttle.mark(call));
+            mark.map_or(Ok(()), |mark| state.throttle.check(mark, began))?;
             state.last_number += 1;
             let number = state.last_number;
-            state.waiting.insert(number, Waiting { caller, began });
+            state.waiting.insert(number, Waiting { caller, began, mark });
             number
         };
         // Without room the stream is ending, and the answer will say why.
@@ -184,7 +190,7 @@ async fn listen(
         Err(status) => return status.into(),
     };
     loop {
-        let ExchangeResponse { number, answer } = match answers.message().await {
+        let ExchangeResponse { number, answer, shedding } = match answers.message().await {
             Ok(Some(answer)) => answer,
             Ok(None) => return ended(),
             Err(status) => return broken(&status),
@@ -194,9 +200,13 @@ async fn listen(
             answer => answer.ok_or_else(unknown_answer),
         };
         let mut state = state.lock();
-        let Some(Waiting { caller, began }) = state.waiting.remove(&number) else { continue };
-        if answer.is_ok() {
-            state.answer_time.note(began.elapsed());
+        let Some(Waiting { caller, began, mark }) = state.waiting.remove(&number) else { continue };
+        match (&answer, mark) {
+            (Ok(_), _) => state.answer_time.note(began.elapsed()),
+            (Err(Miss::CannotServe(problem)), Some(mark)) if shedding => {
+                state.throttle.note(mark, problem, Instant::now());
+            }
+            _ => {}
         }
         drop(state);
         let _ = caller.send(answer);

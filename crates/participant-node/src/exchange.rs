@@ -112,7 +112,7 @@ impl Calls {
         let caller =
             match service.give_place(claims, account, unsent.clone(), || request.encoded_len()) {
                 Ok(caller) => caller,
-                Err(problem) => return Ok(Some(answer(number, Err(problem)))),
+                Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
             };
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
@@ -123,10 +123,10 @@ impl Calls {
         // The future is large, and spawning would otherwise copy it several times.
         let task = Box::pin(async move {
             made_at.inspect(|it| service.shared.note_call(*it));
-            let whole = answer(number, service.take(caller, request.call, brief).await);
+            let whole = answer(&service, number, service.take(caller, request.call, brief).await);
             match admit_outcome(&unsent, &whole) {
                 Ok(()) => (whole, unsent),
-                Err(problem) => (answer(number, Err(problem)), unsent),
+                Err(problem) => (answer(&service, number, Err(problem)), unsent),
             }
         });
         let task = match pool {
@@ -138,7 +138,8 @@ impl Calls {
     }
 }
 
-fn answer(number: u64, result: Result<Answer, Problem>) -> ExchangeResponse {
+fn answer(service: &Service, number: u64, result: Result<Answer, Problem>) -> ExchangeResponse {
+    let shedding = result.is_err() && service.shared.is_shedding();
     let answer = result.unwrap_or_else(|problem| Answer::Problem(refused(problem).into()));
-    ExchangeResponse { number, answer: Some(answer) }
+    ExchangeResponse { number, answer: Some(answer), shedding }
 }

@@ -288,6 +288,10 @@ impl Shared {
         }
     }
 
+    pub fn is_shedding(&self) -> bool {
+        self.serving.read().as_ref().is_some_and(|serving| serving.link.shed() > 0)
+    }
+
     pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::AdmissionError> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
