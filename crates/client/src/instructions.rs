@@ -3,6 +3,7 @@
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
 
 use crate::client::rpc;
@@ -25,23 +26,42 @@ impl Client {
         party: &Party,
         show: Show,
     ) -> Result<AsOf<Vec<InstructionStatus>>, Problem> {
-        let (mut all, mut page_token) = (Vec::new(), Bytes::new());
-        loop {
+        let (mut pages, mut all) = (
+            self.instruction_pages(party, show),
+            AsOf { offset: ledger::Offset::ZERO, value: Vec::new() },
+        );
+        while let Some(page) = pages.try_next().await? {
+            all.offset = page.offset;
+            all.value.extend(page.value);
+        }
+        Ok(all)
+    }
+
+    /// The same in pages, each fetched when it is wanted.
+    pub fn instruction_pages(
+        &self,
+        party: &Party,
+        show: Show,
+    ) -> BoxStream<'static, Result<AsOf<Vec<InstructionStatus>>, Problem>> {
+        let first = Some((self.clone(), party.clone(), Bytes::new()));
+        let pages = stream::try_unfold(first, move |next| async move {
+            let Some((client, party, page_token)) = next else { return Ok(None) };
             let request = v1::ListInstructionsRequest {
                 party: party.to_string(),
                 include_finished: show == Show::All,
                 page_size: 1000,
                 page_token,
-                min_offset: self.floor().unwrap_or_default().0,
+                min_offset: client.floor().unwrap_or_default().0,
             };
-            let page = self.call(request, rpc!(list_instructions)).await?;
-            let offset = self.observe(page.offset);
-            all.extend(try_convert_all::<_, InstructionStatus>(page.instructions)?);
-            page_token = page.next_page_token;
-            if page_token.is_empty() {
-                return Ok(AsOf { offset, value: all });
-            }
-        }
+            let answer = client.call(request, rpc!(list_instructions)).await?;
+            let page = AsOf {
+                offset: client.observe(answer.offset),
+                value: try_convert_all(answer.instructions)?,
+            };
+            let token = Some(answer.next_page_token).filter(|it| !it.is_empty());
+            Ok(Some((page, token.map(|token| (client, party, token)))))
+        });
+        pages.boxed()
     }
 
     pub async fn instruction(

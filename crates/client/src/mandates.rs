@@ -59,9 +59,32 @@ impl Client {
         grantor: &Party,
         grantee: Option<&Party>,
     ) -> Result<AsOf<Vec<MandateStatus>>, Problem> {
+        self.list_mandates(grantor, grantee, false).await
+    }
+
+    /// What `grantor`, at any node, has granted to `issuer` for the instruments that it issues. Ask the issuer's node.
+    pub async fn mandates_to_issuer(
+        &self,
+        grantor: &Party,
+        issuer: &Party,
+    ) -> Result<AsOf<Vec<MandateStatus>>, Problem> {
+        self.list_mandates(grantor, Some(issuer), true).await
+    }
+
+    async fn list_mandates(
+        &self,
+        grantor: &Party,
+        grantee: Option<&Party>,
+        as_issuer: bool,
+    ) -> Result<AsOf<Vec<MandateStatus>>, Problem> {
         let grantee = grantee.map(Party::to_string).unwrap_or_default();
         let min_offset = self.floor().unwrap_or_default().0;
-        let request = v1::ListMandatesRequest { grantor: grantor.to_string(), grantee, min_offset };
+        let request = v1::ListMandatesRequest {
+            grantor: grantor.to_string(),
+            grantee,
+            min_offset,
+            as_issuer,
+        };
         let answer = self.call(request, rpc!(list_mandates)).await?;
         Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.mandates)? })
     }

@@ -1,5 +1,7 @@
 //! Balances, contracts and their reconciliation.
 
+use std::collections::BTreeSet;
+
 use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -15,6 +17,14 @@ use crate::client::rpc;
 pub struct AsOf<T> {
     pub offset: Offset,
     pub value: T,
+}
+
+pub type BalancePages = BoxStream<'static, Result<AsOf<Vec<Balance>>, Problem>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Access {
+    pub read: BTreeSet<Party>,
+    pub act: BTreeSet<Party>,
 }
 
 /// Which holdings to read, and as of when.
@@ -64,14 +74,55 @@ pub struct PageToken(Bytes);
 
 impl Client {
     pub async fn balances(&self, holdings: &Holdings) -> Result<AsOf<Vec<Balance>>, Problem> {
-        let request = v1::GetBalancesRequest {
+        let answer = self.call(self.balances_request(holdings), rpc!(get_balances)).await?;
+        Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.balances)? })
+    }
+
+    /// The same in pages, each fetched when it is wanted. All are as of one offset.
+    pub fn balance_pages(&self, holdings: &Holdings) -> BalancePages {
+        self.pages_of(self.balances_request(holdings))
+    }
+
+    /// As [`balance_pages`](Self::balance_pages), with the accounts that have been emptied too.
+    pub fn accounts_ever_used(&self, holdings: &Holdings) -> BalancePages {
+        self.pages_of(v1::GetBalancesRequest {
+            with_emptied: true,
+            ..self.balances_request(holdings)
+        })
+    }
+
+    fn balances_request(&self, holdings: &Holdings) -> v1::GetBalancesRequest {
+        v1::GetBalancesRequest {
             party: holdings.party.to_string(),
             instrument: holdings.instrument_name(),
             as_issuer: holdings.as_issuer,
             at: self.never_backwards(holdings.at).into(),
-        };
-        let answer = self.call(request, rpc!(get_balances)).await?;
-        Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.balances)? })
+            ..Default::default()
+        }
+    }
+
+    fn pages_of(&self, request: v1::GetBalancesRequest) -> BalancePages {
+        let first = Some((self.clone(), v1::GetBalancesRequest { page_size: 10_000, ..request }));
+        let pages = stream::try_unfold(first, |next| async move {
+            let Some((client, request)) = next else { return Ok(None) };
+            let v1::GetBalancesResponse { offset, balances, next_page_token: page_token } =
+                client.call(request.clone(), rpc!(get_balances)).await?;
+            let page = AsOf { offset: client.observe(offset), value: try_convert_all(balances)? };
+            let has_more = !page_token.is_empty();
+            Ok(Some((
+                page,
+                has_more.then_some((client, v1::GetBalancesRequest { page_token, ..request })),
+            )))
+        });
+        pages.boxed()
+    }
+
+    /// Which of the node's parties the token may read, and for which it may act.
+    pub async fn access(&self) -> Result<Access, Problem> {
+        let answer = self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?;
+        let parsed =
+            |names: Vec<String>| names.iter().map(|it| it.parse()).collect::<Result<_, _>>();
+        Ok(Access { read: parsed(answer.read)?, act: parsed(answer.act)? })
     }
 
     /// Every page of a listing, each fetched when it is wanted. `page_size` is at most 10,000.

@@ -72,6 +72,25 @@ impl Client {
         Ok(self.shared.whole_registry.refresh(self.clone().fetch_whole()).await?.0)
     }
 
+    /// The name of the participant that this client calls.
+    pub async fn participant(&self) -> Result<String, Problem> {
+        let answer = self
+            .call(v1::GetRegistryRequest::from(&NameQuery::default()), rpc!(get_registry))
+            .await?;
+        let own = answer.members.into_iter().find(|it| it.id == answer.this_member);
+        own.map(|it| it.name).ok_or_else(|| Code::NotReady.into())
+    }
+
+    /// Returns once the node has read all that was sequenced before the call.
+    pub async fn catch_up(&self) -> Result<(), Problem> {
+        let request = v1::GetRegistryRequest {
+            catch_up: true,
+            without_members: true,
+            ..(&NameQuery::default()).into()
+        };
+        self.call(request, rpc!(get_registry)).await.map(drop)
+    }
+
     /// Fetches what sealing begins with, so that the first trade need not wait for it.
     pub async fn prepare_to_seal(&self) -> Result<(), Problem> {
         self.known_names().await.map(drop)

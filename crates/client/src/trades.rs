@@ -260,15 +260,26 @@ impl Client {
         self.status(self.call(request, rpc!(get_trade)).await?)
     }
 
-    /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
-    pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
+    /// A secret from which `submitter` can derive trade ids. It is the same for every profile that can seal for it.
+    pub fn key_for_ids(&self, submitter: &Party) -> Result<[u8; 32], Problem> {
+        Ok(seal::key_for_ids(&self.sealing_key_of(submitter)?))
+    }
+
+    fn sealing_key_of(&self, submitter: &Party) -> Result<seal::SealingKey, Problem> {
         let keyless =
             || crate::problems::bad_profile("it has no `sealing_key` to seal a trade with");
-        let (own, channels) =
-            (self.shared.sealing_key.as_ref().ok_or_else(keyless)?, &self.shared.channels);
+        let own = self.shared.sealing_key.as_ref().ok_or_else(keyless)?;
+        Ok(if self.shared.is_participants {
+            seal::sealing_key_of(submitter, own)
+        } else {
+            own.clone()
+        })
+    }
+
+    /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
+    pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
+        let (key, channels) = (&self.sealing_key_of(&trade.key.submitter)?, &self.shared.channels);
         channels.enter_period(self.shared.created_at.elapsed().as_secs() / KEY_PERIOD.as_secs());
-        let derived = seal::sealing_key_of(&trade.key.submitter, own);
-        let key = if self.shared.is_participants { &derived } else { own };
         let seal = |registry: &Registry| {
             seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
                 .map(|it| it.encode())

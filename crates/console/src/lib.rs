@@ -28,6 +28,7 @@ const FILES: &[File] = files![
     "api.js",
     "charts.js",
     "days.js",
+    "directory.js",
     "feed.js",
     "fields.js",
     "format.js",

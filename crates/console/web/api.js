@@ -1,5 +1,7 @@
 // The JSON API, as one token may use it. Amounts and offsets stay strings, so nothing rounds them.
 
+import { withListings } from "./directory.js";
+
 const PATIENCE_MS = 8000;
 const BETWEEN_BATCHES_MS = 250;
 
@@ -79,9 +81,13 @@ export async function request(url, token, body, signal) {
 
 /** Reads are POSTs too, which keeps parties and trade ids out of a proxy's log. */
 export function connect(root, token) {
+  const call = (path, body = {}, signal) => request(`${root}v1/${path}`, token, body, signal);
   return {
-    call: (path, body = {}, signal) => request(`${root}v1/${path}`, token, body, signal),
-    follow: (path, body, signal) => batches(`${root}v1/${path}/stream`, token, body, signal),
+    call: async (path, body, signal) => withListings(call, path, await call(path, body, signal)),
+    async *follow(path, body, signal) {
+      for await (const batch of batches(`${root}v1/${path}/stream`, token, body, signal))
+        yield withListings(call, path, batch);
+    },
   };
 }
 

@@ -1,6 +1,7 @@
 // The frame around every page: navigation, the choice of party, and whether its node is in touch.
 
 import { useHistory, useLag } from "./feed.js";
+import { FIRST_PAGE } from "./directory.js";
 import * as format from "./format.js";
 import { Holdings } from "./pages/holdings.js";
 import { Instruct } from "./pages/instruct.js";
@@ -80,7 +81,7 @@ export function Console({ accounts, onSignOut, extras = { pages: [] } }) {
   const account = accounts.find((it) => it.party === chosen) ?? accounts[0];
   const { party, api } = account;
   const [history, lag] = [useHistory(account), useLag(account)];
-  const registry = usePolled((signal) => api.call("registry", {}, signal), [party], 30_000);
+  const registry = usePolled((signal) => api.call("registry", FIRST_PAGE, signal), [party], 30_000);
   const node = registry.data?.members.find((it) => it.id === registry.data.this_member);
 
   const isRejected = lag.problem?.code === "UNAUTHENTICATED";

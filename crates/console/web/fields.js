@@ -1,17 +1,22 @@
 // Fields that more than one form has.
 
-import * as format from "./format.js";
+import { listingOf, lookUp, quantity } from "./directory.js";
 import { html } from "./parts.js";
+import { useEffect, useState } from "./vendor/hooks.js";
 
 const MAX_AMOUNT = 2n ** 63n - 1n;
 /** Commas stand only between thousands, so that a decimal comma is refused rather than misread. */
-const AMOUNT = /^([1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+)$/;
+const AMOUNT = /^(0|[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+)(\.[0-9]+)?$/;
 
 /**
  * @param {string} text An amount as it was typed.
- * @returns {string}
+ * @param {string} instrument
+ * @returns {string} In the instrument's smallest unit.
  */
-export const digitsOf = (text) => text.replaceAll(",", "");
+export function digitsOf(text, instrument) {
+  const [whole, fraction = ""] = text.replaceAll(",", "").split(".");
+  return text && String(BigInt(whole + fraction.padEnd(listingOf(instrument)?.decimals ?? 0, "0")));
+}
 
 /**
  * An input that holds its form back while it has a `fault`. It has no `maxlength`, with which a
@@ -25,17 +30,47 @@ export function CheckedInput({ fault, ...rest }) {
   return html`<input autocomplete="off" ...${rest} ref=${mark} />`;
 }
 
-/** @param {{value: string}} props */
-export function AmountInput(props) {
-  const { value } = props;
-  const fault = AMOUNT.test(value)
-    ? BigInt(digitsOf(value)) > MAX_AMOUNT && `An amount is at most ${format.amount(MAX_AMOUNT)}.`
-    : value && "Give a whole number of the instrument's smallest unit.";
-  return html`<${CheckedInput} inputmode="numeric" ...${props} fault=${fault} />`;
+/**
+ * @param {string} text
+ * @param {string} instrument
+ */
+function faultOf(text, instrument) {
+  if (instrument && !listingOf(instrument)) return `The registry has no instrument ${instrument}.`;
+  const places = listingOf(instrument)?.decimals ?? 0;
+  const fits = AMOUNT.test(text) && /[1-9]/.test(text) && (text.split(".")[1] ?? "").length <= places;
+  if (!fits && places) return `Give an amount with at most ${places} decimals, after a point.`;
+  if (!fits) return "Give a whole number of the instrument's smallest unit.";
+  const isTooLarge = BigInt(digitsOf(text, instrument)) > MAX_AMOUNT;
+  return isTooLarge && `An amount is at most ${quantity(MAX_AMOUNT, instrument)}.`;
 }
 
+/**
+ * It holds its form back until the instrument's decimals are known.
+ *
+ * @param {{value: string, instrument: string, api: {call: import("./directory.js").Call}}} props
+ */
+export function AmountInput({ api, instrument, ...rest }) {
+  const [, setLookedUp] = useState("");
+  useEffect(() => {
+    if (!instrument || listingOf(instrument)) return;
+    lookUp(api.call, [instrument]).then(() => setLookedUp(instrument), () => {});
+  }, [instrument, rest.value]);
+  const fault = rest.value && faultOf(rest.value, instrument);
+  return html`<${CheckedInput} inputmode="decimal" ...${rest} fault=${fault} />`;
+}
+
+/**
+ * A drop-down list of `names`. If the `registry` has more pages, any name can be typed instead.
+ *
+ * @param {{registry: {next_page_token: string}, names: string[], children?: unknown}} props
+ */
+export const NameInput = ({ registry, names, children, ...rest }) =>
+  registry.next_page_token
+    ? html`<input autocomplete="off" ...${rest} />`
+    : html`<select ...${rest}><${Options} names=${names} />${children}</select>`;
+
 /** @param {{names: string[]}} props */
-export const Options = ({ names }) => html`
+const Options = ({ names }) => html`
   <option value="">Choose…</option>
   ${names.map((name) => html`<option key=${name}>${name}</option>`)}
 `;

@@ -1,6 +1,7 @@
 // What all pages are made of. Whatever goes into `html` as a value becomes text, and never markup.
 
 import { sleep } from "./api.js";
+import { quantity } from "./directory.js";
 import * as format from "./format.js";
 import { useEffect, useState } from "./vendor/hooks.js";
 import htm from "./vendor/htm.js";
@@ -173,7 +174,7 @@ export const Memo = ({ text }) =>
   html`<bdi class="memo">${text}</bdi>`;
 
 export const Quantity = ({ leg, sign }) => html`
-  <span class="quantity">${sign}${format.amount(leg.amount)}</span> ${leg.instrument}
+  <span class="quantity">${sign}${quantity(leg.amount, leg.instrument)}</span> ${leg.instrument}
   ${leg.lot && ` (lot ${leg.lot})`}
 `;
 

@@ -1,8 +1,9 @@
-//! One connection to PostgreSQL, on which every transaction is a compare-and-set of the party's offset.
+//! One connection to PostgreSQL, on which every transaction is a compare-and-set of the feed's offset.
 //!
 //! A pooler may give each transaction to another session. So no setting, lock or prepared statement
 //! outlasts its transaction.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
 
 use ledger::{Balance, Offset, Party};
@@ -17,13 +18,18 @@ use crate::rows::Rows;
 
 /// The number in `schema.sql`.
 const SCHEMA_VERSION: i32 = 1;
+/// It keeps two feeds from creating the tables, or from taking a party on, at once.
+const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))";
 /// The tables that grow with the party's history.
 const HISTORY: [&str; 7] =
     ["trades", "legs", "receipts", "instruction_changes", "offer_changes", "movements", "gaps"];
 
 pub struct Database {
     connection: Connection,
-    party: String,
+    /// Its row of `progress`. For one party's feed, this is the party.
+    feed: String,
+    /// Those whose rows are whole up to the offset.
+    parties: BTreeSet<Party>,
     offset: Offset,
 }
 
@@ -32,12 +38,12 @@ impl Database {
     /// It always tries to write, and so fails on a standby.
     pub async fn open(
         mut connection: Connection,
-        party: &Party,
+        feed: &str,
         founded: Offset,
     ) -> Result<Self, FeedError> {
         let transaction = begin(&mut connection).await?;
         prepare_tables(&transaction).await?;
-        let (party, founded) = (party.to_string(), column(founded));
+        let (party, founded) = (feed.to_owned(), column(founded));
         let first = "INSERT INTO progress VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
         transaction.execute_typed(first, &[text(&party), bigint(&founded)]).await?;
         let progress = "SELECT ledger_founded, ledger_offset FROM progress WHERE party = $1";
@@ -47,52 +53,84 @@ impl Database {
             return Err(FeedError::Refused(why));
         }
         let offset = Offset(progress.try_get::<_, i64>(1)?.cast_unsigned());
+        let parties = match feed.parse::<Party>() {
+            Ok(only) => {
+                let taken = "SELECT party FROM shared_feeds WHERE party = ANY($1)";
+                check_none(&transaction, taken, &[party.as_str()]).await?;
+                [only].into()
+            }
+            Err(_) => {
+                let listed = "SELECT party FROM shared_feeds WHERE feed = $1";
+                let rows = transaction.query_typed(listed, &[text(&party)]).await?;
+                rows.iter().filter_map(|row| row.try_get::<_, &str>(0).ok()?.parse().ok()).collect()
+            }
+        };
         transaction.commit().await?;
-        Ok(Self { connection, party, offset })
+        Ok(Self { connection, feed: party, parties, offset })
     }
 
     pub fn offset(&self) -> Offset {
         self.offset
     }
 
-    /// `rows` are all that happened after [`Self::offset`], up to `through`.
-    pub async fn append(&mut self, rows: Rows, through: Offset) -> Result<(), FeedError> {
-        let after = self.offset;
-        self.move_to(through, async |transaction, party| {
+    pub fn parties(&self) -> &BTreeSet<Party> {
+        &self.parties
+    }
+
+    /// `rows` are all that happened after [`Self::offset`], up to `through`. A party that is new to the feed must have had nothing before.
+    pub async fn append(
+        &mut self,
+        rows: BTreeMap<Party, Rows>,
+        through: Offset,
+    ) -> Result<(), FeedError> {
+        let (after, parties) = (self.offset, Vec::from_iter(rows.keys().cloned()));
+        let mut tables = BTreeMap::<_, Vec<Value>>::new();
+        for (party, rows) in rows {
             for (table, mut rows) in rows.by_table() {
-                rows.iter_mut().for_each(|row| row["party"] = party.into());
+                rows.iter_mut().for_each(|row| row["party"] = party.as_str().into());
+                tables.entry(table).or_default().extend(rows);
+            }
+        }
+        self.move_to(through, &parties, async |transaction, parties| {
+            for (table, rows) in tables {
                 let insert = format!(
                     "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1)"
                 );
                 transaction.execute_typed(&insert, &[(&Value::from(rows), Type::JSON)]).await?;
             }
-            add_to_balances(transaction, party, after, 1).await
+            add_to_balances(transaction, parties, after, 1).await
         })
         .await
     }
 
-    /// Records a gap, and one movement for each balance that differs from these at its end.
-    pub async fn skip_to(
+    /// Records a gap between two offsets for each of these parties, and one movement for each balance that differs from these at its end.
+    pub async fn skip(
         &mut self,
-        offset: Offset,
-        balances: impl Iterator<Item = Balance>,
+        (after, offset): (Offset, Offset),
+        balances: Vec<(Party, Vec<Balance>)>,
     ) -> Result<(), FeedError> {
-        let (after, balances) = (self.offset, Value::from_iter(balances.map(|it| json!(it))));
-        self.move_to(offset, async |transaction, party| {
-            let gap = "INSERT INTO gaps VALUES ($1, $2, $3)";
+        let parties = Vec::from_iter(balances.iter().map(|(party, _)| party.clone()));
+        let balances = Value::from_iter(balances.iter().flat_map(|(party, balances)| {
+            balances.iter().map(|it| json!(it)).map(|mut row| {
+                row["party"] = party.as_str().into();
+                row
+            })
+        }));
+        self.move_to(offset, &parties, async |transaction, parties| {
+            let gap = "INSERT INTO gaps SELECT unnest($1), $2, $3";
             let (start, end) = (column(after), column(offset));
- transaction.execute_typed(gap, &[text(&party), bigint(&start), bigint(&end)]).await?;
+            transaction.execute_typed(gap, &[texts(&parties), bigint(&start), bigint(&end)]).await?;
             let differences = "
                 INSERT INTO movements
-                SELECT $1, $2, owner, instrument,
+                SELECT party, $2, owner, instrument,
                     coalesce(new.amount, 0) - coalesce(old.amount, 0),
                     coalesce(new.amount_in_lots, 0) - coalesce(old.amount_in_lots, 0)
                 FROM json_populate_recordset(NULL::balances, $3) AS new
-                FULL JOIN (SELECT * FROM balances WHERE party = $1) AS old USING (owner, instrument)
+                FULL JOIN (SELECT * FROM balances WHERE party = ANY($1)) AS old USING (party, owner, instrument)
                 WHERE (new.amount, new.amount_in_lots) IS DISTINCT FROM (old.amount, old.amount_in_lots)";
-            let values = [text(&party), bigint(&end), (&balances, Type::JSON)];
- transaction.execute_typed(differences, &values).await?;
-            add_to_balances(transaction, party, after, 1).await
+            let values = [texts(&parties), bigint(&end), (&balances, Type::JSON)];
+            transaction.execute_typed(differences, &values).await?;
+            add_to_balances(transaction, parties, after, 1).await
         })
         .await
     }
@@ -100,42 +138,55 @@ impl Database {
     /// Takes back all that came after `offset`, and keeps a copy of it in `abandoned`.
     pub async fn undo_after(&mut self, offset: Offset) -> Result<(), FeedError> {
         // A gap is one movement, so the tables cannot stand at an offset within it.
-        let whole =
-            "SELECT least(min(after_offset), $2) FROM gaps WHERE party = $1 AND ledger_offset > $2";
+        let whole = "SELECT least(min(after_offset), $2) FROM gaps WHERE party = ANY($1) AND ledger_offset > $2";
         let offset = column(offset.min(self.offset));
+        let parties = Vec::from_iter(self.parties.iter().cloned());
+        let names = &Vec::from_iter(parties.iter().map(Party::as_str))[..];
         let transaction = begin(&mut self.connection).await?;
-        let whole =
-            transaction.query_typed_one(whole, &[text(&self.party), bigint(&offset)]).await?;
+        let whole = transaction.query_typed_one(whole, &[texts(&names), bigint(&offset)]).await?;
         transaction.commit().await?;
         let offset = Offset(whole.try_get::<_, i64>(0)?.cast_unsigned());
-        self.move_to(offset, async |transaction, party| {
-            add_to_balances(transaction, party, offset, -1).await?;
+        self.move_to(offset, &parties, async |transaction, parties| {
+            add_to_balances(transaction, parties, offset, -1).await?;
             for table in HISTORY {
                 let undo = format!(
-                    "WITH gone AS (DELETE FROM {table} WHERE party = $1 AND ledger_offset > $2 RETURNING *)
+                    "WITH gone AS (DELETE FROM {table} WHERE party = ANY($1) AND ledger_offset > $2 RETURNING *)
                      INSERT INTO abandoned SELECT party, '{table}', to_jsonb(gone) FROM gone"
                 );
-                transaction.execute(&undo, &[&party, &column(offset)]).await?;
+                transaction.execute(&undo, &[&parties, &column(offset)]).await?;
             }
             Ok(())
         })
         .await
     }
 
+    /// `write` changes rows of these `parties`, which from then on are this feed's.
     async fn move_to(
         &mut self,
         offset: Offset,
-        write: impl AsyncFnOnce(&Transaction, &str) -> Result<(), FeedError>,
+        parties: &[Party],
+        write: impl AsyncFnOnce(&Transaction, &[&str]) -> Result<(), FeedError>,
     ) -> Result<(), FeedError> {
         let transaction = begin(&mut self.connection).await?;
         let set = "UPDATE progress SET ledger_offset = $3 WHERE party = $1 AND ledger_offset = $2";
         let (from, to) = (column(self.offset), column(offset));
-        let values = [text(&self.party), bigint(&from), bigint(&to)];
+        let values = [text(&self.feed), bigint(&from), bigint(&to)];
         if transaction.execute_typed(set, &values).await? == 0 {
             return Err(FeedError::Interrupted("another feed writes this party's rows".into()));
         }
-        write(&transaction, &self.party).await?;
+        let new = Vec::from_iter(
+            parties.iter().filter(|it| !self.parties.contains(it)).map(Party::as_str),
+        );
+        if !new.is_empty() {
+            transaction.batch_execute(LOCK).await?;
+            check_none(&transaction, "SELECT party FROM progress WHERE party = ANY($1)", &new)
+                .await?;
+            let adopt = "INSERT INTO shared_feeds SELECT unnest($1), $2 ON CONFLICT DO NOTHING";
+            transaction.execute_typed(adopt, &[texts(&&new[..]), text(&self.feed)]).await?;
+        }
+        write(&transaction, &Vec::from_iter(parties.iter().map(Party::as_str))).await?;
         transaction.commit().await?;
+        self.parties.extend(parties.iter().cloned());
         self.offset = offset;
         Ok(())
     }
@@ -157,13 +208,28 @@ fn text(value: &(impl AsRef<str> + ToSql + Sync)) -> Parameter<'_> {
     (value, Type::TEXT)
 }
 
+fn texts<'a>(values: &'a &[&str]) -> Parameter<'a> {
+    (values, Type::TEXT_ARRAY)
+}
+
+/// `taken` finds those of the `parties` that a feed of the other kind writes.
+async fn check_none(
+    transaction: &Transaction<'_>,
+    taken: &str,
+    parties: &[&str],
+) -> Result<(), FeedError> {
+    let rows = transaction.query_typed(taken, &[texts(&parties)]).await?;
+    let Some(row) = rows.first() else { return Ok(()) };
+    let party: &str = row.try_get(0)?;
+    Err(FeedError::Refused(format!("{party} cannot be fed into it both by itself and with --all")))
+}
+
 fn bigint(value: &i64) -> Parameter<'_> {
     (value, Type::INT8)
 }
 
 async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> {
-    // The lock keeps two feeds from creating the tables at once.
-    transaction.batch_execute("SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))").await?;
+    transaction.batch_execute(LOCK).await?;
     let facts = "SELECT current_setting('server_encoding'), ARRAY (
         SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
     let facts = transaction.query_typed_one(facts, &[]).await?;
@@ -172,9 +238,11 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
     let tables: Vec<&str> = facts.try_get(1)?;
-    for (table, script) in
-        [("version", include_str!("schema.sql")), ("offer_changes", include_str!("offers.sql"))]
-    {
+    for (table, script) in [
+        ("version", include_str!("schema.sql")),
+        ("offer_changes", include_str!("offers.sql")),
+        ("shared_feeds", include_str!("shared_feeds.sql")),
+    ] {
         if !tables.contains(&table) {
             transaction.batch_execute(script).await?;
         }
@@ -190,18 +258,20 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
 /// Adds the movements after an offset to the balances, or with a `sign` of -1 takes them off.
 async fn add_to_balances(
     transaction: &Transaction<'_>,
-    party: &str,
+    parties: &[&str],
     after: Offset,
     sign: i64,
 ) -> Result<(), FeedError> {
     let add = "
         INSERT INTO balances AS old
         SELECT party, owner, instrument, $3 * sum(amount), $3 * sum(amount_in_lots)
-        FROM movements WHERE party = $1 AND ledger_offset > $2 GROUP BY party, owner, instrument
+        FROM movements WHERE party = ANY($1) AND ledger_offset > $2 GROUP BY party, owner, instrument
         ON CONFLICT (party, owner, instrument) DO UPDATE SET
             amount = old.amount + excluded.amount,
             amount_in_lots = old.amount_in_lots + excluded.amount_in_lots";
-    transaction.execute_typed(add, &[text(&party), bigint(&column(after)), bigint(&sign)]).await?;
+    transaction
+        .execute_typed(add, &[texts(&parties), bigint(&column(after)), bigint(&sign)])
+        .await?;
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Change data capture: keeps one party's trades, instructions, balances and receipts in PostgreSQL.
+//! Change data capture: keeps the trades, instructions, balances and receipts of one party, or of all of a node's, in PostgreSQL.
 //!
 //! **Invariant.** The tables hold everything up to the offset in `progress`, once, and nothing later.
 //! That holds because rows and offset are written in one transaction, which first checks that the
@@ -16,15 +16,16 @@ mod rows;
 mod tls;
 mod verifier;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use client::{Client, Holdings, Profile, ReadAt, TradeQuery, UpdateBatch};
+use client::{AllUpdatesBatch, Client, Holdings, Profile, ReadAt, Subscription, TradeQuery};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Code, Offset, Outcome, Party, Problem, TradeKey, Update};
+use ledger::{Balance, Code, Offset, Outcome, Party, Problem, TradeKey, Update};
 use tokio::sync::mpsc;
 
 pub use crate::connection::DatabaseConfig;
@@ -60,7 +61,8 @@ impl FeedError {
 pub struct Feed {
     /// It is read again after every failure, so that a renewed token needs no restart.
     pub profile_file: PathBuf,
-    pub party: Party,
+    /// `None` stands for all of the node's parties that the token may read.
+    pub party: Option<Party>,
     pub database: DatabaseConfig,
     /// Whether to go on from the node's balances if it has pruned history that the database lacks.
     pub accepts_gaps: bool,
@@ -101,19 +103,31 @@ impl Feed {
     ) -> Result<Infallible, FeedError> {
         // A client remembers the offsets that it has seen, which the ledger may since have given up.
         let client = Client::connect(profile).await?;
-        let source = Source { client, party: &self.party, is_delayed: AtomicBool::new(false) };
+        let source =
+            Source { client, party: self.party.as_ref(), is_delayed: AtomicBool::new(false) };
         let founded = source.client.founded_at().await?;
-        let mut database = self.open(founded, first_host, patience).await?;
+        // No party's name has an asterisk.
+        let feed = match &self.party {
+            Some(party) => party.to_string(),
+            None => format!("*{}", source.client.participant().await?),
+        };
+        let mut database = self.open(&feed, founded, first_host, patience).await?;
         loop {
-            tracing::info!(party = %self.party, after = %database.offset(), "feeding");
-            let Err(error) = source.follow(&mut database, patience).await;
+            tracing::info!(party = feed, after = %database.offset(), "feeding");
+            let Err(error) =
+                match source.take_on_parties(&mut database, patience, self.accepts_gaps).await {
+                    Ok(()) => source.follow(&mut database, patience).await,
+                    Err(error) => Err(error),
+                };
             let FeedError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
             else {
                 return Err(error);
             };
             match code {
                 Code::HistoryPruned if self.accepts_gaps => {
-                    source.skip_gap(&mut database, patience, earliest).await?;
+                    let (parties, gap) =
+                        (database.parties().clone(), (database.offset(), earliest));
+                    source.skip_gap(&mut database, patience, &parties, gap).await?;
                 }
                 Code::OffsetAbandoned => {
                     patience.wait_for(database.undo_after(earliest)).await?;
@@ -129,6 +143,7 @@ impl Feed {
     /// which lets the feed in and then fails does not keep it from the others.
     async fn open(
         &self,
+        feed: &str,
         founded: Offset,
         first_host: &mut usize,
         patience: &mut Patience,
@@ -139,7 +154,7 @@ impl Feed {
             for server in servers.unwrap_or_default() {
                 let opening = async {
                     let connection = self.database.connect(&server).await?;
-                    patience.wait_for(Database::open(connection, &self.party, founded)).await
+                    patience.wait_for(Database::open(connection, feed, founded)).await
                 };
                 match opening.await {
                     Ok(database) => {
@@ -159,12 +174,85 @@ impl Feed {
 /// A party's node, from which the feed reads.
 struct Source<'a> {
     client: Client,
-    party: &'a Party,
+    party: Option<&'a Party>,
     /// Whether the log has said that calls are being repeated.
     is_delayed: AtomicBool,
 }
 
 impl Source<'_> {
+    /// Makes sure that a feed of all parties has just those that the token may read, since another token may read others.
+    async fn take_on_parties(
+        &self,
+        database: &mut Database,
+        patience: &mut Patience,
+        accepts_gaps: bool,
+    ) -> Result<(), FeedError> {
+        if self.party.is_some() {
+            return Ok(());
+        }
+        let offset = database.offset();
+        // The node may lag, and lack parties that its twin has fed.
+        self.client.catch_up().await?;
+        let readable = self.client.access().await?.read;
+        for lost in database.parties().difference(&readable) {
+            // The ledger may have given up the very change that added it.
+            if self
+                .client
+                .look_up(&client::NameQuery::of_parties([lost.clone()]))
+                .await?
+                .directory
+                .parties
+                .contains(lost)
+            {
+                return Err(FeedError::Refused(format!(
+                    "it has {lost}, which the token may no longer read"
+                )));
+            }
+        }
+        let new = stream::iter(readable.difference(database.parties()).cloned());
+        let new =
+            new.map(async |party| self.has_history(&party, offset).await.map(|it| (party, it)));
+        let new: Vec<_> = new.buffered(CONCURRENT_BATCHES).try_collect().await?;
+        let older = BTreeSet::from_iter(new.iter().filter(|it| it.1).map(|it| it.0.clone()));
+        match older.first() {
+            Some(party) if !accepts_gaps => {
+                let why = format!(
+                    "it lacks the earlier history of {party}, which only --accept-gaps passes over"
+                );
+                return Err(FeedError::Refused(why));
+            }
+            Some(_) => {
+                let balances = self.balances(&older, offset).await?;
+                patience.wait_for(database.skip((Offset::ZERO, offset), balances)).await?;
+            }
+            None => {}
+        }
+        let rows = new.into_iter().map(|(party, _)| (party, Rows::default())).collect();
+        patience.wait_for(database.append(rows, offset)).await
+    }
+
+    /// Whether the party's stream has, or may have had, anything up to that offset.
+    async fn has_history(&self, party: &Party, through: Offset) -> Result<bool, Problem> {
+        let (mut batches, mut reached) =
+            (self.client.follow_everything(party, Offset::ZERO), Offset::ZERO);
+        while reached < through {
+            let batch = match batches.try_next().await {
+                Err(Problem { code: Code::HistoryPruned, .. }) => return Ok(true),
+                batch => batch?.expect("the stream ends only with a problem"),
+            };
+            let offsets = [
+                batch.updates.first().map(|it| it.offset),
+                batch.instructions.first().map(|it| it.offset),
+                batch.offers.first().map(|it| it.offset),
+            ];
+            if offsets.into_iter().flatten().any(|it| it <= through) {
+                return Ok(true);
+            }
+            reached = batch.offset;
+        }
+        Ok(false)
+    }
+
     /// Reading and writing run side by side, and whatever arrives during a write goes into the next.
     async fn follow(
         &self,
@@ -172,7 +260,19 @@ impl Source<'_> {
         patience: &mut Patience,
     ) -> Result<Infallible, FeedError> {
         let (queue, mut queued) = mpsc::channel(QUEUED_BATCHES);
-        let batches = self.client.follow_everything(self.party, database.offset());
+        let batches = match self.party {
+            Some(party) => (self.client.follow_everything(party, database.offset()))
+                .map_ok(|it| AllUpdatesBatch {
+                    offset: it.offset,
+                    parties: vec![(party.clone(), it)],
+                })
+                .boxed(),
+            None => {
+                let wanted =
+                    Subscription { instructions: true, offers: true, ..Subscription::default() };
+                self.client.follow_all(database.offset(), wanted)
+            }
+        };
         let read = batches
             .map_ok(|batch| self.with_receipts(batch))
             .try_buffered(CONCURRENT_BATCHES)
@@ -181,10 +281,14 @@ impl Source<'_> {
             let mut waiting = Vec::new();
             loop {
                 queued.recv_many(&mut waiting, QUEUED_BATCHES).await;
-                let (mut rows, mut through) = (Rows::default(), database.offset());
+                let (mut rows, mut through) = (BTreeMap::<_, Rows>::new(), database.offset());
                 let ending = waiting.drain(..).try_for_each(|read| {
                     let (batch, receipts) = read?;
-                    rows.add(&batch, receipts);
+                    let mut receipts = receipts.into_iter();
+                    for (party, batch) in batch.parties {
+                        let own = receipts.by_ref().take(batch.updates.len()).collect();
+                        rows.entry(party).or_default().add(&batch, own);
+                    }
                     through = through.max(batch.offset);
                     Ok::<_, Problem>(())
                 });
@@ -207,20 +311,23 @@ impl Source<'_> {
     /// With the receipt of each update that is a commit, as JSON.
     async fn with_receipts(
         &self,
-        batch: UpdateBatch,
-    ) -> Result<(UpdateBatch, Vec<Option<String>>), Problem> {
-        let receipts = stream::iter(&batch.updates).map(|update| self.receipt(update));
+        batch: AllUpdatesBatch,
+    ) -> Result<(AllUpdatesBatch, Vec<Option<String>>), Problem> {
+        let updates = batch
+            .parties
+            .iter()
+            .flat_map(|(party, it)| it.updates.iter().map(move |update| (party, update)));
+        let receipts = stream::iter(updates).map(|(party, update)| self.receipt(party, update));
         let receipts = receipts.buffered(CONCURRENT_RECEIPTS).try_collect().await?;
         Ok((batch, receipts))
     }
 
-    async fn receipt(&self, update: &Update) -> Result<Option<String>, Problem> {
+    async fn receipt(&self, party: &Party, update: &Update) -> Result<Option<String>, Problem> {
         if update.outcome != Outcome::Committed {
             return Ok(None);
         }
         let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
-        let query =
-            TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(self.party, &key) };
+        let query = TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(party, &key) };
         // Stolen keys can commit twice under one id, and the node's answer is then about the first.
         // That may have been pruned, or the party may have had no part in it.
         let receipt = match self.persist(|| self.client.receipt(&query)).await {
@@ -257,23 +364,36 @@ impl Source<'_> {
         }
     }
 
+    /// What each party owned or had issued at that offset.
+    async fn balances(
+        &self,
+        parties: &BTreeSet<Party>,
+        at: Offset,
+    ) -> Result<Vec<(Party, Vec<Balance>)>, Problem> {
+        let of_party = async |party: &Party| {
+            let [own, issued] =
+                [Holdings::of, Holdings::issued_by].map(|it| it(party).at(ReadAt::Exactly(at)));
+            let balances = |holdings| self.persist(move || self.client.balances(holdings));
+            let (own, issued) = tokio::try_join!(balances(&own), balances(&issued))?;
+            let others = issued.value.into_iter().filter(|it| it.owner != *party);
+            Ok((party.clone(), own.value.into_iter().chain(others).collect()))
+        };
+        stream::iter(parties).map(&of_party).buffered(CONCURRENT_BATCHES).try_collect().await
+    }
+
     /// Goes on from the oldest balances that the node still has, which may move on meanwhile.
     async fn skip_gap(
         &self,
         database: &mut Database,
         patience: &mut Patience,
-        mut to: Offset,
+        parties: &BTreeSet<Party>,
+        (after, mut to): (Offset, Offset),
     ) -> Result<(), FeedError> {
         loop {
-            let [own, issued] = [Holdings::of, Holdings::issued_by]
-                .map(|holdings| holdings(self.party).at(ReadAt::Exactly(to)));
-            let balances = |holdings| self.persist(move || self.client.balances(holdings));
-            match tokio::try_join!(balances(&own), balances(&issued)) {
-                Ok((own, issued)) => {
-                    tracing::warn!(after = %database.offset(), %to, "skipping pruned history");
-                    let others = issued.value.into_iter().filter(|it| it.owner != *self.party);
-                    let skip = database.skip_to(to, own.value.into_iter().chain(others));
-                    return patience.wait_for(skip).await;
+            match self.balances(parties, to).await {
+                Ok(balances) => {
+                    tracing::warn!(%after, %to, "skipping pruned history");
+                    return patience.wait_for(database.skip((after, to), balances)).await;
                 }
                 Err(Problem {
                     code: Code::HistoryPruned, earliest_offset: Some(later), ..

@@ -5,6 +5,7 @@ pub mod instructions;
 pub mod legs;
 pub mod offers;
 pub mod order;
+pub mod quantities;
 pub mod render;
 
 use std::path::PathBuf;

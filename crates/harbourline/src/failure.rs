@@ -37,6 +37,10 @@ impl Failure {
         Self { retryable, ..self }
     }
 
+    pub fn with_code(self, code: &str) -> Self {
+        Self { code: code.to_owned(), ..self }
+    }
+
     pub fn under_own_id(self, own_id: Option<TradeId>) -> Self {
         Self { own_id, ..self }
     }

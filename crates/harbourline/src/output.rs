@@ -62,6 +62,58 @@ pub fn print_part(part: impl Display) -> Result<bool, Failure> {
     }
 }
 
+/// As [`print_part`], and it ends the command once its reader has gone.
+pub fn print_part_or_end(part: impl Display) -> Result<(), Failure> {
+    if print_part(part)? { Ok(()) } else { std::process::exit(0) }
+}
+
+/// Gives the text of one JSON object in parts. The object begins with some lists that are too long to hold.
+pub struct JsonLists<const COUNT: usize> {
+    names: [&'static str; COUNT],
+    /// How many of the lists have been begun.
+    begun: usize,
+    has_items: bool,
+}
+
+impl<const COUNT: usize> JsonLists<COUNT> {
+    pub fn new(names: [&'static str; COUNT]) -> Self {
+        Self { names, begun: 0, has_items: false }
+    }
+
+    /// Adds to the list at this place among the names, which ends those before it.
+    pub fn add(
+        &mut self,
+        list: usize,
+        items: impl IntoIterator<Item = serde_json::Value>,
+    ) -> String {
+        let mut text = String::new();
+        for item in items {
+            text += &self.begin(list);
+            text += if std::mem::replace(&mut self.has_items, true) { "," } else { "" };
+            text += &item.to_string();
+        }
+        text
+    }
+
+    /// `rest` is an object with the other fields, of which there must be some.
+    pub fn end_with(mut self, rest: &serde_json::Value) -> String {
+        format!("{}],{}", self.begin(COUNT - 1), &rest.to_string()[1..])
+    }
+
+    fn begin(&mut self, list: usize) -> String {
+        let mut text = String::new();
+        while self.begun <= list {
+            text += &format!(
+                r#"{}"{}":["#,
+                if self.begun == 0 { "{" } else { "]," },
+                self.names[self.begun]
+            );
+            (self.begun, self.has_items) = (self.begun + 1, false);
+        }
+        text
+    }
+}
+
 /// An empty table in the style that all commands share.
 pub fn table<const COLUMNS: usize>(header: [&str; COLUMNS]) -> Table {
     let mut table = Table::new();

@@ -5,6 +5,7 @@
 
 pub mod csv;
 pub mod json;
+pub mod number;
 
 use std::borrow::Cow;
 use std::fs::File;

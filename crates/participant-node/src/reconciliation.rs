@@ -1,4 +1,4 @@
-//! Reconciles the node's disk with its peers', slowly, on the sweeper's thread.
+//! Reconciles the node's disk with its peers', on a share of the sweeper's thread.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Config;
 use crate::shared::{Serving, Shared};
 
-const ROWS_PER_STEP: usize = 1024;
-/// So it reads 20,000 rows a second at most, whatever its peers ask of it.
-const PAUSE_PER_ROW: Duration = Duration::from_micros(50);
+const ROWS_PER_STEP: usize = 16_384;
+/// It rests this many times as long as it has worked, so it takes a quarter of a core at most, whatever its peers ask of it.
+const REST_FOR_WORK: u32 = 3;
 /// While it waits for the flusher.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// For each author. The inbox is emptied at every step, and a page takes its author many steps.
@@ -96,6 +96,7 @@ impl Reconciliation {
         serving: &Serving,
         shared: &Shared,
     ) -> Result<Duration, StoreError> {
+        let began = Instant::now();
         let (db, context) = (disk.uncached_snapshot(), serving.state.context());
         if begins_round {
             reconciler.begin_round(&*db, &context)?;
@@ -115,7 +116,7 @@ impl Reconciliation {
         if let Some(((author, page), comparisons)) = done.found {
             self.record(author, &page, comparisons, shared);
         }
-        Ok(PAUSE_PER_ROW * u32::try_from(done.rows).unwrap_or(u32::MAX))
+        Ok(began.elapsed() * REST_FOR_WORK)
     }
 
     fn record(

@@ -32,7 +32,7 @@ use stream::{DedupKey, MemberId, ONCE_WINDOW, Submission};
 
 pub use self::digest::{Digest, ROUNDS_PER_SCRUB};
 use self::digest::{Digests, Reading};
-use crate::state::schema::{Account, HOLDINGS, HORIZON, POSITION};
+use crate::state::schema::{Account, HOLDINGS, HORIZON, POSITION, SUMMARY, all_parties};
 use crate::{Context, Notice};
 
 /// A participant has one or two. Each has a disk of its own, and so speaks for itself.
@@ -107,6 +107,7 @@ impl Statement {
 pub struct Reconciler {
     replica: u8,
     digests: Digests,
+    owners: Owners,
     /// Each peer is here at most once for a statement to it, and in its replicas' places for those from it.
     queue: VecDeque<(MemberId, Task)>,
     job: Option<Job>,
@@ -114,6 +115,36 @@ pub struct Reconciler {
     peers: BTreeMap<MemberId, Peer>,
     /// The account through which each author's pages have been compared, from its first and without a gap.
     compared_through: BTreeMap<Author, Account>,
+}
+
+/// The parties by their hosts, so that the work for one peer reads no account of another's.
+#[derive(Default)]
+struct Owners {
+    /// How many parties the directory had then. It is not known before format 5.
+    count: Option<u32>,
+    by_host: BTreeMap<MemberId, Vec<Party>>,
+}
+
+impl Owners {
+    /// In alphabetical order.
+    fn at_either(
+        &mut self,
+        hosts: [MemberId; 2],
+        db: &dyn Read,
+    ) -> Result<Vec<&Party>, StoreError> {
+        let count = SUMMARY.get(db, &())?.map(|it| it.parties.count);
+        if count.is_none() || count != self.count {
+            let mut by_host = BTreeMap::<_, Vec<_>>::new();
+            for (party, host) in all_parties(db)? {
+                by_host.entry(host).or_default().push(party);
+            }
+            *self = Self { count, by_host };
+        }
+        let hosted = BTreeSet::from(hosts).into_iter().filter_map(|it| self.by_host.get(&it));
+        let mut owners = Vec::from_iter(hosted.flatten());
+        owners.sort();
+        Ok(owners)
+    }
 }
 
 struct Peer {
@@ -152,8 +183,8 @@ pub struct Reconciled {
 
 impl Reconciler {
     pub fn new(replica: u8) -> Self {
-        let (digests, queue, job, peers, compared_through) = Default::default();
-        Self { replica, digests, queue, job, peers, compared_through }
+        let (digests, owners, queue, job, peers, compared_through) = Default::default();
+        Self { replica, digests, owners, queue, job, peers, compared_through }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -218,7 +249,8 @@ impl Reconciler {
             (None, Some((_, Task::Compare(theirs)))) if theirs.at > now => return Ok(None),
             (None, _) => {
                 let Some((peer, task)) = self.queue.pop_front() else { return Ok(None) };
-                let job = Job::begin(db, context, peer, task, now, &mut done)?;
+                let owners = self.owners.at_either([context.me(), peer], db)?;
+                let job = Job::begin(db, context, (peer, &owners), task, now, &mut done)?;
                 let rest = job.page.next().filter(|_| job.theirs.is_none());
                 self.queue.extend(rest.map(|page| (peer, Task::State(page))));
                 job
@@ -267,7 +299,7 @@ impl Job {
     fn begin(
         db: &dyn Read,
         context: &Context,
-        peer: MemberId,
+        (peer, owners): (MemberId, &[&Party]),
         task: Task,
         now: Offset,
         done: &mut Reconciled,
@@ -282,7 +314,11 @@ impl Job {
         };
         let most = if statement.is_some() { usize::MAX } else { PAGE_ACCOUNTS };
         let mut unread = Vec::new();
-        for row in HOLDINGS.resume(db, &(), page.after.as_ref()) {
+        let first =
+            page.after.as_ref().map_or(0, |(after, _)| owners.partition_point(|it| *it < after));
+        let rows =
+            owners[first..].iter().flat_map(|it| HOLDINGS.resume(db, *it, page.after.as_ref()));
+        for row in rows {
             let account = row?.0;
             if unread.len() > most || page.through.as_ref().is_some_and(|last| *last < account) {
                 break;

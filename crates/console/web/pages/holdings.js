@@ -1,3 +1,4 @@
+import { listingOf, quantity } from "../directory.js";
 import * as format from "../format.js";
 import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
@@ -6,10 +7,10 @@ const SHOWN_ROWS = 200;
 /** An issuer's book can be large, and the node reads all of it each time. */
 const [OWN_EVERY_MS, ISSUED_EVERY_MS] = [2000, 10_000];
 
-function Balances({ api, party, listings, search, asIssuer }) {
+function Balances({ api, party, search, asIssuer }) {
   const load = (signal) => api.call("balances", { party, as_issuer: asIssuer }, signal);
   const result = usePolled(load, [party], asIssuer ? ISSUED_EVERY_MS : OWN_EVERY_MS);
-  const listing = (row) => listings.get(row.instrument);
+  const listing = (row) => listingOf(row.instrument);
   const columns = [
     {
       title: "Instrument",
@@ -22,7 +23,7 @@ function Balances({ api, party, listings, search, asIssuer }) {
     {
       title: "Amount",
       kind: "number",
-      cell: (row) => html`<span class="quantity">${format.amount(row.amount)}</span>`,
+      cell: (row) => html`<span class="quantity">${quantity(row.amount, row.instrument)}</span>`,
     },
     { title: "Contracts", kind: "number", cell: (row) => format.amount(row.contracts) },
     {
@@ -31,7 +32,7 @@ function Balances({ api, party, listings, search, asIssuer }) {
       cell: (row) =>
         row.lots === "0"
           ? "–"
-          : `${format.amount(row.amount_in_lots)} in ${format.count(row.lots, "lot")}`,
+          : `${quantity(row.amount_in_lots, row.instrument)} in ${format.count(row.lots, "lot")}`,
     },
   ];
   const show = ({ balances }) => {
@@ -74,12 +75,13 @@ function Balances({ api, party, listings, search, asIssuer }) {
   `;
 }
 
-export function Holdings({ api, party, registry }) {
+export function Holdings({ api, party }) {
   const [search, setSearch] = useState("");
-  const instruments = registry.data?.instruments ?? [];
-  const shared = { api, party, search, listings: new Map(instruments.map((it) => [it.name, it])) };
+  const own = { parties: [party], without_members: true };
+  const registry = usePolled((signal) => api.call("registry", own, signal), [party], 30_000);
+  const shared = { api, party, search };
   return html`
-    <${Heading} title="Holdings" note="Amounts are in each instrument's smallest unit.">
+    <${Heading} title="Holdings">
       <input
         type="search"
         aria-label="Filter holdings"
@@ -89,7 +91,7 @@ export function Holdings({ api, party, registry }) {
     <//>
     <${Balances} ...${shared} asIssuer=${false} />
     ${
-      instruments.some((it) => it.issuer === party) &&
+      registry.data?.parties[0]?.is_issuer &&
       html`<${Balances} ...${shared} asIssuer />`
     }
     ${!registry.data && html`<${Loaded} result=${registry} what="what ${party} issues" />`}

@@ -1,7 +1,8 @@
 // The form for a new trade, or for this party's side of one that awaits it.
 
 import { unconfirmedSends } from "../api.js";
-import { AmountInput, CheckedInput, Options, digitsOf } from "../fields.js";
+import { FIRST_PAGE } from "../directory.js";
+import { AmountInput, CheckedInput, NameInput, digitsOf } from "../fields.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { useMemo, useState } from "../vendor/hooks.js";
@@ -78,7 +79,7 @@ const namesIn = (text) => text.split(/[\s,]+/).filter(Boolean);
 
 /** What is reviewed and sent. A field that the form does not show has no part in it. */
 function completed(party, draft) {
-  const typed = draft.legs.map((leg) => ({ ...leg, amount: digitsOf(leg.amount) }));
+  const typed = draft.legs.map((leg) => ({ ...leg, amount: digitsOf(leg.amount, leg.instrument) }));
   const legs = [...draft.givenLegs, ...typed];
   const sides = new Set([
     ...legs.flatMap((leg) => [leg.sender, leg.receiver]),
@@ -88,7 +89,7 @@ function completed(party, draft) {
   return { ...draft, legs, sides: [...sides] };
 }
 
-function LegFields({ number, legCount, leg, party, registry, onChange, onRemove }) {
+function LegFields({ api, number, legCount, leg, party, registry, onChange, onRemove }) {
   const [other, isDelivery] = [counterparty(leg, party), leg.sender === party];
   const on = (change) => (event) => onChange({ ...leg, ...change(event.target.value) });
   const names = (things) => things.map((it) => it.name);
@@ -109,6 +110,8 @@ function LegFields({ number, legCount, leg, party, registry, onChange, onRemove 
       <label>
         Amount
         <${AmountInput}
+          api=${api}
+          instrument=${leg.instrument}
           name="amount"
           required
           value=${leg.amount}
@@ -117,25 +120,23 @@ function LegFields({ number, legCount, leg, party, registry, onChange, onRemove 
       </label>
       <label>
         Instrument
-        <select
+        <${NameInput}
           name="instrument"
           required
           value=${leg.instrument}
           onChange=${on((instrument) => ({ instrument }))}
-        >
-          <${Options} names=${names(registry.instruments)} />
-        </select>
+          ...${{ registry, names: names(registry.instruments) }}
+        />
       </label>
       <label>
         ${isDelivery ? "To" : "From"}
-        <select
+        <${NameInput}
           name="counterparty"
           required
           value=${other}
           onChange=${on((it) => between(party, it, isDelivery))}
-        >
-          <${Options} names=${names(registry.parties).filter((it) => it !== party)} />
-        </select>
+          ...${{ registry, names: names(registry.parties).filter((it) => it !== party) }}
+        />
       </label>
       <label class="wide">
         Memo, optional
@@ -159,7 +160,7 @@ function LegFields({ number, legCount, leg, party, registry, onChange, onRemove 
   `;
 }
 
-function Form({ party, registry, draft, onChange, onDone }) {
+function Form({ api, party, registry, draft, onChange, onDone }) {
   const { legs, givenLegs, way, isMatch } = draft;
   const field = (name, on = "onInput") => ({
     name,
@@ -171,7 +172,8 @@ function Form({ party, registry, draft, onChange, onDone }) {
     setLegs([...legs, blankLeg(party, legs.length ? counterparty(legs[0], party) : "", true)]);
   const legCount = givenLegs.length + legs.length;
   const parties = registry.parties.map((it) => it.name);
-  const stranger = namesIn(draft.otherSides).find((name) => !parties.includes(name));
+  const stranger =
+    !registry.next_page_token && namesIn(draft.otherSides).find((name) => !parties.includes(name));
   const choice = ([value, title, text]) => html`
     <label class="choice boxed">
       <input type="radio" ...${field("way")} value=${value} checked=${way === value} />
@@ -183,7 +185,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
   `;
   return html`
     <form onSubmit=${(event) => (event.preventDefault(), onDone())}>
-      <${Card} title="Legs of ${party}" aside="In each instrument's smallest unit">
+      <${Card} title="Legs of ${party}">
         ${
           givenLegs.length > 0 &&
           html`<div class="tree"><${Legs} party=${party} legs=${givenLegs} /></div>`
@@ -191,7 +193,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
         ${legs.map(
           (leg, index) => html`
             <${LegFields}
-              ...${{ leg, party, registry, legCount, number: givenLegs.length + index + 1 }}
+              ...${{ api, leg, party, registry, legCount, number: givenLegs.length + index + 1 }}
               onChange=${(changed) => setLegs(legs.with(index, changed))}
               onRemove=${() => setLegs(legs.toSpliced(index, 1))}
             />
@@ -227,9 +229,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
             html`
               <label>
                 Coordinator
-                <select ...${field("coordinator", "onChange")} required disabled=${isMatch}>
-                  <${Options} names=${parties} />
-                </select>
+                <${NameInput} ...${field("coordinator", "onChange")} required disabled=${isMatch} ...${{ registry, names: parties }} />
               </label>
               ${
                 !isMatch &&
@@ -343,7 +343,7 @@ function Editor({ api, party, registry, given }) {
     return html`
       <${Unconfirmed} sends=${sends} />
       <${Form}
-        ...${{ party, registry, draft }}
+        ...${{ api, party, registry, draft }}
         onChange=${(fields) => setEdited((latest) => ({ ...latest, ...fields }))}
         onDone=${() => setInReview(true)}
       />
@@ -360,7 +360,7 @@ function Editor({ api, party, registry, given }) {
 
 export function Instruct({ api, party, mayAct, route: [coordinator, trade_id] }) {
   const load = async (signal, known) => {
-    const registry = known?.registry ?? (await api.call("registry", {}, signal));
+    const registry = known?.registry ?? (await api.call("registry", FIRST_PAGE, signal));
     if (!trade_id) return { registry };
     const instruction = await instructionOrNothing(api, party, coordinator, trade_id, signal);
     if (instruction && awaitsParty(instruction)) return { registry, given: givenBy(instruction) };

@@ -1,8 +1,9 @@
 // What the party has let others do in its name, how much of that is used, and a form to change it.
 
 import { Problem } from "../api.js";
+import { quantity, quantityOfEach } from "../directory.js";
 import { changes } from "../feed.js";
-import { AmountInput, Options, digitsOf } from "../fields.js";
+import { AmountInput, NameInput, digitsOf } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
@@ -47,7 +48,9 @@ function Granted({ api, party, mayAct, result, onChanged }) {
     all.slice(0, SHOWN_INSTRUMENTS).join(" ") +
     (all.length > SHOWN_INSTRUMENTS ? ` and ${all.length - SHOWN_INSTRUMENTS} more` : "");
   const used = (direction) => (row) =>
-    row.used ? `${format.amount(row.used[direction])} of ${format.amount(row.total_limit)}` : "No limit";
+    row.used
+      ? [row.used[direction], row.total_limit].map((it) => quantityOfEach(it, row.instruments)).join(" of ")
+      : "No limit";
   const revoke = (row) => html`
     <${GuardedButton}
       aria-label="Revoke ${row.instruments[0]} from ${row.grantee}"
@@ -64,7 +67,7 @@ function Granted({ api, party, mayAct, result, onChanged }) {
     { title: "Grantee", cell: (row) => html`<strong>${row.grantee}</strong>` },
     { title: "Instruments", cell: instruments },
     { title: "Rights", cell: (row) => row.rights.map(format.words).join(", ") },
-    { title: "Each trade", kind: "number", cell: (row) => format.amount(row.limit) },
+    { title: "Each trade", kind: "number", cell: (row) => quantityOfEach(row.limit, row.instruments) },
     { title: "Sent", kind: "number", cell: used("sent") },
     { title: "Received", kind: "number", cell: used("received") },
     { title: "Expires", cell: (row) => format.time(row.expires_at) },
@@ -104,18 +107,18 @@ const mandateFor = (mandates, { grantee, instrument }) =>
   mandates.find((it) => it.grantee === grantee && it.instruments.includes(instrument));
 
 /** What the form holds until the user changes it: the terms of the mandate on file, if there is one. */
-const fieldsOf = (mandate) => ({
+const fieldsOf = (mandate, instrument) => ({
   rights: mandate?.rights ?? [],
-  limit: mandate ? format.amount(mandate.limit) : "",
-  total_limit: mandate?.used ? format.amount(mandate.total_limit) : "",
+  limit: mandate ? quantity(mandate.limit, instrument) : "",
+  total_limit: mandate?.used ? quantity(mandate.total_limit, instrument) : "",
   seconds: mandate ? SAME_EXPIRY : Object.keys(SPANS)[0],
   expires_at: mandate?.expires_at,
 });
 
 /** In words, if these fields would let the grantee move again what a total limit has counted. */
-function refill(mandate, { total_limit, seconds }) {
+function refill(mandate, { instrument, total_limit, seconds }) {
   if (!mandate?.used) return undefined;
-  if (!total_limit) return `This removes the total limit of ${format.amount(mandate.total_limit)}.`;
+  if (!total_limit) return `This removes the total limit of ${quantity(mandate.total_limit, instrument)}.`;
   if (seconds === SAME_EXPIRY) return undefined;
   return `A new expiry starts the count at zero, so ${mandate.grantee} can move the whole total again.`;
 }
@@ -125,7 +128,7 @@ function Grant({ api, party, registry, mandates, onChanged }) {
   const form = useRef();
   const [edits, setEdits] = useState({});
   const onFile = mandateFor(mandates, edits);
-  const fields = { grantee: "", instrument: "", ...fieldsOf(onFile), ...edits };
+  const fields = { grantee: "", instrument: "", ...fieldsOf(onFile, edits.instrument), ...edits };
   if (!onFile && fields.seconds === SAME_EXPIRY) fields.seconds = fieldsOf().seconds;
   const { grantee, instrument, rights, seconds } = fields;
 
@@ -143,8 +146,8 @@ function Grant({ api, party, registry, mandates, onChanged }) {
       grantee,
       instruments: [instrument],
       rights,
-      limit: digitsOf(fields.limit),
-      total_limit: digitsOf(fields.total_limit) || "0",
+      limit: digitsOf(fields.limit, instrument),
+      total_limit: digitsOf(fields.total_limit, instrument) || "0",
       expires_at: seconds === SAME_EXPIRY ? fields.expires_at : after(now, seconds),
     };
     return { grant: [mandate] };
@@ -192,23 +195,19 @@ function Grant({ api, party, registry, mandates, onChanged }) {
         <div class="fields">
           <label>
             Grantee
-            <select ...${field("grantee", "onChange")} required>
-              <${Options} names=${grantees} />
-            </select>
+            <${NameInput} ...${field("grantee", "onChange")} required ...${{ registry, names: grantees }} />
           </label>
           <label>
             Instrument
-            <select ...${field("instrument", "onChange")} required>
-              <${Options} names=${registry.instruments.map((it) => it.name)} />
-            </select>
+            <${NameInput} ...${field("instrument", "onChange")} required ...${{ registry, names: registry.instruments.map((it) => it.name) }} />
           </label>
           <label>
             Limit for each trade
-            <${AmountInput} ...${field("limit")} required />
+            <${AmountInput} ...${{ api, instrument }} ...${field("limit")} required />
           </label>
           <label>
             Total limit, if any
-            <${AmountInput} ...${field("total_limit")} />
+            <${AmountInput} ...${{ api, instrument }} ...${field("total_limit")} />
           </label>
           <label>
             Lasts
@@ -244,7 +243,7 @@ export function Mandates({ api, party, mayAct, registry }) {
     <${Grant} ...${{ api, party, registry, onChanged }} mandates=${result.data.mandates} />
   `;
   return html`
-    <${Heading} title="Mandates" note="Limits are for each instrument, in its smallest unit." />
+    <${Heading} title="Mandates" note="Limits are for each instrument by itself." />
     <${Granted} ...${{ api, party, mayAct, result, onChanged }} />
     ${mayAct && result.data && html`<${Loaded} result=${registry} what="the form">${form}<//>`}
   `;

@@ -2,7 +2,8 @@
 
 import { unconfirmedSends } from "../api.js";
 import { businessDay } from "../days.js";
-import { AmountInput, CheckedInput, Options, digitsOf } from "../fields.js";
+import { FIRST_PAGE, quantity } from "../directory.js";
+import { AmountInput, CheckedInput, NameInput, digitsOf } from "../fields.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { SendProblem, useSend } from "../sending.js";
@@ -32,9 +33,9 @@ function blankDraft(party, alleged) {
     direction: alleged?.direction ?? "",
     counterparty: alleged?.counterparty ?? "",
     instrument: alleged?.instrument ?? "",
-    quantity: alleged?.quantity ?? "",
+    quantity: alleged ? quantity(alleged.quantity, alleged.instrument) : "",
     currency: alleged ? alleged.currency || FREE : "",
-    cash_amount: alleged?.currency ? alleged.cash_amount : "",
+    cash_amount: alleged?.currency ? quantity(alleged.cash_amount, alleged.currency) : "",
     settle_from: alleged?.settle_from ?? "0",
     settle_by: alleged?.settle_by ?? "",
   };
@@ -52,18 +53,18 @@ function requestOf({ date, last_day, ...draft }, { calendar, now }) {
   const lastDay = last_day && businessDay(calendar, last_day)?.closes_at;
   return {
     ...draft,
-    quantity: digitsOf(draft.quantity),
+    quantity: digitsOf(draft.quantity, draft.instrument),
     currency: isFree ? "" : draft.currency,
-    cash_amount: isFree ? "0" : digitsOf(draft.cash_amount),
-    tolerance: (!isFree && digitsOf(draft.tolerance)) || "0",
-    min_partial: digitsOf(draft.min_partial) || "0",
+    cash_amount: isFree ? "0" : digitsOf(draft.cash_amount, draft.currency),
+    tolerance: (!isFree && digitsOf(draft.tolerance, draft.currency)) || "0",
+    min_partial: digitsOf(draft.min_partial, draft.instrument) || "0",
     settle_from,
     settle_by: lastDay || draft.settle_by || String(BigInt(due) + DEFAULT_SPAN),
   };
 }
 
-/** @param {{background: Background, draft: Draft, onChange: (fields: object) => void, onDone: () => void}} props */
-function Form({ background: { registry, calendar, alleged }, draft, onChange, onDone }) {
+/** @param {{api: unknown, background: Background, draft: Draft, onChange: (fields: object) => void, onDone: () => void}} props */
+function Form({ api, background: { registry, calendar, alleged }, draft, onChange, onDone }) {
   /** @param {keyof Draft} name */
   const field = (name, on = "onInput") => ({
     name,
@@ -80,11 +81,13 @@ function Form({ background: { registry, calendar, alleged }, draft, onChange, on
     (it) => it.kind === "KIND_CASH" || it.name === alleged?.currency,
   );
   const isFree = draft.currency === FREE;
+  const units = { api, instrument: draft.instrument };
+  const cash = { api, instrument: isFree ? "" : draft.currency };
   /** @param {{target: HTMLInputElement}} event */
   const setHold = (event) => onChange({ hold: event.target.checked });
   return html`
     <form onSubmit=${(/** @type {Event} */ event) => (event.preventDefault(), onDone())}>
-      <${Card} title="Terms that must match" aside="In each instrument's smallest unit">
+      <${Card} title="Terms that must match">
         <fieldset class="fields" aria-label="Terms" disabled=${!!alleged}>
           <label>
             ${draft.party}
@@ -94,28 +97,23 @@ function Form({ background: { registry, calendar, alleged }, draft, onChange, on
               <option value="DIRECTION_RECEIVE">Receives</option>
             </select>
           </label>
-          <label>Quantity <${AmountInput} ...${field("quantity")} required /></label>
+          <label>Quantity <${AmountInput} ...${units} ...${field("quantity")} required /></label>
           <label>
             Instrument
-            <select ...${field("instrument", "onChange")} required>
-              <${Options} names=${registry.instruments.map((it) => it.name)} />
-            </select>
+            <${NameInput} ...${field("instrument", "onChange")} required ...${{ registry, names: registry.instruments.map((it) => it.name) }} />
           </label>
           <label>
             Counterparty
-            <select ...${field("counterparty", "onChange")} required>
-              <${Options} names=${parties} />
-            </select>
+            <${NameInput} ...${field("counterparty", "onChange")} required ...${{ registry, names: parties }} />
           </label>
           <label>
             Currency
-            <select ...${field("currency", "onChange")} required>
-              <${Options} names=${currencies.map((it) => it.name)} />
+            <${NameInput} ...${field("currency", "onChange")} required placeholder="Or: ${FREE}" ...${{ registry, names: currencies.map((it) => it.name) }}>
               <option value=${FREE}>Free of payment</option>
-            </select>
+            <//>
           </label>
           <label>
-            Cash amount <${AmountInput} ...${field("cash_amount")} required disabled=${isFree} />
+            Cash amount <${AmountInput} ...${cash} ...${field("cash_amount")} required disabled=${isFree} />
           </label>
           ${!alleged && html`<label>Settlement date, or none for at once ${day("date")}</label>`}
         </fieldset>
@@ -125,9 +123,9 @@ function Form({ background: { registry, calendar, alleged }, draft, onChange, on
           <label>Reference <${CheckedInput} ...${field("reference")} required /></label>
           <label>Last day, optional ${day("last_day")}</label>
           <label>
-            Tolerance on cash, optional <${AmountInput} ...${field("tolerance")} disabled=${isFree} />
+            Tolerance on cash, optional <${AmountInput} ...${cash} ...${field("tolerance")} disabled=${isFree} />
           </label>
-          <label>Smallest part, optional <${AmountInput} ...${field("min_partial")} /></label>
+          <label>Smallest part, optional <${AmountInput} ...${units} ...${field("min_partial")} /></label>
           <label>
             Priority <select ...${field("priority", "onChange")}><${PriorityOptions} /></select>
           </label>
@@ -184,7 +182,7 @@ function Editor({ api, party, background }) {
   const onDone = () => setRequest(requestOf(draft, background));
   return html`
     <${Unconfirmed} sends=${unconfirmedSends(party)} />
-    <${Form} ...${{ background, draft, onChange, onDone }} />
+    <${Form} api=${api} ...${{ background, draft, onChange, onDone }} />
   `;
 }
 
@@ -207,7 +205,7 @@ export function NewOffer({ api, party, mayAct, route: [counterparty, number] }) 
   /** @type {(signal: AbortSignal, known?: Background) => Promise<Background>} */
   const load = async (signal, known) =>
     known ?? {
-      registry: await api.call("registry", {}, signal),
+      registry: await api.call("registry", FIRST_PAGE, signal),
       calendar: (await api.call("calendar", {}, signal)).days,
       now: (await api.call("offset", {}, signal)).now,
       alleged: number ? await findAlleged(api, { party, counterparty }, number, signal) : undefined,

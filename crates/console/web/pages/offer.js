@@ -1,6 +1,7 @@
 // One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
 
 import { businessDay } from "../days.js";
+import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
@@ -39,11 +40,11 @@ export function Terms({ offer }) {
   const rows = [
     ["Your legs", html`<${Movements} legs=${legsOf(offer)} party=${party} />`],
     currency
-      ? ["Tolerance", `${format.amount(tolerance)} ${currency}`]
+      ? ["Tolerance", `${quantity(tolerance, currency)} ${currency}`]
       : ["Payment", "None: it is free of payment"],
     ["Settles from", moment(offer.settle_from)],
     ["Settles by", moment(offer.settle_by)],
-    ["In parts", min_partial === "0" ? "No" : `Of at least ${format.amount(min_partial)}`],
+    ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
     ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
     ["On hold", offer.hold ? "Yes" : "No"],
   ];
@@ -55,8 +56,8 @@ function NearMisses({ offer }) {
   const rows = offer.near_misses.map(({ field, theirs }) => {
     if (field === "settle_from") return ["Settles from", moment(theirs)];
     if (field === "direction") return ["Direction", "The same as yours"];
-    const isAmount = field === "quantity" || field === "cash_amount";
-    return [format.words(field), isAmount ? format.amount(theirs) : theirs || "None"];
+    const unit = field === "quantity" ? offer.instrument : field === "cash_amount" && offer.currency;
+    return [format.words(field), unit ? quantity(theirs, unit) : theirs || "None"];
   });
   return html`
     <${Card} title="Near misses" aside="Alleged offers that differ in one field">
@@ -68,8 +69,8 @@ function NearMisses({ offer }) {
 /** @param {{offer: Offer}} props */
 function Progress({ offer }) {
   const { instrument, currency, settlements } = offer;
-  const [settled, whole] = [offer.settled_quantity, offer.quantity].map(format.amount);
-  const paid = currency && `, for ${format.amount(offer.settled_cash)} ${currency}`;
+  const [settled, whole] = [offer.settled_quantity, offer.quantity].map((it) => quantity(it, instrument));
+  const paid = currency && `, for ${quantity(offer.settled_cash, currency)} ${currency}`;
   return html`
     <${Card} title="Progress">
       <div class="tree">

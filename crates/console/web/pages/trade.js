@@ -1,5 +1,6 @@
 // One trade: where it is, whom it is waiting for, and what this party can see of it.
 
+import { quantity } from "../directory.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import {
@@ -169,7 +170,7 @@ function Contracts({ update: { consumed, created } }) {
     {
       title: "Amount",
       kind: "number",
-      cell: (row) => `${format.amount(row.amount)} ${row.instrument}`,
+      cell: (row) => `${quantity(row.amount, row.instrument)} ${row.instrument}`,
     },
   ];
   return html`

@@ -49,6 +49,16 @@ impl When {
     }
 }
 
+/// From the close of the business day before `date` to its own close, or the day in UTC if the calendar is empty.
+pub async fn statement_period(date: Date, client: &Client) -> Result<Range<Offset>, Problem> {
+    let Range { start, end } = When::On(date).span(client).await?;
+    let calendar = client.calendar().await?;
+    let before = calendar.days().iter().rfind(|day| day.closes_at <= start);
+    // The calendar's first day takes in what came before its opening on the same day in UTC.
+    let midnight = Offset(start.0 - start.0 % DAY.as_micros() as u64);
+    Ok(before.map_or(midnight, |day| day.closes_at)..end)
+}
+
 const EPOCH: Date = Date::constant(1970, 1, 1);
 
 /// The library's parser takes a time without a zone, and some with another zone, for UTC. Either

@@ -6,6 +6,7 @@ use ledger::{
 };
 use serde_json::{Value, json};
 
+use super::quantities::Quantities;
 use super::render::{date, leg_json, legs_text, outcome_name};
 use crate::output::table;
 
@@ -23,7 +24,9 @@ pub fn list_text(instructions: &[InstructionStatus]) -> String {
     rows.to_string()
 }
 
-pub fn status_text(status: &InstructionStatus) -> String {
+pub async fn status_text(status: &InstructionStatus, client: &client::Client) -> String {
+    let alleged = status.allegements.iter().flat_map(|it| &it.legs);
+    let quantities = &Quantities::of_legs(client, status.legs.iter().chain(alleged)).await;
     let InstructionStatus { key, offset, .. } = status;
     let state = state_text(status.state);
     let mut lines = vec![format!(
@@ -43,13 +46,13 @@ pub fn status_text(status: &InstructionStatus) -> String {
         lines.extend((revision > 0).then(|| format!("Its revision is {revision}.")));
     }
     if !status.legs.is_empty() {
-        lines.push(legs_text(&status.legs));
+        lines.push(legs_text(&status.legs, quantities));
     }
     if !status.sides.is_empty() {
         let sides = Vec::from_iter(status.sides.iter().map(ToString::to_string));
         lines.push(format!("Its sides are {}.", sides.join(", ")));
     }
-    lines.extend(status.allegements.iter().map(allegement_text));
+    lines.extend(status.allegements.iter().map(|it| allegement_text(it, quantities)));
     lines.extend((1..).zip(&status.attempts).map(|(number, attempt)| match attempt.outcome {
         None => format!("Attempt {number} is in flight."),
         Some((Outcome::Committed, at)) => format!("Attempt {number} committed at offset {at}."),
@@ -77,6 +80,7 @@ pub fn change_text(
 
 pub fn allegement_text(
     Allegement { key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn, .. }: &Allegement,
+    quantities: &Quantities,
 ) -> String {
     let what = format!("{} of {}", key.id, key.submitter);
     let from_date = settle_from.map(|it| format!(", not before {}", date(it))).unwrap_or_default();
@@ -89,7 +93,7 @@ pub fn allegement_text(
     } else if legs.is_empty() {
         format!("{from} has instructed {what}, {terms}.")
     } else {
-        format!("{from} has instructed {what}, {terms}:\n{}", legs_text(legs))
+        format!("{from} has instructed {what}, {terms}:\n{}", legs_text(legs, quantities))
     }
 }
 

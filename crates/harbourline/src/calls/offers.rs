@@ -1,10 +1,12 @@
 //! Offers, as text for people. Scripts get the API's own JSON.
 
 use api::v1;
-use ledger::{InstructionState, NearMiss, OfferStatus, OfferTerms, Priority};
+use client::Client;
+use ledger::{InstructionState, Instrument, NearMiss, OfferStatus, OfferTerms, Priority};
 use serde_json::Value;
 
 use super::instructions::{obstacles_text, state_text};
+use super::quantities::Quantities;
 use super::render::date;
 use crate::output::table;
 
@@ -13,7 +15,12 @@ pub fn offer_json(status: &OfferStatus) -> Value {
     serde_json::from_slice(&json).expect("it has just been written")
 }
 
-pub fn list_text(offers: &[OfferStatus]) -> String {
+pub fn instruments(offers: &[OfferStatus]) -> impl Iterator<Item = &Instrument> {
+    offers.iter().flat_map(|it| it.terms.currency().into_iter().chain([&it.terms.instrument]))
+}
+
+pub async fn list_text(offers: &[OfferStatus], client: &Client) -> String {
+    let quantities = &Quantities::of(client, instruments(offers)).await;
     let mut rows = table(["reference", "terms", "from", "state", "settled", "waiting for"]);
     for it in offers {
         rows.add_row([
@@ -21,10 +28,10 @@ pub fn list_text(offers: &[OfferStatus]) -> String {
                 .as_ref()
                 .map(|it| it.as_str().escape_debug().to_string())
                 .unwrap_or_default(),
-            terms_text(&it.terms),
+            terms_text(&it.terms, quantities),
             it.controls.settle_from.map(date).unwrap_or_default(),
             standing_text(it),
-            it.settled_quantity.to_string(),
+            quantities.text(it.settled_quantity, &it.terms.instrument),
             obstacles_text(&it.waiting_for),
         ]);
     }
@@ -32,8 +39,8 @@ pub fn list_text(offers: &[OfferStatus]) -> String {
 }
 
 /// One line, for a stream.
-pub fn change_text(status: &OfferStatus) -> String {
-    let (terms, offset) = (terms_text(&status.terms), status.offset);
+pub fn change_text(status: &OfferStatus, quantities: &Quantities) -> String {
+    let (terms, offset) = (terms_text(&status.terms, quantities), status.offset);
     let Some(reference) = &status.reference else {
         let verb = if status.is_withdrawn { "no longer awaits" } else { "awaits" };
         return format!(
@@ -48,14 +55,18 @@ pub fn change_text(status: &OfferStatus) -> String {
     )
 }
 
-pub fn status_text(status: &OfferStatus) -> String {
-    let (mut lines, OfferStatus { terms, controls, .. }) = (vec![change_text(status)], status);
+pub async fn status_text(status: &OfferStatus, client: &Client) -> String {
+    let quantities = &Quantities::of(client, instruments(std::slice::from_ref(status))).await;
+    let quantity = |units: u64| quantities.text(units, &status.terms.instrument);
+    let (mut lines, OfferStatus { terms, controls, .. }) =
+        (vec![change_text(status, quantities)], status);
     if !status.waiting_for.is_empty() {
         lines.push(format!("It is waiting for {}.", obstacles_text(&status.waiting_for)));
     }
     if !status.state.is_final() {
         let from = controls.settle_from.map(|it| format!("from {} ", date(it))).unwrap_or_default();
-        let parts = status.min_partial.map(|it| format!(", in parts of at least {it}"));
+        let parts =
+            status.min_partial.map(|it| format!(", in parts of at least {}", quantity(it.get())));
         lines.push(format!(
             "It can settle {from}until {}{}.",
             date(status.settle_by),
@@ -68,11 +79,13 @@ pub fn status_text(status: &OfferStatus) -> String {
             ));
         }
     }
-    lines.extend(status.near_misses.iter().map(near_miss_text));
+    lines.extend(status.near_misses.iter().map(|it| near_miss_text(it, terms, quantities)));
     if status.settled_quantity > 0 {
-        let paid = terms.currency().map(|it| format!(" for {} {it}", status.settled_cash));
+        let paid = terms
+            .currency()
+            .map(|it| format!(" for {} {it}", quantities.text(status.settled_cash, it)));
         let trades = Vec::from_iter(status.settlements.iter().map(|it| it.id.as_str())).join(", ");
-        let (quantity, paid) = (status.settled_quantity, paid.unwrap_or_default());
+        let (quantity, paid) = (quantity(status.settled_quantity), paid.unwrap_or_default());
         lines.push(format!(
             "{quantity} {} settled{paid}, in {trades} of {}.",
             terms.instrument,
@@ -91,22 +104,32 @@ fn standing_text(status: &OfferStatus) -> String {
 
 fn terms_text(
     terms @ OfferTerms { quantity, instrument, counterparty, .. }: &OfferTerms,
+    quantities: &Quantities,
 ) -> String {
+    let quantity = quantities.text(quantity.get(), instrument);
     let way = if terms.delivers() { "to" } else { "from" };
-    let cash = terms.cash.as_ref().map(|(currency, amount)| format!("for {amount} {currency}"));
+    let cash = terms.cash.as_ref().map(|(currency, amount)| {
+        format!("for {} {currency}", quantities.text(amount.get(), currency))
+    });
     let cash = cash.as_deref().unwrap_or("free of payment");
     format!("{} {quantity} {instrument} {way} {counterparty} {cash}", terms.direction.as_str())
 }
 
-fn near_miss_text(miss: &NearMiss) -> String {
+fn near_miss_text(miss: &NearMiss, terms: &OfferTerms, quantities: &Quantities) -> String {
     let difference = match miss {
         NearMiss::Counterparty(party) => format!("comes from {party}"),
         NearMiss::Direction(direction) => format!("is also to {}", direction.as_str()),
         NearMiss::Instrument(instrument) => format!("has the instrument {instrument}"),
-        NearMiss::Quantity(quantity) => format!("has the quantity {quantity}"),
+        NearMiss::Quantity(quantity) => {
+            format!("has the quantity {}", quantities.text(quantity.get(), &terms.instrument))
+        }
         NearMiss::Currency(Some(currency)) => format!("has the currency {currency}"),
         NearMiss::Currency(None) => "is free of payment".into(),
-        NearMiss::CashAmount(amount) => format!("has the cash amount {amount}"),
+        NearMiss::CashAmount(amount) => {
+            let amount =
+                terms.currency().map_or(amount.to_string(), |it| quantities.text(amount.get(), it));
+            format!("has the cash amount {amount}")
+        }
         NearMiss::SettleFrom(Some(time)) => {
             format!("settles from {}", super::dates::exact_time(*time))
         }

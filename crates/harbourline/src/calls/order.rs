@@ -74,13 +74,16 @@ impl Instructing {
         let advise = |problem| advise(problem, key, settle_by, option);
         let taken = taken.map_err(advise)?;
         if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
-            return show(key, Some(settle_by), &taken, output);
+            return show(key, Some(settle_by), &taken, client, output).await;
         }
         let status = client.instruction(connection.party()?, key).await.map_err(|problem| {
             let message = format!("It has been taken, but its status cannot be read: {problem}");
             advise(Problem { message, ..Code::Unavailable.into() })
         })?;
-        output.print(instructions::status_text(&status), instructions::status_json(&status))?;
+        output.print(
+            instructions::status_text(&status, client).await,
+            instructions::status_json(&status),
+        )?;
         match status.state {
             InstructionState::Failed(code) => Err(Problem::from(code).into()),
             _ => Ok(()),
@@ -137,7 +140,7 @@ impl Sending {
         let (expires_at, status) = deadline.hand_in(key, connection, &send).await?;
         let status = status
             .map_err(|it| advise(it, key, expires_at, |time| format!("--expires-at {time}")))?;
-        show(key, Some(expires_at), &status, output)
+        show(key, Some(expires_at), &status, &connection.client, output).await
     }
 }
 
@@ -192,14 +195,17 @@ fn advise(
 }
 
 /// Fails, once it has printed the status, if the trade has aborted or was refused.
-pub fn show(
+pub async fn show(
     key: &TradeKey,
     expires_at: Option<Offset>,
     status: &TradeStatus,
+    client: &client::Client,
     output: Output,
 ) -> Result<(), Failure> {
     let json = render::status_json(key, expires_at, status);
-    let text = render::status_text(key, expires_at, status);
+    let legs = if let TradeState::Decided(update) = &status.state { &update.legs[..] } else { &[] };
+    let quantities = super::quantities::Quantities::of_legs(client, legs).await;
+    let text = render::status_text(key, expires_at, status, &quantities);
     // The first line has the id and the outcome, and no memo.
     output.print(&text, json).map_err(|it| it.after(text.lines().next().unwrap_or_default()))?;
     status.state.problem().map_or(Ok(()), |problem| Err(problem.into()))

@@ -9,9 +9,15 @@ use ledger::{
 };
 use serde_json::{Value, json};
 
+use super::quantities::Quantities;
 use crate::output::table;
 
-pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeStatus) -> String {
+pub fn status_text(
+    key: &TradeKey,
+    expires_at: Option<Offset>,
+    status: &TradeStatus,
+    quantities: &Quantities,
+) -> String {
     let (trade, offset) = (format!("Trade {} of {}", key.id, key.submitter), status.offset);
     if let Some(flight) = &status.in_flight {
         return format!(
@@ -20,7 +26,7 @@ pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
         );
     }
     match (&status.state, expires_at) {
-        (TradeState::Decided(update), _) => update_text(update),
+        (TradeState::Decided(update), _) => update_text(update, quantities),
         (TradeState::Unknown, _) => format!(
             "{trade} is not known here, as of offset {offset}.\n\
              If another party handed it in, give --submitter. For an instruction, see `harbourline instructions`."
@@ -94,7 +100,7 @@ pub fn status_json(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
     })
 }
 
-pub fn update_text(update: &Update) -> String {
+pub fn update_text(update: &Update, quantities: &Quantities) -> String {
     let Update { trade_id, submitter, offset, .. } = update;
     let outcome = match update.outcome {
         Outcome::Committed => "committed".to_owned(),
@@ -110,15 +116,15 @@ pub fn update_text(update: &Update) -> String {
     if update.legs.is_empty() {
         return headline;
     }
-    format!("{headline}\n{}", legs_text(&update.legs))
+    format!("{headline}\n{}", legs_text(&update.legs, quantities))
 }
 
-pub fn legs_text(legs: &[Leg]) -> String {
+pub fn legs_text(legs: &[Leg], quantities: &Quantities) -> String {
     let mut rows = table(["kind", "amount", "instrument", "from", "to", "lot", "memo"]);
     for leg in legs {
         rows.add_row([
             kind_name(leg.kind).to_owned(),
-            leg.amount.to_string(),
+            quantities.text(leg.amount.get(), &leg.instrument),
             leg.instrument.to_string(),
             leg.sender.to_string(),
             leg.receiver.to_string(),
@@ -220,6 +226,6 @@ fn kind_name(kind: LegKind) -> &'static str {
 }
 
 /// A counterparty wrote the memo, and must not get to steer the reader's terminal.
-fn printable(memo: &str) -> String {
+pub fn printable(memo: &str) -> String {
     memo.replace(char::is_control, "\u{fffd}")
 }

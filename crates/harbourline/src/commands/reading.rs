@@ -9,6 +9,7 @@ mod public_keys;
 mod receipt;
 mod reconciliation;
 mod registry;
+mod statement;
 mod trade;
 mod updates;
 mod verify;
@@ -30,6 +31,8 @@ pub enum Command {
     Balances(balances::Arguments),
     /// List the live contracts behind the balances
     Contracts(contracts::Arguments),
+    /// Show a business date's opening balances, movements, closing balances and fails
+    Statement(statement::Arguments),
     /// Show the consortium's parties and instruments
     Registry(registry::Arguments),
     /// Show the business days, with their cut-offs
@@ -54,6 +57,7 @@ impl Command {
             Self::Feed(arguments) => feed::run(arguments),
             Self::Balances(arguments) => balances::run(arguments, output),
             Self::Contracts(arguments) => contracts::run(arguments, output),
+            Self::Statement(arguments) => statement::run(arguments, output),
             Self::Registry(arguments) => registry::run(arguments, output),
             Self::Calendar(arguments) => calendar::run(arguments, output),
             Self::Receipt(arguments) => receipt::run(arguments, output),

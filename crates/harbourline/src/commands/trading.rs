@@ -1,6 +1,7 @@
 //! Handing orders to a party's own node.
 
 mod coordinate;
+mod import;
 mod instruct;
 mod instructions;
 mod issue;
@@ -25,6 +26,8 @@ pub enum Command {
     Submit(submit::Arguments),
     /// Create cash, bonds or fund units
     Issue(issue::Arguments),
+    /// Load opening positions from a CSV file, with their holders' consent
+    Import(import::Arguments),
     /// Hand holdings back to their issuer
     Redeem(redeem::Arguments),
     /// Tell your node your own side of a trade that nobody sees whole
@@ -44,6 +47,7 @@ impl Command {
             Self::Offers(arguments) => offers::run(arguments, output),
             Self::Submit(arguments) => submit::run(arguments, output),
             Self::Issue(arguments) => issue::run(arguments, output),
+            Self::Import(arguments) => import::run(arguments, output),
             Self::Redeem(arguments) => redeem::run(arguments, output),
             Self::Instruct(arguments) => instruct::run(arguments, output),
             Self::Coordinate(arguments) => coordinate::run(arguments, output),

@@ -32,7 +32,7 @@ pub fn command(test: &TestCluster, party: &str, words: &str, legs: &[&str]) -> V
 }
 
 /// Confirms the review, and sends it again until the node has taken it.
-async fn send(browser: &Browser) {
+pub async fn send(browser: &Browser) {
     browser.press("Confirm and send").await;
     let script = "const button = document.querySelector('.review .primary');
         if (button?.innerText === 'Send again') button.click();

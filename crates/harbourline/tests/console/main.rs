@@ -8,6 +8,7 @@ mod support;
 
 mod browser;
 mod clicks;
+mod decimals;
 mod demo;
 mod doors;
 mod entering;

@@ -430,3 +430,50 @@ async fn offers_are_fed_into_tables_that_an_earlier_release_made() {
         ORDER BY offer_number";
     assert_eq!(office.database.query(joined), "|withdrawn|\nO'Hara\\1|settled|7");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_feed_writes_all_of_a_nodes_parties_once_and_takes_on_those_that_are_added() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let govern = |party: &str| {
+        let mut command = harbourline();
+        success(
+            command
+                .args(["govern", "add-party", party, "--host", "custodian", "--dir"])
+                .arg(office.test.dir()),
+        );
+        cluster::Cluster::load(office.test.dir()).unwrap()
+    };
+    let all = |profile: std::path::PathBuf| {
+        let mut command = office.command("bank-b");
+        command.args(["--all", "--profile"]).arg(profile);
+        command
+    };
+    let has = async |offset, balances: &str| {
+        office.has_reached("*custodian", offset).await;
+        let sql = "SELECT string_agg(party || ' ' || amount, ',' ORDER BY party) FROM balances";
+        assert_eq!(office.database.query(sql), balances);
+    };
+    let cluster = office.test.cluster();
+    let (narrow, wide) =
+        (cluster.party_profile("bank-b"), cluster.participant_profile("custodian"));
+    fund(cluster, "pension-fund", "EUR", 2).await;
+    let feed = Feed(all(narrow.clone()).spawn().unwrap());
+    has(fund(cluster, "bank-b", "EUR", 1).await.offset, "bank-b 1").await;
+    drop(feed);
+
+    // A wider token must not begin a party's books in the middle without saying so.
+    assert!(failure(&mut all(wide.clone())).1.contains("earlier history of pension-fund"));
+    let feed = Feed(all(wide.clone()).arg("--accept-gaps").spawn().unwrap());
+    has(fund(cluster, "bank-c", "EUR", 9).await.offset, "bank-b 1,pension-fund 2").await;
+    let offset = fund(&govern("while-up"), "while-up", "EUR", 3).await.offset;
+    has(offset, "bank-b 1,pension-fund 2,while-up 3").await;
+    drop(feed);
+    let offset = fund(&govern("while-down"), "while-down", "EUR", 4).await.offset;
+    let _feed = Feed(all(wide).spawn().unwrap());
+    has(offset, "bank-b 1,pension-fund 2,while-down 4,while-up 3").await;
+    let counts = "SELECT count(*), count(receipt), (SELECT string_agg(party, ',') FROM gaps) FROM trades NATURAL LEFT JOIN receipts";
+    assert_eq!(office.database.query(counts), "3|3|pension-fund");
+
+    assert!(failure(&mut all(narrow)).1.contains("may no longer read"));
+    assert!(failure(&mut office.command("bank-b")).1.contains("both by itself and with --all"));
+}

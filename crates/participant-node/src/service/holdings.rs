@@ -19,10 +19,21 @@ pub async fn get_balances(
 ) -> Result<v1::GetBalancesResponse, Problem> {
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
-    let read = move |snapshot: &LedgerSnapshot, at| snapshot.balances(&holdings, at);
-    let at = checked(shared, body.at.into())?;
-    let (offset, balances) = caller.while_live(shared.read(&caller.account, at, read)).await?;
-    Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
+    let page_size =
+        if body.page_size == 0 { usize::MAX } else { PAGE_SIZES.choose(body.page_size) };
+    let (earlier, first) = page_start(&body.page_token)?.unzip();
+    let read = move |snapshot: &LedgerSnapshot, at| {
+        snapshot.balance_page(&holdings, at, first.as_ref(), page_size, body.with_emptied)
+    };
+    let at = checked(shared, earlier.map_or(body.at.into(), ReadAt::Exactly))?;
+    let (offset, (balances, next)) =
+        caller.while_live(shared.read(&caller.account, at, read)).await?;
+    let next_page_token = page_token(next.map(|account| (offset, account))).into();
+    Ok(v1::GetBalancesResponse {
+        offset: offset.0,
+        balances: convert_all(balances),
+        next_page_token,
+    })
 }
 
 pub async fn list_contracts(

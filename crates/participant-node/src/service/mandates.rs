@@ -34,9 +34,15 @@ pub async fn list_mandates(
     caller: Caller,
     body: v1::ListMandatesRequest,
 ) -> Result<v1::ListMandatesResponse, Problem> {
-    let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
+    let (grantor, grantee) = match body.as_issuer {
+        true => (body.grantor.parse()?, Some(caller.reading(&body.grantee)?)),
+        false => (caller.reading(&body.grantor)?, optional(&body.grantee)?),
+    };
     reach(shared, &caller, body.min_offset).await?;
-    let list = move |snapshot: &LedgerSnapshot, _| snapshot.mandates(&grantor, grantee.as_ref());
+    let list = move |snapshot: &LedgerSnapshot, _| match &grantee {
+        Some(issuer) if body.as_issuer => snapshot.mandates_to_issuer(&grantor, issuer),
+        grantee => snapshot.mandates(&grantor, grantee.as_ref()),
+    };
     let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
     shared.keep_retractions().await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })

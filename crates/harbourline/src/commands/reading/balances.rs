@@ -2,12 +2,14 @@
 
 use std::process::ExitCode;
 
-use client::AsOf;
+use futures::TryStreamExt;
+use ledger::{Balance, Offset};
 use serde_json::json;
 
+use crate::calls::quantities::Quantities;
 use crate::calls::{Caller, Selection, render};
 use crate::failure::Failure;
-use crate::output::{Output, table};
+use crate::output::{JsonLists, Output, print_part_or_end, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -27,19 +29,40 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     arguments.caller.call(async |connection| {
         let holdings = arguments.selection.of_caller(&connection).await?;
-        let AsOf { offset, value: balances } = connection.client.balances(&holdings).await?;
-        let mut rows = table(["owner", "instrument", "amount", "contracts", "in lots", "lots"]);
-        for balance in &balances {
-            rows.add_row([
-                balance.owner.to_string(),
-                balance.instrument.to_string(),
-                balance.amount.to_string(),
-                balance.contracts.to_string(),
-                balance.amount_in_lots.to_string(),
-                balance.lots.to_string(),
-            ]);
+        let mut pages = connection.client.balance_pages(&holdings);
+        let (mut json, mut quantities, mut offset) =
+            (JsonLists::new(["balances"]), Quantities::default(), Offset::ZERO);
+        // A register may not fit in memory, so each page is printed as it comes.
+        while let Some(page) = pages.try_next().await? {
+            offset = page.offset;
+            print_part_or_end(match output {
+                Output::Json => json.add(0, page.value.iter().map(|it| json!(it))),
+                Output::Text => {
+                    quantities
+                        .learn(&connection.client, page.value.iter().map(|it| &it.instrument))
+                        .await?;
+                    table_of(&page.value, &quantities)
+                }
+            })?;
         }
-        let text = format!("{}\nAs of offset {offset}.", render::align_right(rows, 2..6));
-        output.print(text, json!({ "offset": offset, "balances": balances }))
+        print_part_or_end(match output {
+            Output::Json => json.end_with(&json!({ "offset": offset })) + "\n",
+            Output::Text => format!("As of offset {offset}.\n"),
+        })
     })
+}
+
+fn table_of(balances: &[Balance], quantities: &Quantities) -> String {
+    let mut rows = table(["owner", "instrument", "amount", "contracts", "in lots", "lots"]);
+    for balance in balances {
+        rows.add_row([
+            balance.owner.to_string(),
+            balance.instrument.to_string(),
+            quantities.text(balance.amount, &balance.instrument),
+            balance.contracts.to_string(),
+            quantities.text(balance.amount_in_lots, &balance.instrument),
+            balance.lots.to_string(),
+        ]);
+    }
+    format!("{}\n", render::align_right(rows, 2..6))
 }

@@ -6,9 +6,10 @@ use futures::TryStreamExt;
 use ledger::{Contract, Offset};
 use serde_json::json;
 
+use crate::calls::quantities::Quantities;
 use crate::calls::{Caller, Selection, render};
 use crate::failure::Failure;
-use crate::output::{Output, print_part, table};
+use crate::output::{JsonLists, Output, print_part_or_end, table};
 
 const LARGEST_PAGE: u32 = 10_000;
 
@@ -39,48 +40,48 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let holdings = selection.of_caller(&connection).await?;
         let mut pages = connection.client.contracts(&holdings, page_size);
         let (mut count, mut offset, mut more) = (0, Offset::ZERO, false);
+        let (mut json, mut quantities) = (JsonLists::new(["contracts"]), Quantities::default());
         // A register may not fit in memory, so each page is printed as it comes.
         while !more && let Some(mut page) = pages.try_next().await? {
             let room = limit as usize - count;
             (offset, more) = (page.offset, page.contracts.len() > room);
             page.contracts.truncate(room);
-            if !page.contracts.is_empty() && !print_part(part(&page.contracts, count, output))? {
-                return Ok(());
-            }
+            print_part_or_end(match output {
+                Output::Json => json.add(0, page.contracts.iter().map(json_of)),
+                Output::Text if count > 0 && page.contracts.is_empty() => String::new(),
+                Output::Text => {
+                    quantities
+                        .learn(&connection.client, page.contracts.iter().map(|it| &it.instrument))
+                        .await?;
+                    table_of(&page.contracts, &quantities)
+                }
+            })?;
             count += page.contracts.len();
         }
-        let empty = if count == 0 { part(&[], 0, output) } else { String::new() };
         let rest = if more { " There are more." } else { "" };
-        let end = match output {
-            Output::Text => format!("Contracts: {count}, as of offset {offset}.{rest}"),
-            Output::Json => format!(r#"],"more":{more},"offset":{}}}"#, json!(offset)),
-        };
-        print_part(format_args!("{empty}{end}\n")).map(drop)
+        print_part_or_end(match output {
+            Output::Text => format!("Contracts: {count}, as of offset {offset}.{rest}\n"),
+            Output::Json => json.end_with(&json!({ "more": more, "offset": offset })) + "\n",
+        })
     })
 }
 
-/// Returns a table of the contracts that follow the first `printed`, or their part of the one line of JSON.
-fn part(contracts: &[Contract], printed: usize, output: Output) -> String {
+fn json_of(Contract { id, owner, instrument, amount, lot }: &Contract) -> serde_json::Value {
+    let (id, lot) = (id.to_string(), render::lot_text(lot));
+    json!({ "id": id, "owner": owner, "instrument": instrument, "amount": amount, "lot": lot })
+}
+
+fn table_of(contracts: &[Contract], quantities: &Quantities) -> String {
     let mut rows = table(["id", "owner", "instrument", "amount", "lot"]);
-    let mut objects = Vec::new();
     for Contract { id, owner, instrument, amount, lot } in contracts {
-        let (id, lot) = (id.to_string(), render::lot_text(lot));
-        match output {
-            Output::Json => {
-                let object = json!({
-                    "id": id, "owner": owner, "instrument": instrument, "amount": amount, "lot": lot,
-                });
-                objects.push(object.to_string());
-            }
-            Output::Text => {
-                let (owner, instrument) = (owner.to_string(), instrument.to_string());
-                rows.add_row([id, owner, instrument, amount.to_string(), lot.unwrap_or_default()]);
-            }
-        }
+        let (amount, lot) = (quantities.text(amount.get(), instrument), render::lot_text(lot));
+        rows.add_row([
+            id.to_string(),
+            owner.to_string(),
+            instrument.to_string(),
+            amount,
+            lot.unwrap_or_default(),
+        ]);
     }
-    match output {
-        Output::Text => format!("{}\n", render::align_right(rows, [3])),
-        Output::Json if printed == 0 => format!(r#"{{"contracts":[{}"#, objects.join(",")),
-        Output::Json => format!(",{}", objects.join(",")),
-    }
+    format!("{}\n", render::align_right(rows, [3]))
 }

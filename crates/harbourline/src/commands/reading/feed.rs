@@ -17,7 +17,8 @@ use crate::logging::Logging;
 It creates its tables in the schema `harbourline`, and runs until it is stopped. It outlasts restarts of
 the node and the database, and goes on where it left off, so that every row is written exactly once.
 
-Example:
+Examples:
+  harbourline feed --all --profile clients/participants/custodian.toml --database postgresql://feed@localhost/books
   harbourline feed --as bank-a --database postgresql://feed@localhost/books")]
 pub struct Arguments {
     /// The database, as a URL or as keywords such as "host=db user=feed dbname=books". As for psql,
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Require TLS, to a database that one of the certificates in this PEM file has certified
     #[arg(long, value_name = "FILE")]
     database_authority: Option<PathBuf>,
+    /// Feed all of the node's parties that the token may read, on one stream
+    #[arg(long)]
+    all: bool,
     /// If the node has pruned history that the database lacks, record the gap and go on
     #[arg(long)]
     accept_gaps: bool,
@@ -37,13 +41,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode, Failure> {
-    let Arguments { database, database_authority, accept_gaps, logging, caller } = arguments;
+    let Arguments { database, database_authority, all, accept_gaps, logging, caller } = arguments;
     logging.start();
     let database =
         DatabaseConfig::new(&database, database_authority.as_deref()).map_err(failure)?;
     let profile_file = caller.profile_file()?;
     caller.call(async |connection| {
-        let party = connection.party()?.clone();
+        let party = if all { None } else { Some(connection.party()?.clone()) };
         tokio::spawn(watch_token(profile_file.clone()));
         let feed = Feed { profile_file, party, database, accepts_gaps: accept_gaps };
         let Err(error) = feed.run().await;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::calls::Caller;
 use crate::failure::Failure;
-use crate::output::{Output, print_part, table};
+use crate::output::{JsonLists, Output, print_part_or_end, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -50,19 +50,15 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         // It holds one page at a time, and all of the parties come before any instrument.
         let mut last = pages.try_next().await?.expect("there is always a first page");
-        let mut json_so_far = JsonSoFar::Nothing;
+        let mut json_so_far = JsonLists::new(["parties", "instruments"]);
         loop {
             let part = match output {
                 Output::Text => tables_of(&last),
-                Output::Json => json_so_far.go_on_with(&last),
+                Output::Json => json_so_far.add(0, parties_of(&last)) + &json_so_far.add(1, instruments_of(&last)),
             };
-            match print_part(part)? {
-                true => match pages.try_next().await? {
-                    Some(page) => last = page,
-                    None => break,
-                },
-                false => return Ok(()),
-            }
+            print_part_or_end(part)?;
+            let Some(page) = pages.try_next().await? else { break };
+            last = page;
         }
         let Registry { roster, directory } = &last;
         let timeout = roster.decision_timeout;
@@ -89,7 +85,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             Output::Text => text,
             Output::Json => json_so_far.end_with(&json),
         };
-        print_part(end + "\n").map(drop)
+        print_part_or_end(end + "\n")
     })
 }
 
@@ -142,40 +138,4 @@ fn tables_of(page: &Registry) -> String {
             ["name", "kind", "issuer", "decimals", "isin"],
             &instruments_of(page),
         )
-}
-
-/// How much of the one JSON object has been printed.
-#[derive(Clone, Copy)]
-enum JsonSoFar {
-    Nothing,
-    Parties,
-    Instruments,
-}
-
-impl JsonSoFar {
-    fn go_on_with(&mut self, page: &Registry) -> String {
-        let mut text = String::new();
-        for party in parties_of(page) {
-            let is_first = matches!(std::mem::replace(self, Self::Parties), Self::Nothing);
-            text += &format!("{}{party}", if is_first { r#"{"parties":["# } else { "," });
-        }
-        for instrument in instruments_of(page) {
-            text += &format!("{}{instrument}", self.open_instruments().unwrap_or(","));
-        }
-        text
-    }
-
-    /// `None` if that list is open already.
-    fn open_instruments(&mut self) -> Option<&'static str> {
-        match std::mem::replace(self, Self::Instruments) {
-            Self::Nothing => Some(r#"{"parties":[],"instruments":["#),
-            Self::Parties => Some(r#"],"instruments":["#),
-            Self::Instruments => None,
-        }
-    }
-
-    /// `rest` is an object with the other fields.
-    fn end_with(mut self, rest: &Value) -> String {
-        format!("{}],{}", self.open_instruments().unwrap_or_default(), &rest.to_string()[1..])
-    }
 }

@@ -40,6 +40,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let key = TradeKey { submitter: submitter.unwrap_or_else(|| party.clone()), id };
         let (expires_at, min_offset) = (expires_at.map(Offset), min_offset.map(Offset));
         let query = TradeQuery { party, key, expires_at, min_offset };
-        order::show(&query.key, expires_at, &connection.client.trade(&query).await?, output)
+        order::show(
+            &query.key,
+            expires_at,
+            &connection.client.trade(&query).await?,
+            &connection.client,
+            output,
+        )
+        .await
     })
 }

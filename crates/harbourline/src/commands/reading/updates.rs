@@ -2,15 +2,16 @@
 
 use std::process::ExitCode;
 
-use client::UpdateBatch;
+use client::{Client, UpdateBatch};
 use futures::TryStreamExt;
 use ledger::{Code, Offset, Problem};
 use serde_json::{Value, json};
 
 use crate::calls::instructions::{allegement_json, allegement_text, change_json, change_text};
+use crate::calls::quantities::Quantities;
 use crate::calls::{Caller, offers, render};
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::{JsonLists, Output, print_part_or_end};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -52,6 +53,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 connection.client.follow_with_allegements(connection.party()?, Offset(after))
             }
         };
+        let (client, mut quantities) = (&connection.client, Quantities::default());
         if follow {
             while let Some(batch) = batches.try_next().await? {
                 if !batch.updates.is_empty()
@@ -59,7 +61,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                     || !batch.instructions.is_empty()
                     || !batch.offers.is_empty()
                 {
-                    print(&batch, "", output)?;
+                    let text = text_of(&batch, client, &mut quantities, output).await;
+                    let mut json = json_without_updates(&batch);
+                    json["updates"] = batch.updates.iter().map(render::update_json).collect();
+                    output.print_or_end(text, json)?;
                 }
             }
             return Ok(());
@@ -71,6 +76,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             offers: Vec::new(),
             offset: present.min(Offset(after)),
         };
+        // The updates are printed as they come, since a history may not fit in memory.
+        let (mut json, mut count) = (JsonLists::new(["updates"]), 0);
         // An `after` in the future is put to the node too, which waits for it or refuses it.
         while all.offset < present.max(Offset(after)) {
             let Ok(batch) = tokio::time::timeout(connection.timeout, batches.try_next()).await
@@ -78,31 +85,50 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 return Err(Problem::new(Code::Unavailable, "The updates stopped coming").into());
             };
             let Some(batch) = batch? else { break };
-            all.updates.extend(batch.updates);
-            all.allegements.extend(batch.allegements);
-            all.instructions.extend(batch.instructions);
-            all.offers.extend(batch.offers);
-            all.offset = batch.offset;
+            print_part_or_end(match output {
+                Output::Text => text_of(&batch, client, &mut quantities, output).await,
+                Output::Json => json.add(0, batch.updates.iter().map(render::update_json)),
+            })?;
+            if output == Output::Json {
+                all.allegements.extend(batch.allegements);
+                all.instructions.extend(batch.instructions);
+                all.offers.extend(batch.offers);
+            }
+            (all.offset, count) = (batch.offset, count + batch.updates.len());
         }
-        let count = all.updates.len();
-        print(&all, &format!("Updates: {count}, up to offset {}.", all.offset), output)
+        print_part_or_end(match output {
+            Output::Text => format!("Updates: {count}, up to offset {}.\n", all.offset),
+            Output::Json => json.end_with(&json_without_updates(&all)) + "\n",
+        })
     })
 }
 
-fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failure> {
-    let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it)));
-    let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it)));
+/// It is empty for scripts, which so wait for no look-up.
+async fn text_of(
+    batch: &UpdateBatch,
+    client: &Client,
+    quantities: &mut Quantities,
+    output: Output,
+) -> String {
+    if output == Output::Json {
+        return String::new();
+    }
+    let legs =
+        batch.updates.iter().map(|it| &it.legs).chain(batch.allegements.iter().map(|it| &it.legs));
+    let instruments = legs.flatten().map(|leg| &leg.instrument);
+    quantities.try_to_learn(client, instruments.chain(offers::instruments(&batch.offers))).await;
+    let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it, quantities)));
+    let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it, quantities)));
     let changes = batch.instructions.iter().map(|it| (it.offset, change_text(it)));
-    let offered = batch.offers.iter().map(|it| (it.offset, offers::change_text(it)));
+    let offered = batch.offers.iter().map(|it| (it.offset, offers::change_text(it, quantities)));
     let mut news = Vec::from_iter(outcomes.chain(alleged).chain(changes).chain(offered));
     news.sort_by_key(|(offset, _)| *offset);
-    let text: String = news.into_iter().map(|(_, text)| text + "\n").collect();
+    news.into_iter().map(|(_, text)| text + "\n").collect()
+}
+
+fn json_without_updates(batch: &UpdateBatch) -> Value {
     let allegements = Value::from_iter(batch.allegements.iter().map(allegement_json));
-    let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
     let instructions = Value::from_iter(batch.instructions.iter().map(change_json));
     let offers = Value::from_iter(batch.offers.iter().map(offers::offer_json));
-    output.print_or_end(
-        text + footer,
-        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements, "instructions": instructions, "offers": offers }),
-    )
+    json!({ "offset": batch.offset, "allegements": allegements, "instructions": instructions, "offers": offers })
 }

@@ -92,7 +92,7 @@ fn act_on(
         let key = TradeKey { submitter: coordinator.unwrap_or_else(|| party.clone()), id };
         client.resume_from(Offset(min_offset.unwrap_or_default()));
         let status = act(client, party, &key).await?;
-        output.print(status_text(&status), status_json(&status))
+        output.print(status_text(&status, client).await, status_json(&status))
     })
 }
 

@@ -111,7 +111,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             Some(span) => client.make_offer_within(&offer, span, wait).await?,
             None => client.make_offer(&offer, wait).await?,
         };
-        output.print(status_text(&status), offer_json(&status))?;
+        output.print(status_text(&status, &connection.client).await, offer_json(&status))?;
         let code = match status.state {
             InstructionState::Failed(code) => code,
             InstructionState::Expired => Code::Expired,

@@ -104,7 +104,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             None if cancels => client.cancel_offer(party, &reference).await?,
             None => client.offer(party, &reference).await?,
         };
-        output.print(status_text(&status), offer_json(&status))
+        output.print(status_text(&status, &connection.client).await, offer_json(&status))
     })
 }
 
@@ -120,7 +120,7 @@ async fn list(connection: &Connection, search: Search, output: Output) -> Result
     let footer = format!("Offers: {}, as of offset {}.", listed.value.len(), listed.offset);
     let text = match listed.value.is_empty() {
         true => footer,
-        false => format!("{}\n{footer}", list_text(&listed.value)),
+        false => format!("{}\n{footer}", list_text(&listed.value, &connection.client).await),
     };
     let offers = Value::from_iter(listed.value.iter().map(offer_json));
     output.print(text, json!({ "offset": listed.offset, "offers": offers }))

@@ -49,11 +49,26 @@ type Accounts<'a> = Box<dyn Iterator<Item = Result<(Account, Holding), StoreErro
 
 impl LedgerSnapshot<'_> {
     pub fn balances(&self, holdings: &Holdings, at: Offset) -> Answer<Vec<Balance>> {
+        Ok(self.balance_page(holdings, at, None, usize::MAX, false)?.0)
+    }
+
+    /// Also returns the account with which the next page begins.
+    pub fn balance_page(
+        &self,
+        holdings: &Holdings,
+        at: Offset,
+        first: Option<&Account>,
+        page_size: usize,
+        with_emptied: bool,
+    ) -> Answer<(Vec<Balance>, Option<Account>)> {
         let mut balances = Vec::new();
-        for row in self.accounts(holdings, None, at)? {
+        for row in self.accounts(holdings, first, at)? {
             let (account, holding) = row?;
+            if balances.len() == page_size {
+                return Ok((balances, Some(account)));
+            }
             let totals = pool::holding_at(self.db, &account, holding, at)?;
-            if totals.pooled.contracts + totals.lots.contracts > 0 {
+            if totals.pooled.contracts + totals.lots.contracts > 0 || with_emptied {
                 // Only a node that approves what it should not can have so much.
                 let narrow = |amount| u64::try_from(amount).map_err(|_| too_large(&account));
                 let (amount, amount_in_lots) =
@@ -68,7 +83,7 @@ impl LedgerSnapshot<'_> {
                 });
             }
         }
-        Ok(balances)
+        Ok((balances, None))
     }
 
     pub fn contracts(

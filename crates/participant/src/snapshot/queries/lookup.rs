@@ -16,7 +16,7 @@ impl LedgerSnapshot<'_> {
         id: &TradeId,
     ) -> Answer<Vec<(Party, TradeStatus, Option<InstructionStatus>)>> {
         let mut found = Vec::new();
-        for submitter in all_parties(self.db)? {
+        for (submitter, _) in all_parties(self.db)? {
             let key = TradeKey { submitter, id: id.clone() };
             let trade = self.status(party, &key, None)?;
             let instruction = match self.instruction(party, &key, &|_| false) {

@@ -195,6 +195,26 @@ impl LedgerSnapshot<'_> {
     /// Those that have not been revoked or expired.
     pub fn mandates(&self, grantor: &Party, grantee: Option<&Party>) -> Answer<Vec<MandateStatus>> {
         self.check_hosts(grantor)?;
+        self.mandates_where(grantor, grantee, |_| true)
+    }
+
+    /// Those that `issuer` has been given for its own instruments, which its node stores wherever the grantor is.
+    pub fn mandates_to_issuer(
+        &self,
+        grantor: &Party,
+        issuer: &Party,
+    ) -> Answer<Vec<MandateStatus>> {
+        self.check_hosts(issuer)?;
+        self.context.directory.host(grantor)?;
+        self.mandates_where(grantor, Some(issuer), |it| self.context.is_issuer(issuer, it))
+    }
+
+    fn mandates_where(
+        &self,
+        grantor: &Party,
+        grantee: Option<&Party>,
+        is_shown: impl Fn(&Instrument) -> bool,
+    ) -> Answer<Vec<MandateStatus>> {
         let rows: Vec<_> = match grantee {
             Some(grantee) => {
                 self.context.directory.host(grantee)?;
@@ -205,7 +225,7 @@ impl LedgerSnapshot<'_> {
         let mut grouped = BTreeMap::<_, Vec<Instrument>>::new();
         for row in rows {
             let (key, terms) = row?;
-            if terms.expires_at > self.offset {
+            if terms.expires_at > self.offset && is_shown(&key.2) {
                 let budget = terms.total_limit.map(|_| Budget::read(self.db, &key)).transpose()?;
                 let used = budget.map(|it| MandateUsage {
                     sent: it.spent[Direction::Sent as usize].committed,

@@ -32,10 +32,10 @@ pub fn hosted_parties(db: &dyn Read, me: MemberId) -> Result<Vec<Party>, StoreEr
     before_format_5.map(|(party, _)| Ok(party)).chain(rows).collect()
 }
 
-/// Every party of the directory, in alphabetical order.
-pub fn all_parties(db: &dyn Read) -> Result<Vec<Party>, StoreError> {
-    let before_format_5 = v4::read_entries(db)?.parties.into_iter().map(|(party, _)| Ok(party));
-    before_format_5.chain(PARTIES.with_prefix(db, &()).map(|row| Ok(row?.0))).collect()
+/// Every party of the directory with its host, in alphabetical order.
+pub fn all_parties(db: &dyn Read) -> Result<Vec<(Party, MemberId)>, StoreError> {
+    let rows = PARTIES.with_prefix(db, &()).map(|row| row.map(|(party, (_, host))| (party, host)));
+    v4::read_entries(db)?.parties.into_iter().map(Ok).chain(rows).collect()
 }
 
 /// Stores reference data, and keeps the indexes by BIC and by ISIN in step with it.

@@ -1,0 +1,231 @@
+//! `harbourline statement`: one business date's opening balances, movements, closing balances and fails.
+//!
+//! A date runs from the close of the business day before it to its own, so that consecutive statements
+//! leave no commit out. Each section is printed as it comes from the node.
+
+mod printer;
+
+use std::ops::Range;
+use std::process::ExitCode;
+
+use client::{Client, Holdings, ReadAt, Show, UpdateBatch};
+use futures::{Stream, TryStreamExt, stream};
+use jiff::civil::Date;
+use ledger::{
+    Code, InstructionState, InstructionStatus, Instrument, Leg, LegKind, Offset, Outcome, Party,
+    Problem, TradeKey,
+};
+
+use self::printer::{Entry, Printer, Section};
+use crate::calls::dates::{When, statement_period};
+use crate::calls::{Caller, Connection};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A date runs from the close of the business day before it to its own close. Without a calendar, it is the day in UTC.
+The statement is printed as it comes, so only an exit code of 0 says that it is whole.
+
+Examples:
+  harbourline statement 2027-03-01 --as bank-a
+  harbourline statement 2027-03-01 --instrument EUR --csv --as bank-a > statement.csv")]
+pub struct Arguments {
+    /// Such as 2027-03-01
+    #[arg(value_parser = date)]
+    date: Date,
+    /// Only this instrument
+    #[arg(long)]
+    instrument: Option<Instrument>,
+    /// Print CSV, for a spreadsheet
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+fn date(text: &str) -> Result<Date, &'static str> {
+    match text.parse() {
+        Ok(When::On(date)) => Ok(date),
+        _ => Err("give a date, such as 2027-03-01"),
+    }
+}
+
+struct Statement<'a> {
+    connection: &'a Connection,
+    party: &'a Party,
+    instrument: Option<Instrument>,
+    /// It has the commits after the first of these offsets, up to and including the second.
+    opening: Offset,
+    closing: Offset,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { date, instrument, csv, caller } = arguments;
+    caller.call(async |connection| {
+        let (client, party) = (&connection.client, connection.party()?);
+        let Range { start, end } = statement_period(date, client).await?;
+        let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
+        if present < start || end <= founded_at {
+            let why =
+                if present < start { "has not begun" } else { "is before the ledger was founded" };
+            return Err(Problem::new(Code::InvalidRequest, format!("{date} {why}")).into());
+        }
+        let opening = Offset(start.0.saturating_sub(1)).max(founded_at);
+        let (closing, is_final) = (Offset(end.0 - 1).min(present), end <= present);
+        let statement = Statement { connection: &connection, party, instrument, opening, closing };
+        let mut printer =
+            Printer::new(client, output, csv, (party, date), (opening, closing, is_final));
+        statement.balances(Section::Opening, opening, &mut printer).await?;
+        statement.movements(&mut printer).await?;
+        statement.balances(Section::Closing, closing, &mut printer).await?;
+        statement.fails(present, &mut printer).await?;
+        printer.finish().await
+    })
+}
+
+impl Statement<'_> {
+    fn client(&self) -> &Client {
+        &self.connection.client
+    }
+
+    async fn balances(
+        &self,
+        section: Section,
+        at: Offset,
+        printer: &mut Printer<'_>,
+    ) -> Result<(), Failure> {
+        let holdings = Holdings { instrument: self.instrument.clone(), ..Holdings::of(self.party) };
+        let mut pages = self.client().balance_pages(&holdings.at(ReadAt::Exactly(at)));
+        while let Some(page) = pages.try_next().await? {
+            let entries = page.value.into_iter().map(|it| {
+                Entry::balance(
+                    at,
+                    it.instrument,
+                    i128::from(it.amount) + i128::from(it.amount_in_lots),
+                )
+            });
+            printer.add(section, entries).await?;
+        }
+        Ok(())
+    }
+
+    async fn movements(&self, printer: &mut Printer<'_>) -> Result<(), Failure> {
+        let mut batches = std::pin::pin!(self.batches(self.closing));
+        while let Some(batch) = batches.try_next().await? {
+            for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
+                let key = TradeKey { submitter: it.submitter.clone(), id: it.trade_id.clone() };
+                if it.outcome == Outcome::Committed {
+                    printer
+                        .add(Section::Movements, self.entries(it.offset, &key, &it.legs, None))
+                        .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The trades that aborted, the instructions that ended unsettled, and those that were due and still open at the close.
+    async fn fails(&self, present: Offset, printer: &mut Printer<'_>) -> Result<(), Failure> {
+        // An instruction that was open at the close is either open still, or has ended since.
+        let (mut pages, mut listed_at) =
+            (self.client().instruction_pages(self.party, Show::Open), present);
+        let mut still_open = std::collections::BTreeSet::new();
+        while let Some(page) = pages.try_next().await? {
+            listed_at = page.offset;
+            still_open
+                .extend(page.value.into_iter().filter(|it| self.was_due(it)).map(|it| it.key));
+        }
+        let mut batches = std::pin::pin!(self.batches(listed_at));
+        while let Some(batch) = batches.try_next().await? {
+            for it in batch.updates.iter().filter(|it| it.offset <= self.closing) {
+                let key = TradeKey { submitter: it.submitter.clone(), id: it.trade_id.clone() };
+                // An aborted attempt of an instruction is no fail by itself.
+                if let Outcome::Aborted(code) = it.outcome
+                    && self.instruction(&key).await?.is_none_or(|it| it.legs.is_empty())
+                {
+                    let entries = self.entries(it.offset, &key, &it.legs, Some(code.as_str()));
+                    printer.add(Section::Fails, entries).await?;
+                }
+            }
+            for change in batch.instructions.iter().filter(|it| it.state.is_final()) {
+                let reason = match change.state {
+                    _ if self.closing < change.offset => None,
+                    InstructionState::Failed(code) => Some(code),
+                    InstructionState::Expired => Some(Code::Expired),
+                    _ => continue,
+                };
+                let Some(status) = self.instruction(&change.key).await? else { continue };
+                if let Some(code) = reason {
+                    let entries =
+                        self.entries(change.offset, &status.key, &status.legs, Some(code.as_str()));
+                    printer.add(Section::Fails, entries).await?;
+                } else if self.was_due(&status) {
+                    still_open.insert(status.key);
+                }
+            }
+        }
+        for key in still_open {
+            let legs = self.instruction(&key).await?.map(|it| it.legs).unwrap_or_default();
+            printer
+                .add(Section::Fails, self.entries(self.closing, &key, &legs, Some("UNSETTLED")))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Whether its settlement date had come by the close.
+    fn was_due(&self, status: &InstructionStatus) -> bool {
+        status.controls.settle_from.is_some_and(|from| from <= self.closing)
+    }
+
+    async fn instruction(&self, key: &TradeKey) -> Result<Option<InstructionStatus>, Problem> {
+        match self.client().instruction(self.party, key).await {
+            Err(Problem { code: Code::UnknownInstruction, .. }) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// The party's stream from the opening, until a batch has reached `through`.
+    fn batches(&self, through: Offset) -> impl Stream<Item = Result<UpdateBatch, Problem>> {
+        let start = (self.client().follow_instructions(self.party, self.opening), self.opening);
+        stream::try_unfold(start, move |(mut batches, reached)| async move {
+            if through <= reached {
+                return Ok(None);
+            }
+            let next = tokio::time::timeout(self.connection.timeout, batches.try_next()).await;
+            let stopped = || Problem::new(Code::Unavailable, "The updates stopped coming");
+            let batch = next.map_err(|_| stopped())??.ok_or_else(stopped)?;
+            let reached = batch.offset;
+            Ok(Some((batch, (batches, reached))))
+        })
+    }
+
+    /// A debit for each leg that takes from the party's holdings, and a credit for each that adds to them.
+    fn entries(
+        &self,
+        at: Offset,
+        key: &TradeKey,
+        legs: &[Leg],
+        reason: Option<&'static str>,
+    ) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        for leg in legs
+            .iter()
+            .filter(|leg| self.instrument.as_ref().is_none_or(|it| *it == leg.instrument))
+        {
+            let entry = |sign: i128, counterparty: &Party| Entry {
+                trade: Some((key.clone(), counterparty.clone(), leg.memo.clone())),
+                reason,
+                ..Entry::balance(at, leg.instrument.clone(), sign * i128::from(leg.amount.get()))
+            };
+            if leg.sender == *self.party && !leg.is_issue() {
+                entries.push(entry(-1, &leg.receiver));
+            }
+            if leg.receiver == *self.party && leg.kind != LegKind::Redeem {
+                entries.push(entry(1, &leg.sender));
+            }
+        }
+        entries
+    }
+}

@@ -1,0 +1,181 @@
+//! Prints a statement's entries as they come: as tables, as CSV, or as one line of JSON.
+
+use client::Client;
+use jiff::civil::Date;
+use ledger::{Instrument, Memo, Offset, Party, TradeKey};
+use serde_json::{Value, json};
+
+use crate::calls::dates::exact_time;
+use crate::calls::quantities::Quantities;
+use crate::calls::render::{align_right, printable};
+use crate::failure::Failure;
+use crate::output::{JsonLists, Output, print_part_or_end, table};
+
+const ENTRIES_PER_PAGE: usize = 5_000;
+const COLUMNS: [&str; 8] =
+    ["time", "instrument", "amount", "counterparty", "submitter", "trade_id", "memo", "reason"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Section {
+    Opening,
+    Movements,
+    Closing,
+    Fails,
+}
+
+/// These are in the order of the sections.
+const NAMES: [&str; 4] = ["opening", "movements", "closing", "fails"];
+const TITLES: [&str; 4] = ["Opening balances", "Movements", "Closing balances", "Fails"];
+const COLUMN_COUNTS: [usize; 4] = [3, 7, 3, 8];
+
+pub struct Entry {
+    pub offset: Offset,
+    pub instrument: Instrument,
+    /// In the smallest unit. A debit is negative.
+    pub amount: i128,
+    /// With the leg's other side and its memo. A balance has none.
+    pub trade: Option<(TradeKey, Party, Memo)>,
+    /// Only a fail has one.
+    pub reason: Option<&'static str>,
+}
+
+#[derive(Clone, Copy)]
+enum Form {
+    Tables,
+    Csv,
+    Json,
+}
+
+pub struct Printer<'a> {
+    client: &'a Client,
+    form: Form,
+    /// It is printed with the first page, so that a statement which cannot be had prints nothing.
+    heading: String,
+    summary: Value,
+    quantities: Quantities,
+    json: JsonLists<4>,
+    section: Section,
+    page: Vec<Entry>,
+    counts: [usize; 4],
+}
+
+impl Entry {
+    pub fn balance(offset: Offset, instrument: Instrument, amount: i128) -> Self {
+        Self { offset, instrument, amount, trade: None, reason: None }
+    }
+
+    fn cells(&self, quantities: &Quantities) -> [String; 8] {
+        let [counterparty, submitter, id, memo] =
+            self.trade.as_ref().map_or_else(Default::default, |(key, other, memo)| {
+                [other.as_str(), key.submitter.as_str(), key.id.as_str(), memo.as_str()]
+                    .map(str::to_owned)
+            });
+        let (time, amount) =
+            (exact_time(self.offset).to_string(), quantities.text(self.amount, &self.instrument));
+        let reason = self.reason.unwrap_or_default().to_owned();
+        [time, self.instrument.to_string(), amount, counterparty, submitter, id, memo, reason]
+    }
+
+    fn json(&self, quantities: &Quantities) -> Value {
+        let Self { offset, instrument, amount, trade, reason } = self;
+        let quantity = quantities.text(*amount, instrument);
+        let mut json = json!({ "offset": offset, "instrument": instrument, "amount": amount, "quantity": quantity });
+        if let Some((key, counterparty, memo)) = trade {
+            (json["submitter"], json["trade_id"]) = (json!(key.submitter), json!(key.id));
+            (json["counterparty"], json["memo"]) = (json!(counterparty), json!(memo));
+        }
+        reason.iter().for_each(|reason| json["reason"] = json!(reason));
+        json
+    }
+}
+
+impl<'a> Printer<'a> {
+    pub fn new(
+        client: &'a Client,
+        output: Output,
+        is_csv: bool,
+        (party, date): (&Party, Date),
+        (opening, closing, is_final): (Offset, Offset, bool),
+    ) -> Self {
+        let so_far = if is_final { "" } else { " The day is not over." };
+        let (form, heading) = match output {
+            Output::Json => (Form::Json, String::new()),
+            // Without the byte order mark, spreadsheets take a memo for text in the local encoding.
+            Output::Text if is_csv => {
+                (Form::Csv, format!("\u{feff}section,{}\n", COLUMNS.join(",")))
+            }
+            Output::Text => {
+                let span = format!("after offset {opening} and up to {closing}");
+                (Form::Tables, format!("Statement of {party} for {date}, {span}.{so_far}\n"))
+            }
+        };
+        let summary = json!({
+            "party": party, "date": date.to_string(), "opening_offset": opening, "closing_offset": closing, "final": is_final,
+        });
+        let (json, section, (quantities, page, counts)) =
+            (JsonLists::new(NAMES), Section::Opening, Default::default());
+        Self { client, form, heading, summary, quantities, json, section, page, counts }
+    }
+
+    /// The sections must come in their order.
+    pub async fn add(
+        &mut self,
+        section: Section,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> Result<(), Failure> {
+        if section != self.section || self.page.len() >= ENTRIES_PER_PAGE {
+            self.print_page().await?;
+        }
+        self.section = section;
+        self.page.extend(entries);
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<(), Failure> {
+        self.print_page().await?;
+        let counts =
+            TITLES.iter().zip(self.counts).map(|(title, count)| format!("{title}: {count}."));
+        print_part_or_end(match self.form {
+            Form::Tables => Vec::from_iter(counts).join(" ") + "\n",
+            Form::Csv => String::new(),
+            Form::Json => self.json.end_with(&self.summary) + "\n",
+        })
+    }
+
+    async fn print_page(&mut self) -> Result<(), Failure> {
+        let (page, section) = (std::mem::take(&mut self.page), self.section as usize);
+        self.quantities.learn(self.client, page.iter().map(|it| &it.instrument)).await?;
+        self.counts[section] += page.len();
+        let rows = page.iter().map(|it| it.cells(&self.quantities));
+        let text = match self.form {
+            _ if page.is_empty() => String::new(),
+            Form::Json => self.json.add(section, page.iter().map(|it| it.json(&self.quantities))),
+            Form::Csv => csv_of(NAMES[section], rows),
+            Form::Tables => {
+                let (mut table, width) = (table([]), COLUMN_COUNTS[section]);
+                table.set_header(&COLUMNS[..width]);
+                table.add_rows(
+                    rows.map(|row| Vec::from_iter(row[..width].iter().map(|it| printable(it)))),
+                );
+                format!("{}\n{}\n", TITLES[section], align_right(table, [2]))
+            }
+        };
+        print_part_or_end(std::mem::take(&mut self.heading) + &text)
+    }
+}
+
+/// A counterparty chose the memo and the id. Text that a spreadsheet would run as a formula gets an apostrophe in front.
+fn csv_of(section: &str, rows: impl Iterator<Item = [String; 8]>) -> String {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    for row in rows {
+        let cells = row.into_iter().zip(COLUMNS).map(|(cell, column)| {
+            let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@'])
+                || cell.starts_with(['\t', '\r']);
+            if is_formula && column != "amount" { format!("'{cell}") } else { cell }
+        });
+        writer
+            .write_record([section.to_owned()].into_iter().chain(cells))
+            .expect("memory takes it");
+    }
+    String::from_utf8(writer.into_inner().expect("memory takes it")).expect("every cell is text")
+}

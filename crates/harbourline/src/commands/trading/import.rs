@@ -1,0 +1,120 @@
+//! `harbourline import`: opening positions from a CSV file.
+//!
+//! It is an ordinary client. The holders consent with mandates, and the issuers then issue to them.
+
+mod consent;
+mod issuing;
+mod positions;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use input::csv::CsvError;
+use input::number::DecimalMark;
+use ledger::{Code, Problem};
+use serde_json::json;
+
+use self::positions::Positions;
+use crate::calls::Caller;
+use crate::failure::Failure;
+use crate::output::Output;
+
+/// Enough to fill the log's batches, and too few to crowd other trades out.
+const CALLS_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The file has the columns owner, instrument (or isin) and amount. An amount has the instrument's decimals,
+as people write it. Call the column `units` to give whole numbers of the smallest unit instead.
+
+The whole file is checked before anything changes, and it is safe to run the command again.
+
+Examples:
+  harbourline import positions.csv --consent --profile clients/participants/custodian.toml
+  harbourline import positions.csv --check --as registrar
+  harbourline import positions.csv --as registrar")]
+pub struct Arguments {
+    file: PathBuf,
+    /// As the holders, let each issuer issue their positions to them, within 7 days
+    #[arg(long)]
+    consent: bool,
+    /// Check everything, and change nothing
+    #[arg(long)]
+    check: bool,
+    /// Leave alone an account that has been used and holds another amount, rather than fail
+    #[arg(long, conflicts_with = "consent")]
+    skip_existing: bool,
+    /// What separates decimals, for amounts such as 1.000 that can be read in two ways
+    #[arg(long)]
+    decimal_mark: Option<Mark>,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Mark {
+    Point,
+    Comma,
+}
+
+impl From<CsvError> for Failure {
+    fn from(error: CsvError) -> Self {
+        Self::new(Code::InvalidRequest.as_str(), format!("{error}. Nothing has been changed."))
+    }
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { file, consent, check, skip_existing, decimal_mark, caller } = arguments;
+    let mark = decimal_mark.map(|it| match it {
+        Mark::Point => DecimalMark::Point,
+        Mark::Comma => DecimalMark::Comma,
+    });
+    caller.call(async |connection| {
+        let client = &connection.client;
+        let ours = match connection.party() {
+            Ok(party) => BTreeSet::from([party.clone()]),
+            Err(_) => client.access().await?.act,
+        };
+        let mut positions = Positions::read(&file, mark, client, output).await?;
+        let in_file = positions.rows.len();
+        positions.rows.retain(|it| ours.contains(if consent { &it.owner } else { &it.issuer }));
+        let (count, role) = (positions.rows.len(), if consent { "owner" } else { "issuer" });
+        if count == 0 {
+            let why = format!("the caller is the {role} of none of its positions");
+            return Err(CsvError::new(&file, why).into());
+        }
+        let due = match consent {
+            true => consent::give(&positions, client, check).await?,
+            false => issuing::issue(&positions, client, check, skip_existing).await?,
+        };
+        let (before, others) = (count - due, in_file - count);
+        let done = match (check, consent) {
+            (true, _) => "The file is in order, and nothing has been changed. Positions to do",
+            (false, true) => "Positions consented to",
+            (false, false) => "Positions imported",
+        };
+        let text = format!("{done}: {due}. Done before: {before}. Left to other {role}s: {others}.");
+        let json = json!({
+            "checked_only": check, "positions": due, "done_before": before, "left_to_others": others,
+            "offset": client.offset().await?,
+        });
+        output.print(text, json)
+    })
+}
+
+/// It is drawn on standard error, and only on a terminal.
+fn progress(what: &'static str, positions: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template(
+        "{msg} {bar:30} {human_pos} of {human_len} positions, {eta} to go",
+    );
+    let bar = ProgressBar::new(positions as u64).with_style(style.expect("the template is sound"));
+    bar.with_message(what).with_finish(ProgressFinish::AndClear)
+}
+
+/// For a problem that is met after some positions may have been done.
+fn cut_short(problem: Problem, what: impl std::fmt::Display) -> Failure {
+    let message = format!("{what}: {} Run the command again to do the rest.", problem.message);
+    Problem { message, ..problem }.into()
+}

@@ -1,0 +1,110 @@
+//! The holders' consent: a mandate to receive each position from its issuer, and no more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Problem, Right};
+
+use super::positions::{Position, Positions};
+use super::{CALLS_AT_ONCE, cut_short, progress};
+use crate::failure::Failure;
+
+const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Returns how many positions needed a mandate. It never replaces one, since that may allow more than this would.
+pub async fn give(
+    positions: &Positions,
+    client: &Client,
+    only_checks: bool,
+) -> Result<usize, Failure> {
+    let all = Vec::from_iter(&positions.rows);
+    let list = async |it: &Position| Ok(client.mandates(&it.owner, Some(&it.issuer)).await?.value);
+    let uncovered = uncovered(&all, list).await?;
+    if let Some((it, _)) =
+        uncovered.iter().filter(|(_, has_one)| *has_one).min_by_key(|it| it.0.line)
+    {
+        let Position { owner, issuer, instrument, .. } = it;
+        let why = format!(
+            "{owner} has given {issuer} a mandate for {instrument} that does not cover this. Widen or revoke it"
+        );
+        return Err(positions.error(it, why));
+    }
+    let due = Vec::from_iter(uncovered.into_iter().map(|(it, _)| it));
+    if only_checks {
+        return Ok(due.len());
+    }
+    let (expires_at, bar) = (client.now().await?.plus(LIFETIME), progress("consenting", due.len()));
+    let grant = async |rows: &[&Position]| {
+        let mandates =
+            Vec::from_iter(rows.iter().map(|it| {
+                Mandate {
+                    grantee: it.issuer.clone(),
+                    instruments: vec![it.instrument.clone()],
+                    terms: MandateTerms::new(Right::Receive, it.amount, expires_at)
+                        .with_total_limit(it.amount),
+                }
+            }));
+        let granted = client.set_mandates(&rows[0].owner, &mandates, &[]).await;
+        bar.inc(rows.len() as u64);
+        granted
+            .map(drop)
+            .map_err(|it| cut_short(it, format!("{} could not consent", rows[0].owner)))
+    };
+    let calls = by_relation(&due).flat_map(|it| it.chunks(MAX_MANDATE_CHANGES / 10));
+    stream::iter(calls).map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant).await?;
+    Ok(due.len())
+}
+
+/// As their issuers. It fails with the first line to which the holder has not consented.
+pub async fn check(
+    positions: &Positions,
+    due: &[&Position],
+    client: &Client,
+) -> Result<(), Failure> {
+    let list =
+        async |it: &Position| Ok(client.mandates_to_issuer(&it.owner, &it.issuer).await?.value);
+    let uncovered = uncovered(due, list).await?;
+    let Some((first, _)) = uncovered.iter().min_by_key(|it| it.0.line) else { return Ok(()) };
+    let why = format!(
+        "{} has not consented to this position. Positions without consent: {}. Have their holders run `harbourline import --consent`",
+        first.owner,
+        uncovered.len()
+    );
+    Err(positions.error(first, why).with_code(Code::NoMandate.as_str()))
+}
+
+/// The runs of positions that have one issuer and one owner.
+fn by_relation<'a, 'b>(rows: &'a [&'b Position]) -> impl Iterator<Item = &'a [&'b Position]> {
+    rows.chunk_by(|a, b| (&a.issuer, &a.owner) == (&b.issuer, &b.owner))
+}
+
+/// The positions that no mandate covers, each with whether it has a mandate at all.
+async fn uncovered<'a>(
+    rows: &[&'a Position],
+    list: impl AsyncFn(&Position) -> Result<Vec<MandateStatus>, Problem>,
+) -> Result<Vec<(&'a Position, bool)>, Problem> {
+    let bar = progress("checking consent", rows.len());
+    let of_relation = async |rows: &[&'a Position]| {
+        let listed = list(rows[0]).await?;
+        let each =
+            listed.iter().flat_map(|it| it.mandate.instruments.iter().map(move |name| (name, it)));
+        let mandates = BTreeMap::from_iter(each);
+        bar.inc(rows.len() as u64);
+        let found = rows.iter().map(|it| (*it, mandates.get(&it.instrument)));
+        let lacking =
+            found.filter(|(it, mandate)| !mandate.is_some_and(|mandate| covers(mandate, it)));
+        Ok(Vec::from_iter(lacking.map(|(it, mandate)| (it, mandate.is_some()))))
+    };
+    let relations = by_relation(rows).filter(|it| it[0].owner != it[0].issuer);
+    stream::iter(relations).map(&of_relation).buffered(CALLS_AT_ONCE).try_concat().await
+}
+
+fn covers(MandateStatus { mandate, used }: &MandateStatus, position: &Position) -> bool {
+    let MandateTerms { rights, limit, total_limit, .. } = mandate.terms;
+    let total = u128::from(position.amount) + used.map_or(0, |it| u128::from(it.received));
+    rights.include(Right::Receive)
+        && position.amount <= limit
+        && total_limit.is_none_or(|it| total <= it.into())
+}

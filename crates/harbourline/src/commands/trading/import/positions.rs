@@ -1,0 +1,167 @@
+//! Reads a file of positions, and checks every row against the registry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use client::{Client, NameQuery};
+use input::csv::{Column, CsvError, CsvFile};
+use input::number::{self, BadNumber, DecimalMark};
+use ledger::{Amount, Instrument, Isin, Party};
+use seal::Directory;
+
+use crate::failure::Failure;
+use crate::output::Output;
+
+const OWNER: Column = Column::Required(&["owner", "holder", "party"]);
+const INSTRUMENT: Column = Column::Optional(&["instrument"]);
+const ISIN: Column = Column::Optional(&["isin"]);
+const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
+const UNITS: Column = Column::Optional(&["units"]);
+
+/// Each row has up to three names, and one call looks up those of this many rows.
+const ROWS_PER_LOOK_UP: usize = NameQuery::MAX_NAMES / 3;
+
+pub struct Position {
+    pub issuer: Party,
+    pub owner: Party,
+    pub instrument: Instrument,
+    pub amount: Amount,
+    pub line: u64,
+}
+
+impl Position {
+    pub fn key(&self) -> (&Party, &Party, &Instrument) {
+        (&self.issuer, &self.owner, &self.instrument)
+    }
+}
+
+pub struct Positions {
+    path: PathBuf,
+    /// In the order of their keys, which is the same however the file is sorted. None has an amount of zero.
+    pub rows: Vec<Position>,
+}
+
+/// A row as the file has it.
+struct Row {
+    owner: Party,
+    instrument: Option<Instrument>,
+    isin: Option<Isin>,
+    amount: String,
+    line: u64,
+}
+
+impl Positions {
+    pub async fn read(
+        path: &Path,
+        mark: Option<DecimalMark>,
+        client: &Client,
+        output: Output,
+    ) -> Result<Self, Failure> {
+        let mut file = CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS])?;
+        if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {
+            let why = "it needs a column `instrument` or `isin`, and either `amount` or `units`";
+            return Err(CsvError::new(path, why).into());
+        }
+        output.note_unused_columns(&file.unused_headings());
+        let (amount, mut rows, mut unchecked) =
+            (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new(), Vec::new());
+        loop {
+            while unchecked.len() < ROWS_PER_LOOK_UP && file.advance()? {
+                unchecked.push(Row {
+                    owner: file.required(OWNER)?,
+                    instrument: file.optional(INSTRUMENT)?,
+                    isin: file.optional(ISIN)?,
+                    amount: file.required(amount)?,
+                    line: file.line(),
+                });
+            }
+            if unchecked.is_empty() {
+                break;
+            }
+            let directory = client.look_up(&query_of(&unchecked)).await?.directory;
+            let details = directory.details.instruments.iter();
+            let by_isin =
+                details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
+            let names =
+                Names { directory: &directory, by_isin, mark, is_in_units: amount == UNITS };
+            for row in unchecked.drain(..) {
+                let line = row.line;
+                rows.extend(names.position(row).map_err(|why| CsvError::at(path, line, why))?);
+            }
+        }
+        rows.sort_unstable_by(|a, b| (a.key(), a.line).cmp(&(b.key(), b.line)));
+        let this = Self { path: path.to_owned(), rows };
+        match this.rows.windows(2).find(|it| it[0].key() == it[1].key()) {
+            Some([first, again]) => {
+                let why = format!("line {} has this position too. Add the two up", first.line);
+                Err(this.error(again, why))
+            }
+            _ => Ok(this),
+        }
+    }
+
+    pub fn error(&self, position: &Position, why: impl std::fmt::Display) -> Failure {
+        CsvError::at(&self.path, position.line, why).into()
+    }
+}
+
+fn query_of(rows: &[Row]) -> NameQuery {
+    fn distinct<'a, T: Clone + Ord + 'a>(all: impl Iterator<Item = &'a T>) -> Vec<T> {
+        BTreeSet::from_iter(all).into_iter().cloned().collect()
+    }
+    NameQuery {
+        parties: distinct(rows.iter().map(|it| &it.owner)),
+        instruments: distinct(rows.iter().flat_map(|it| &it.instrument)),
+        isins: distinct(rows.iter().flat_map(|it| &it.isin)),
+        bics: Vec::new(),
+    }
+}
+
+/// What it takes to make positions of some rows.
+struct Names<'a> {
+    directory: &'a Directory,
+    by_isin: BTreeMap<&'a Isin, &'a Instrument>,
+    mark: Option<DecimalMark>,
+    is_in_units: bool,
+}
+
+impl Names<'_> {
+    /// `None` if its amount is zero.
+    fn position(&self, row: Row) -> Result<Option<Position>, String> {
+        let Row { owner, instrument, isin, amount, line } = row;
+        let instrument = self.instrument(instrument, isin)?;
+        self.directory.host(&owner).map_err(|it| it.message)?;
+        let issuer = self.directory.issuer(&instrument).map_err(|it| it.message)?;
+        let decimals =
+            if self.is_in_units { 0 } else { self.directory.details.decimals(&instrument).get() };
+        let unreadable = |why| {
+            let advice = if why == BadNumber::Ambiguous { ". Give --decimal-mark" } else { "" };
+            let shown = String::from_iter(amount.chars().take(40));
+            format!("the amount {shown:?} of {instrument} cannot be read. {why}{advice}")
+        };
+        let amount = match number::units(&amount, decimals, self.mark).map_err(unreadable)? {
+            0 => return Ok(None),
+            units => Amount::try_from(units).map_err(|_| unreadable(BadNumber::TooLarge))?,
+        };
+        Ok(Some(Position { issuer, owner, instrument, amount, line }))
+    }
+
+    /// A row may give both, as long as the registry does not contradict that.
+    fn instrument(
+        &self,
+        name: Option<Instrument>,
+        isin: Option<Isin>,
+    ) -> Result<Instrument, String> {
+        let Some(isin) = isin else { return name.ok_or_else(|| "it has no instrument".into()) };
+        let has_isin =
+            |name| self.directory.details.instruments.get(name).is_some_and(|it| it.isin.is_some());
+        match (&name, self.by_isin.get(&isin).copied()) {
+            (None, None) => Err(format!("no instrument has the ISIN {isin}")),
+            (None, Some(found)) => Ok(found.clone()),
+            (Some(name), found) if found.map_or(!has_isin(name), |it| it == name) => {
+                Ok(name.clone())
+            }
+            (Some(name), _) => Err(format!("{isin} is not the ISIN of {name}")),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! `harbourline import`, as docs/integrate/import.md has it.
+
+use std::fmt::Write;
+use std::fs;
+use std::process::Command;
+
+use client::Holdings;
+use serde_json::{Value, json};
+
+use crate::support::trading::{commit, leg, party, trade, trust};
+use crate::support::{TestCluster, failure, harbourline, success};
+
+/// Enough for several trades.
+const BONDS: u64 = 100;
+
+pub fn command(test: &TestCluster, words: &str) -> Command {
+    let mut command = harbourline();
+    command.args(words.split(' ')).env("HARBOURLINE_DIR", test.dir()).current_dir(test.dir());
+    command
+}
+
+fn counts(answer: &Value) -> Value {
+    json!([answer["positions"], answer["done_before"], answer["left_to_others"]])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none() {
+    let test = TestCluster::start().await;
+    let save = |name: &str, text: &str| fs::write(test.dir().join(name), text).unwrap();
+    let run = |words: &str| counts(&success(&mut command(&test, words)));
+    let (mut bonds, mut rows) = ("name,kind,issuer,decimals,isin\n".to_owned(), Vec::new());
+    for n in 0..BONDS {
+        writeln!(bonds, "B{n},bond,registrar,2,").unwrap();
+        rows.extend([format!("bank-a;B{n};;1.000,50"), format!("bank-b;B{n};;7")]);
+    }
+    save("bonds.csv", &(bonds + "SHARE,equity,registrar,,US0378331005"));
+    success(&mut command(&test, "govern add-instruments bonds.csv"));
+    let save_with = |rows: &[String], last: &str| {
+        save(
+            "p.csv",
+            &format!(
+                "Positions\r\nOwner;Instrument;ISIN;Amount\r\n{}\r\n{last}",
+                rows.join("\r\n")
+            ),
+        );
+    };
+    let (registrar, issued) =
+        (test.client("registrar").await, Holdings::issued_by(&party("registrar")));
+    let total = async || {
+        registrar.balances(&issued).await.unwrap().value.iter().map(|it| it.amount).sum::<u64>()
+    };
+    let consent = async |caller: &str| {
+        let answer = success(&mut command(&test, &format!("import p.csv --consent {caller}")));
+        counts(&answer)
+    };
+
+    let share = "bank-c;;US0378331005;12";
+    save_with(&rows, share);
+    assert_eq!(consent("--as bank-a").await, json!([100, 0, 101]));
+    assert_eq!(consent("--as bank-a").await, json!([0, 100, 101]));
+    assert_eq!(
+        consent("--profile clients/participants/custodian.toml").await,
+        json!([100, 0, 101])
+    );
+    for (last, code) in [
+        (share, "NO_MANDATE"),
+        ("nobody;B1;;1", "INVALID_REQUEST"),
+        ("registrar;B999;;1", "INVALID_REQUEST"),
+        ("registrar;B1;US0378331005;1", "INVALID_REQUEST"),
+        ("registrar;B1;;0,125", "INVALID_REQUEST"),
+        ("registrar;SHARE;;1.000", "INVALID_REQUEST"),
+        ("registrar;B1;;-1", "INVALID_REQUEST"),
+        ("bank-b;B1;;7", "INVALID_REQUEST"),
+    ] {
+        save_with(&rows, last);
+        let refusal = failure(&mut command(&test, "import p.csv --as registrar"));
+        assert!(refusal.0 == code && refusal.1.contains("line 203:"), "{last}: {refusal:?}");
+    }
+    save_with(&rows, share);
+    consent("--as bank-c").await;
+    assert_eq!(run("import p.csv --check --as registrar"), json!([201, 0, 0]));
+    assert_eq!(total().await, 0);
+
+    // A run that was cut short has left some positions, under other ids than the whole file has.
+    save_with(&rows[..71], "");
+    assert_eq!(run("import p.csv --as registrar"), json!([71, 0, 0]));
+    save_with(&rows, share);
+    assert_eq!(run("import p.csv --as registrar"), json!([130, 71, 0]));
+    let all = BONDS * (100_050 + 700) + 12;
+    assert_eq!(total().await, all);
+
+    // Neither a holder that has sold out nor a mandate without limits lets a position be issued again.
+    trust(test.cluster(), "bank-b", "registrar", &["B99"]).await;
+    trust(test.cluster(), "bank-c", "bank-b", &["B99"]).await;
+    commit(test.cluster(), trade("bank-b", "sale", vec![leg("bank-b", "bank-c", "B99", 700)]))
+        .await;
+    rows.reverse();
+    save_with(&rows, share);
+    assert_eq!(run("import p.csv --as registrar"), json!([0, 201, 0]));
+    save_with(&rows[..1], "");
+    assert!(
+        failure(&mut command(&test, "import p.csv --as registrar"))
+            .1
+            .contains("line 3: bank-b has had")
+    );
+    assert_eq!(run("import p.csv --skip-existing --as registrar"), json!([0, 1, 0]));
+    assert_eq!(total().await, all);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_is_shown_only_the_mandates_that_it_has_for_its_own_instruments() {
+    let test = TestCluster::start().await;
+    success(&mut command(&test, "govern add-party neighbour --host registrar"));
+    let cluster = cluster::Cluster::load(test.dir()).unwrap();
+    trust(&cluster, "neighbour", "registrar", &["EUR", "XS0001"]).await;
+    trust(&cluster, "neighbour", "bank-a", &["XS0001"]).await;
+    let (registrar, grantor) = (test.client("registrar").await, party("neighbour"));
+    let shown = registrar.mandates_to_issuer(&grantor, &party("registrar")).await.unwrap().value;
+    let instruments =
+        Vec::from_iter(shown.iter().flat_map(|it| &it.mandate.instruments).map(|it| it.as_str()));
+    assert_eq!(instruments, ["XS0001"]);
+    let of_another = registrar.mandates_to_issuer(&grantor, &party("bank-a")).await;
+    assert_eq!(of_another.unwrap_err().code, ledger::Code::PermissionDenied);
+}
