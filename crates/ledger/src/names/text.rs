@@ -1,4 +1,4 @@
-//! The text of a name, which is compared, hashed and copied a word at a time.
+//! The text of a name, which is compared and copied a word at a time.
 //!
 //! A trade compares names some hundreds of times at each node, and a call of `memcmp` costs more than
 //! the comparison. A name has no zero byte, so one that is padded with zeros sorts as its letters do.
@@ -106,7 +106,8 @@ impl Hash for Text {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
-            Self::Short(short) => short.words().hash(state),
+            // A multiplicative hash mixes bytes, but it would hardly notice the first letters of a word.
+            Self::Short(short) => state.write(&short.padded),
             Self::Long(long) => long.hash(state),
         }
     }
