@@ -73,6 +73,12 @@ impl Policy {
         self.terms.get(&member).filter(|_| member >= MemberId::FIRST_PARTICIPANT).map(|it| it.quota)
     }
 
+    /// The members that have not left. One has left while it is suspended and the archive is released from it.
+    pub fn remaining(&self) -> impl Iterator<Item = MemberId> {
+        let stays = |terms: &MemberPolicy| !(terms.is_suspended && terms.is_archive_released);
+        self.terms.iter().filter(move |(_, terms)| stays(terms)).map(|(member, _)| *member)
+    }
+
     pub fn released(&self) -> impl Iterator<Item = MemberId> {
         self.terms.iter().filter(|(_, terms)| terms.is_archive_released).map(|(member, _)| *member)
     }

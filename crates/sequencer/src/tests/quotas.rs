@@ -33,6 +33,24 @@ fn govern(world: &mut World, terms: MemberPolicy) {
     world.members[governance].is_frozen = true;
 }
 
+#[test]
+fn a_cold_start_waits_for_an_absent_member_unless_it_has_left() {
+    for (is_suspended, is_archive_released) in [(true, true), (true, false), (false, true)] {
+        let mut world = World::new(3, Retention::default(), 0);
+        govern(
+            &mut world,
+            MemberPolicy { is_suspended, is_archive_released, ..Default::default() },
+        );
+        let [member, _] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+        world.store_is_away = true;
+        world.say(member, "paid");
+        world.run_ms(5000);
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.run_ms(5000);
+        assert_eq!(world.health(0).ready, is_suspended && is_archive_released);
+    }
+}
+
 pub fn with_a_small_quota() -> World {
     let mut world = World::new(3, SMALL, 0);
     let quota = Quota::new(BYTES_PER_S, BURST_BYTES);

@@ -9,7 +9,7 @@
 //!
 //! - The object store, if all its notes are read and sound, and reach to within [`NOTE_LAG`] of the log's end.
 //!   It was then taking notes when the disks were last written, and would know of much that followed.
-//! - All the participants' nodes together. Fewer cannot, since those may have been rolled back too.
+//! - All the nodes of the participants that have not left. Fewer cannot, since those may have been rolled back too.
 //! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
 //!   may be copies from just after an order that was given long ago.
 //!
@@ -69,13 +69,20 @@ impl Shown {
 
     /// The participants of which some node has not shown its position.
     pub fn silent<'a>(&'a self, policy: &'a Policy) -> impl Iterator<Item = MemberId> + 'a {
-        let participants = policy.terms.keys().filter(|it| **it >= MemberId::FIRST_PARTICIPANT);
-        participants.copied().filter(|member| {
+        witnesses(policy).into_iter().filter(|member| {
             let mut pins = policy.certificates.get(member).into_iter().flatten();
             let shown = self.0.get(member).filter(|shown| !shown.is_empty());
             shown.is_none_or(|shown| pins.any(|pin| !shown.contains(pin)))
         })
     }
+}
+
+/// The participants that have not left. If all have, all still count, or nobody's word would be everybody's.
+pub fn witnesses(policy: &Policy) -> Vec<MemberId> {
+    let remaining =
+        Vec::from_iter(policy.remaining().filter(|it| *it >= MemberId::FIRST_PARTICIPANT));
+    let all = policy.terms.range(MemberId::FIRST_PARTICIPANT..).map(|(member, _)| *member);
+    if remaining.is_empty() { all.collect() } else { remaining }
 }
 
 pub struct Audit {
@@ -388,7 +395,7 @@ impl Replica {
             }
         }
         let have_all_shown =
-            self.history.policy.terms.keys().all(|it| hearing.shown.0.contains_key(it));
+            self.history.policy.remaining().all(|it| hearing.shown.0.contains_key(&it));
         let wait = match (&audit.found, have_all_shown) {
             (None, _) => WAIT_FOR_STORE,
             (Some(_), false) => WAIT_FOR_MEMBERS,

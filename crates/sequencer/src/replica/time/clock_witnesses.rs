@@ -102,7 +102,7 @@ impl ClockWitnesses {
 }
 
 fn participants(policy: &Policy) -> usize {
-    policy.terms.range(MemberId::FIRST_PARTICIPANT..).count()
+    crate::replica::disaster::audit::witnesses(policy).len()
 }
 
 #[cfg(test)]
