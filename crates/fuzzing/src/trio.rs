@@ -178,6 +178,10 @@ impl Trio {
                         self.replicas[from].1.write(&write).expect("memory does not fail");
                         (from, Input::Written(write.number()))
                     }
+                    Output::ReadPage(index) => (
+                        from,
+                        Input::Page(sequencer::read_page(self.replicas[from].1.disk(), index)),
+                    ),
                     Output::Archive(job) => {
                         let session = archive::Session::new(LEDGER, from as u8, ARCHIVE_KEY);
                         let outcome = block_on(session.perform(&self.archive, &job));

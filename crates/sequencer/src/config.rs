@@ -57,7 +57,7 @@ pub struct Retention {
     /// Of older segments it keeps just the envelopes that their recipients' disks lack, and refuses
     /// more of those once they take up this much again. With zero it keeps neither.
     pub spare_bytes: usize,
-    /// How much more may pile up, in memory and on disk, while the object store is away. Beyond it
+    /// How much more may pile up on disk while the object store is away, if the disk has room. Beyond it
     /// new work is refused, and beyond one and a quarter times it, all work.
     pub backlog_bytes: usize,
     /// The archive keeps this much before its own end whatever backups cover, for [`stream::Start::Recent`]
@@ -72,7 +72,7 @@ impl Default for Retention {
             segment_ms: 30_000,
             local_bytes: 64 << 20,
             spare_bytes: 256 << 20,
-            backlog_bytes: 1 << 30,
+            backlog_bytes: 1 << 40,
             archive_ms: 60_000,
         }
     }

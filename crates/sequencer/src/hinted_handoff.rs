@@ -134,11 +134,17 @@ impl HintedHandoff {
 
     /// Takes what is still needed out of a segment that is about to leave the replica.
     pub fn keep_from(&mut self, segment: &Segment) {
-        let excerpts = segment.excerpts(|member, envelope| {
-            // The mediator and governance keep no disk, and need nothing but the recent past.
-            member >= MemberId::FIRST_PARTICIPANT && self.synced.get(&member) < Some(&envelope)
-        });
+        let excerpts = segment.excerpts(|member, envelope| self.needs(member, envelope));
         excerpts.into_iter().for_each(|excerpt| self.insert(excerpt));
+    }
+
+    pub fn needs_any_of(&self, segment: &Segment) -> bool {
+        segment.recipients().any(|(member, last)| self.needs(member, last))
+    }
+
+    fn needs(&self, member: MemberId, envelope: Timestamp) -> bool {
+        // The mediator and governance keep no disk, and need nothing but the recent past.
+        member >= MemberId::FIRST_PARTICIPANT && self.synced.get(&member) < Some(&envelope)
     }
 
     pub fn weight(&self) -> usize {

@@ -71,7 +71,8 @@ pub async fn run(
     health.send_replace(Health::waiting("its log to be read from disk"));
     let generation = Generation::watch(generation::DEVICE.as_ref());
     let disk = Directory::new(data_dir.path());
-    let opened = tokio::task::spawn_blocking(move || Log::open(disk, seat)).await;
+    let open = move || Log::open_within(disk, seat, config.retention.resident_bytes());
+    let opened = tokio::task::spawn_blocking(open).await;
     let (log, recovered) = opened.expect("recovery does not panic")?;
     // After the disk, so that a folder of another version is refused by name.
     let key = Key::load(&config.archive_key, &config.ledger)?;
@@ -100,6 +101,7 @@ pub async fn run(
     ));
     let (alarm, damage) = watch::channel(None);
     tasks.spawn(damage::watch(data_dir.path().to_owned(), alarm));
+    tasks.spawn(storage::watch_free_bytes(data_dir.path().to_owned(), inputs.clone()));
     let started = Instant::now();
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
@@ -252,6 +254,7 @@ impl Node {
             }
             Output::Peer { to, message } => self.peers.send(to, message),
             Output::Write(write) => self.disk.send(write),
+            Output::ReadPage(index) => self.disk.read_page(index),
             Output::Archive(job) => self.archiver.start(job),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
 
-use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, LastEnvelopes, Record};
+use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, Entry, LastEnvelopes, Record};
 use crate::hinted_handoff::{Contents, Envelopes, Excerpt};
 
 /// A batch ends at the first end of an entry after it has reached this.
@@ -30,6 +30,7 @@ pub struct Segment {
     /// By member.
     by_recipient: Vec<Vec<Slot>>,
     weight: usize,
+    is_cold: bool,
 }
 
 /// One envelope. The time is here too, so that a search stays within one vector.
@@ -62,7 +63,34 @@ impl Segment {
             parts: Vec::new(),
             by_recipient: Vec::new(),
             weight: 0,
+            is_cold: false,
         }
+    }
+
+    /// Whether it has been [paged out](crate::replica::paging). It then knows only its ends, its weight and its recipients.
+    pub(crate) fn is_cold(&self) -> bool {
+        self.is_cold
+    }
+
+    /// What is left of it when it is cold.
+    pub(crate) fn outline(&self) -> Self {
+        let last = |slots: &Vec<Slot>| Vec::from_iter(slots.last().map(|slot| Slot { ..*slot }));
+        Self {
+            entries: vec![(self.through(), Bytes::new())],
+            by_recipient: self.by_recipient.iter().map(last).collect(),
+            weight: self.weight,
+            is_cold: true,
+            ..Self::new(self.after, Boundary::clone(&self.boundary))
+        }
+    }
+
+    /// The whole segment, unless one of its entries is still an outline.
+    pub(crate) fn refilled<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Option<Self> {
+        let mut whole = Self::new(self.after, Boundary::clone(&self.boundary));
+        for entry in entries.filter(|entry| !entry.data.is_empty()) {
+            whole.push(entry.stamp()?.position, &entry.data, &entry.records()?, &mut Vec::new());
+        }
+        Some(whole)
     }
 
     /// `records` must have been read from `data`. Each of their recipients is added to `addressed` once.

@@ -16,7 +16,7 @@
 //! | `overwritten-OFFSET` | the last entries that the log had at a start, if a leader has replaced them. Nothing reads it, and the latest eight stay |
 //! | `NAME.aside-N` | a file that was damaged or could not be read at a start, or that was cut off by one, or overwritten entries that may have been committed. Only an operator removes it |
 //!
-//! Files are read only at a start. From then on the replica serves from memory.
+//! Files are read at a start. From then on the replica serves from memory, unless the archive's backlog has outgrown that.
 
 mod direct;
 mod disk;
@@ -36,6 +36,7 @@ use shell::DataDir;
 use stream::{MemberId, Submission, Timestamp};
 
 use crate::Seat;
+use crate::entry::Entry;
 
 /// Founds a log in an empty directory. Give every replica the same `founding` and `at`.
 ///
@@ -52,6 +53,16 @@ pub fn found(
     Log::found(Directory::new(data_dir.path()), seat, founding, at).map(drop)
 }
 
+/// The entries of the segment that has the one at `index`, for [`crate::Input::Page`]. The log may be written meanwhile.
+pub fn read_page(disk: &mut impl Disk, index: u64) -> Result<Vec<Entry>, String> {
+    let names = disk.list().map_err(|error| error.to_string())?;
+    let earlier = names.iter().filter_map(|it| files::segment_index(it)).filter(|it| *it < index);
+    let page = files::read_entries(disk, earlier.max().unwrap_or_default());
+    // Each gets a buffer of its own, or one envelope on its way to a slow reader would hold the whole file.
+    let apart = |entry: Entry| Entry { data: bytes::Bytes::copy_from_slice(&entry.data), ..entry };
+    Ok(page.map_err(|error| error.message)?.into_iter().map(apart).collect())
+}
+
 /// All that a sequencer knows of one submission.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sequenced {
@@ -63,7 +74,7 @@ pub struct Sequenced {
 /// Every submission in a data directory, oldest first. It changes nothing, so the replica may be
 /// running; the newest may then not be committed yet.
 pub fn inspect(data_dir: impl AsRef<Path>) -> Result<Vec<Sequenced>, NodeError> {
-    let contents = files::read(&mut Directory::new(data_dir.as_ref()))?;
+    let contents = files::read(&mut Directory::new(data_dir.as_ref()), usize::MAX)?;
     if let Some(name) = contents.unreadable.first() {
         return Err(log::unusable(std::io::Error::other(format!("{name} cannot be read"))));
     }

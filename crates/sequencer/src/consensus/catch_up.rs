@@ -10,7 +10,7 @@ use raft::ProgressState;
 use raft::eraftpb::MessageType::MsgAppend;
 
 use super::{Consensus, raft_id};
-use crate::entry::Checkpoint;
+use crate::entry::{Checkpoint, Entry};
 
 /// The most that a leader keeps for followers beyond what it would keep anyway.
 const MAX_HELD_BYTES: u64 = 256 << 20;
@@ -38,6 +38,11 @@ pub struct CatchUp {
 impl Consensus {
     /// A follower that falls behind `base` will be sent a snapshot, unless it has just had one.
     pub fn forget_through(&mut self, base: Checkpoint) {
+        // The disk is about to let go of these, so they could not be read back for a follower.
+        if self.entries(self.history_start() + 1..=base.id.index).any(Entry::is_outline) {
+            self.catch_up.held.clear();
+            return self.node.mut_store().forget_through(base);
+        }
         self.catch_up.held.push_back(base);
         self.release_held_entries();
     }

@@ -62,6 +62,10 @@ impl Consensus {
 
     fn begin_replicating(&mut self, peer: u64) {
         self.progress_of(peer).become_replicate();
+        self.fill_window(peer);
+    }
+
+    pub(super) fn fill_window(&mut self, peer: u64) {
         for _ in 0..MAX_APPENDS_IN_FLIGHT {
             if self.progress_of(peer).next_idx <= self.last_index() {
                 self.node.raft.send_append(peer);

@@ -1,6 +1,7 @@
 //! The slow work that the core hands out: the disk, and the object store.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self as thread_queue, TryRecvError};
 use std::time::{Duration, Instant};
@@ -17,12 +18,15 @@ use crate::archive::{Job, Key, Session, Task};
 use crate::{Config, ConnectionId, Directory, Input, Log, Write};
 
 const RETRY_WRITE: Duration = Duration::from_millis(100);
+const MEASURE_DISK_EVERY: Duration = Duration::from_secs(1);
 const MAX_ARCHIVE_READS: usize = 8;
 
 pub struct DiskThread {
     /// Bounded by the core, which takes no more entries while too many are unsynced.
     writes: thread_queue::Sender<Write>,
     stopped: oneshot::Receiver<()>,
+    path: PathBuf,
+    inputs: mpsc::Sender<Input>,
 }
 
 impl DiskThread {
@@ -33,21 +37,41 @@ impl DiskThread {
         inputs: mpsc::Sender<Input>,
     ) -> Result<Self, NodeError> {
         let ((writes, queue), (running, stopped)) = (thread_queue::channel(), oneshot::channel());
+        let this = Self { writes, stopped, path: lock.path().to_owned(), inputs: inputs.clone() };
         let thread = std::thread::Builder::new().name("log".to_owned()).spawn(move || {
             keep_writing(log, &queue, &inputs);
             drop(lock);
             drop(running);
         });
-        thread.map(|_| Self { writes, stopped }).map_err(super::cannot_start_thread)
+        thread.map(|_| this).map_err(super::cannot_start_thread)
     }
 
     pub fn send(&self, write: Write) {
         self.writes.send(write).expect("the disk's thread outlives the core");
     }
 
+    /// It is read on another thread, so that no sync waits for it.
+    pub fn read_page(&self, index: u64) {
+        let (mut disk, inputs) = (Directory::new(&self.path), self.inputs.clone());
+        tokio::task::spawn_blocking(move || {
+            let _ = inputs.blocking_send(Input::Page(crate::read_page(&mut disk, index)));
+        });
+    }
+
     pub async fn stop(self) {
         drop(self.writes);
         let _ = self.stopped.await;
+    }
+}
+
+pub async fn watch_free_bytes(data_dir: PathBuf, inputs: mpsc::Sender<Input>) {
+    loop {
+        let path = data_dir.clone();
+        if let Ok(Ok(disk)) = tokio::task::spawn_blocking(|| rustix::fs::statvfs(path)).await {
+            let _ =
+                inputs.send(Input::FreeBytes(disk.f_bavail.saturating_mul(disk.f_frsize))).await;
+        }
+        tokio::time::sleep(MEASURE_DISK_EVERY).await;
     }
 }
 

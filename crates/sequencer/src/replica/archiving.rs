@@ -17,6 +17,7 @@ use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 
 use super::history::History;
 use super::list;
+use super::paging::READ_AHEAD;
 use super::refill::Refill;
 use crate::archive::{Backups, Findings, PrunedThrough, Pruning, Review, Stored, Task, is_covered};
 use crate::consensus::StoreAccess;
@@ -46,6 +47,13 @@ const LEAST_AGE_KEPT_APART: Duration = Duration::from_secs(120);
 /// The store is taken to hang once a review has been out for so long, or three times as long if the
 /// review also prunes. It is taken to be well only if reviews take a tenth of this.
 const REVIEW_HANGS_AFTER: Duration = Duration::from_secs(10);
+
+/// A backlog of this size is allowed whatever is known of the disk, and is large enough to judge the object store by.
+const ORDINARY_BACKLOG: usize = 1 << 30;
+/// The outlines of so many entries take up about a gigabyte of memory.
+const MAX_BACKLOG_ENTRIES: u64 = 4 << 20;
+/// The pace of the log is taken over this long.
+const PACE_OVER: Duration = Duration::from_secs(60);
 
 /// How much is waiting for the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +128,8 @@ pub struct Archiving {
     /// Backups cover every envelope up to here. The leader works it out, and tells the others.
     pub covered_through: Timestamp,
     pub refill: Refill,
+    /// On the log's disk.
+    pub free_bytes: u64,
 }
 
 impl Archiving {
@@ -150,6 +160,7 @@ impl Archiving {
             promises: BTreeMap::new(),
             covered_through: Timestamp::ZERO,
             refill: Refill::default(),
+            free_bytes: 0,
         }
     }
 
@@ -161,8 +172,35 @@ impl Archiving {
         }
     }
 
+    /// The backlog beyond which new work is refused. The disk must have room for half as much again.
+    fn limit(&self, history: &History) -> usize {
+        let weight = self.backlog_weight(history) as u64;
+        let entries = history.applied_index.saturating_sub(history.start().id.index).max(1);
+        let by_disk = weight.saturating_add(self.free_bytes) / 5 * 3;
+        let by_memory = (history.closed_weight() as u64 / entries) * MAX_BACKLOG_ENTRIES;
+        (by_disk.min(by_memory) as usize).max(ORDINARY_BACKLOG).min(self.retention.backlog_bytes)
+    }
+
+    /// For how long new work can still be taken if nothing is archived, in words.
+    fn time_left(&self, history: &History) -> String {
+        let since = history.segment_after(history.offset().minus(PACE_OVER)).after().stamp;
+        let (span, weight) =
+            (history.offset().since(since.position.offset), self.backlog_weight(history));
+        let bytes_per_s = history.head.sequenced_bytes.saturating_sub(since.sequenced_bytes)
+            / span.as_secs().max(1);
+        let room = self.limit(history).saturating_sub(weight) as u64;
+        let left = match room / bytes_per_s.max(1) {
+            _ if room == 0 => return format!("{} MB wait, so new work is refused", weight >> 20),
+            seconds @ ..120 => format!("{seconds} seconds"),
+            seconds @ ..7_200 => format!("{} minutes", seconds / 60),
+            seconds @ ..172_800 => format!("{} hours", seconds / 3600),
+            _ => "two days or more".to_owned(),
+        };
+        format!("{} MB wait, and at the present pace there is room for {left}", weight >> 20)
+    }
+
     pub fn backlog(&self, history: &History) -> Backlog {
-        let limit = self.retention.backlog_bytes;
+        let limit = self.limit(history);
         match self.backlog_weight(history) {
             weight if weight <= limit => Backlog::Clear,
             weight if weight - limit <= limit / 4 => Backlog::High,
@@ -174,7 +212,7 @@ impl Archiving {
 
     /// `None` unless the object store is working, and far behind. No member is to blame for its absence.
     pub fn shares<'a>(&self, history: &'a History) -> Option<Shares<'a>> {
-        let Retention { local_bytes, backlog_bytes, .. } = self.retention;
+        let (local_bytes, backlog_bytes) = (self.retention.local_bytes, self.limit(history));
         let is_slow = self.backlog_weight(history) > backlog_bytes / 4 && self.problem().is_none();
         is_slow.then(|| Shares {
             archived: history.written_through(self.archived_through),
@@ -191,7 +229,8 @@ impl Archiving {
     /// It goes by what every replica tries, which is to review the store and to clear its backlog. A
     /// failed upload says nothing, since a follower that had to upload might fail as well.
     pub fn access(&self, now: Duration, history: &History) -> StoreAccess {
-        let (weight, limit) = (self.backlog_weight(history), self.retention.backlog_bytes);
+        let (weight, limit) =
+            (self.backlog_weight(history), self.retention.backlog_bytes.min(ORDINARY_BACKLOG));
         let (began, prunes) = self.review_began;
         let out_for = self.review_at.map_or(now.saturating_sub(began), |_| Duration::ZERO);
         let hangs = out_for >= REVIEW_HANGS_AFTER * if prunes { 3 } else { 1 };
@@ -237,9 +276,15 @@ impl Archiving {
         self.is_store_present() && self.unreadable.is_some()
     }
 
-    pub fn alarms(&self) -> impl Iterator<Item = (Alarm, String)> {
+    pub fn alarms(&self, history: &History) -> impl Iterator<Item = (Alarm, String)> {
         let failing = match (self.problem(), &self.findings) {
-            (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
+            (Some(problem), _) => Some(format!(
+                "old segments are not being archived ({problem}); {}",
+                self.time_left(history)
+            )),
+            _ if self.backlog_weight(history) > ORDINARY_BACKLOG / 2 => {
+                Some(format!("the archive is far behind the log; {}", self.time_left(history)))
+            }
             (None, Err(problem)) => Some(format!("the archive is not being pruned ({problem})")),
             (None, Ok(findings)) => findings
                 .is_overdue
@@ -394,6 +439,9 @@ impl Archiving {
                 && through <= self.archived_through
                 && self.problem().is_none()
                 && (through <= self.covered_through || !has_room || duties.must_free_disk)
+                && (spare_bytes == 0
+                    || !history.spare.needs_any_of(oldest)
+                    || history.has_whole(oldest))
         })
     }
 
@@ -409,16 +457,22 @@ impl Archiving {
             is_leader || is_uploader || is_excess || segment.through().offset <= self.replaced_at
         });
         let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
-        let segments = Vec::from_iter(due.cloned());
+        let mut segments = Vec::from_iter(due.cloned());
         if segments.is_empty() {
             self.store_problem = None;
             return None;
         }
-        (self.store_at, self.store_began_from) = (None, history.start().offset());
-        let end = history.lasting_base_before(stored + segments.len()).into();
         let may_upload = is_uploader
             || segments[0].through().offset <= self.replaced_at
             || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
+        if may_upload && segments.iter().any(|it| it.is_cold()) {
+            segments.truncate(READ_AHEAD);
+            if segments.iter().filter(|it| !history.has_whole(it)).count() > 0 {
+                return None;
+            }
+        }
+        (self.store_at, self.store_began_from) = (None, history.start().offset());
+        let end = history.lasting_base_before(stored + segments.len()).into();
         Some(Task::Store { serial, segments, end, may_upload })
     }
 

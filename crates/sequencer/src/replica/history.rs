@@ -1,6 +1,7 @@
 //! The committed log, as far as this replica holds it: the registry from the beginning, the tags of
 //! the last window, and whole segments since the base.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -37,6 +38,8 @@ pub struct History {
     epoch_began_at: Timestamp,
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
+    /// An index in each cold segment that has been [asked for](Self::has_whole) since the last poll.
+    pub wanted: RefCell<Vec<u64>>,
     /// Of the segments before those.
     pub spare: HintedHandoff,
     closed_weight: usize,
@@ -74,6 +77,7 @@ impl History {
             epoch_began_at: Timestamp::ZERO,
             closed: VecDeque::new(),
             open: Segment::new(base.checkpoint, boundary),
+            wanted: RefCell::default(),
             spare,
             closed_weight: 0,
             written: Written::default(),
@@ -217,6 +221,14 @@ impl History {
     pub fn segment_after(&self, from: Timestamp) -> &Segment {
         let index = self.closed.partition_point(|segment| segment.through().offset <= from);
         self.closed.get(index).map_or(&self.open, |segment| segment)
+    }
+
+    /// Whether the segment's envelopes can be read now. If not, it is [paged in](super::paging).
+    pub fn has_whole(&self, segment: &Segment) -> bool {
+        if segment.is_cold() {
+            self.wanted.borrow_mut().push(segment.after().id.index + 1);
+        }
+        !segment.is_cold()
     }
 
     pub fn place(&self, position: Position) -> Placement {

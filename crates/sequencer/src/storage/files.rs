@@ -14,6 +14,7 @@ use crate::checked::{self, Salt};
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId, LostChanges};
 use crate::legacy::v4;
+use crate::outline::{self, WHOLE_TAIL};
 use crate::quotas::Quotas;
 
 pub const TERM: &str = "term";
@@ -153,8 +154,9 @@ pub struct Contents {
     pub unreadable: Vec<String>,
 }
 
-/// Fails if any file has another version, even one that would not be kept.
-pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
+/// Fails if any file has another version, even one that would not be kept. Beyond the first `resident_bytes` of the log,
+/// only outlines are kept.
+pub fn read(disk: &mut impl Disk, mut resident_bytes: usize) -> Result<Contents, NodeError> {
     let disk = &mut Reading { disk, unreadable: Vec::new() };
     let term = read_value(disk, TERM, checked::take_value)?;
     let mut base = read_value(disk, BASE, take_base)?;
@@ -175,7 +177,11 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let mut segments = Vec::new();
     for index in indices {
         let Some(bytes) = read_if_present(disk, &segment_name(index))? else { continue };
-        let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
+        resident_bytes = resident_bytes.saturating_sub(bytes.len());
+        let mut segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
+        if let Some(cold) = segment.as_mut().filter(|_| resident_bytes == 0) {
+            outline::reduce(&mut cold.entries, cold.header.after.stamp.registry_count);
+        }
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
     // A free file holds nothing that is needed, and goes at every start.
@@ -191,6 +197,26 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
         segments,
         unreadable,
     })
+}
+
+/// The entries that are intact of the segment that follows `after_index`.
+pub fn read_entries(disk: &mut impl Disk, after_index: u64) -> Result<Vec<Entry>, NodeError> {
+    let disk = &mut Reading { disk, unreadable: Vec::new() };
+    let bytes = read_if_present(disk, &segment_name(after_index))?.unwrap_or_default();
+    Ok(SegmentFile::parse(bytes)?.map(|file| file.entries).unwrap_or_default())
+}
+
+/// Reads the last segments again if they are outlines. Where the log ends is known only once all have been read.
+pub fn make_tail_whole(disk: &mut impl Disk, log: &mut [SegmentFile]) -> Result<(), NodeError> {
+    let mut count = 0;
+    for file in log.iter_mut().rev() {
+        if count < WHOLE_TAIL && file.entries.iter().any(Entry::is_outline) {
+            let whole = read_entries(disk, file.header.after.id.index)?;
+            file.entries.iter_mut().zip(whole).for_each(|(outline, whole)| *outline = whole);
+        }
+        count += file.entries.len();
+    }
+    Ok(())
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.

@@ -202,7 +202,16 @@ impl<D: Disk> Log<D> {
     }
 
     /// Keeps what is intact, for the other replicas to supply the rest. What damage has cut off is [set aside](quarantine).
-    pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
+    pub fn open(disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
+        Self::open_within(disk, seat, usize::MAX)
+    }
+
+    /// As [`Self::open`], but a log of more than `resident_bytes` is left on the disk, to be paged in.
+    pub fn open_within(
+        mut disk: D,
+        seat: Seat,
+        resident_bytes: usize,
+    ) -> Result<(Self, Recovered), NodeError> {
         let files::Contents {
             term,
             mut base,
@@ -213,7 +222,7 @@ impl<D: Disk> Log<D> {
             retirement,
             mut segments,
             unreadable,
-        } = files::read(&mut disk)?;
+        } = files::read(&mut disk, resident_bytes)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
         if let Some(Seat { replica, replica_count }) = seats.find(|writer| !seat.succeeds(*writer))
         {
@@ -257,8 +266,9 @@ impl<D: Disk> Log<D> {
         let marked_index = intact_through.map(|(index, _)| index);
         let found = Findings { kept: &segments, last_index: last.index, marked_index, unreadable };
         if quarantine::set_aside(&mut disk, found, is_intact).map_err(unusable)? == Kept::Fewer {
-            return Self::open(disk, seat);
+            return Self::open_within(disk, seat, resident_bytes);
         }
+        files::make_tail_whole(&mut disk, &mut segments)?;
         if !is_intact {
             // Or a repair that got past the mark, and no further, would pass for a whole one.
             disk.remove(INTACT).map_err(unusable)?;

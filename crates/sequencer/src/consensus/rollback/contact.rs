@@ -179,7 +179,7 @@ impl Consensus {
         };
         let differs = |theirs: &&Entry| {
             let own = self.node.store().get(theirs.id.index);
-            own.is_some_and(|own| self.has(theirs.id) && own.data != theirs.data)
+            own.is_some_and(|own| self.has(theirs.id) && !own.stands_for(theirs))
         };
         let before = digest.is_some_and(|digest| self.has_other_than(after, digest));
         before.then_some(after).or_else(|| Some(entries.iter().find(differs)?.id))

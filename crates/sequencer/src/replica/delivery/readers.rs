@@ -379,8 +379,9 @@ impl Reader {
             }
             let is_behind = self.from < history.offset();
             let is_live = history.offset().since(self.from) <= FAR_BEHIND;
-            is_behind
-                .then(|| history.segment_after(self.from).batch(self.member, self.from, is_live))
+            let segment = history.segment_after(self.from);
+            (is_behind && history.has_whole(segment))
+                .then(|| segment.batch(self.member, self.from, is_live))
         })
     }
 }

@@ -1,0 +1,101 @@
+//! The object store is away for longer than the replicas' memory lasts, so the archive's backlog waits on their disks.
+
+use stream::Class;
+
+use super::archive::alarm;
+use super::damage::names;
+use super::disk::FakeDisk;
+use super::lost_disks::running;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::entry::Entry;
+use crate::{Disk, Log, Retention, Seat};
+
+const SEGMENTS: usize = 150;
+
+/// Member 3 has read none of it.
+fn with_a_backlog(retention: Retention) -> (World, usize) {
+    let (mut world, member) = running(3, retention);
+    world.store_is_away = true;
+    for number in 0..SEGMENTS {
+        world.send(member, submission(Class::NewWork, format!("{number:4096}"), &[2, 3]));
+        world.run_ms(100);
+    }
+    world.say(member, "last");
+    (world, member)
+}
+
+#[test]
+fn a_backlog_leaves_memory_and_is_not_all_read_back_at_a_start() {
+    let (mut world, _) = with_a_backlog(SMALL);
+    let (whole, seat) = (SEGMENTS * SMALL.segment_bytes, Seat::new(0, 3).unwrap());
+    assert!(world.replica(0).unwrap().bytes_in_memory() < whole / 3);
+
+    world.lose_power(0);
+    let disk = world.machines[0].disk.copy();
+    let (_, recovered) = Log::open_within(disk, seat, SMALL.resident_bytes()).unwrap();
+    assert!(recovered.entries().iter().map(|it| it.data.len()).sum::<usize>() < whole / 3);
+    assert!(!recovered.entries().iter().rev().take(48).any(Entry::is_outline));
+}
+
+#[test]
+fn a_backlog_is_served_to_readers_and_empty_disks_and_outlasts_restarts() {
+    let (mut world, member) = with_a_backlog(SMALL);
+    let written = world.members[member].texts();
+    for replica in 0..3 {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+        world.all_ready();
+        world.restart((replica + 1) % 3, |_, _| {});
+        world.all_ready();
+    }
+    assert!(world.whole_log().starts_with(&written));
+    assert!(world.machines.iter().all(|it| it.pages_read > SEGMENTS));
+}
+
+#[test]
+fn a_backlog_is_archived_whole_and_leaves_the_disks_once_the_store_is_back() {
+    // The absent member reads from the archive, or from what the replicas have kept for it.
+    for spare_bytes in [0, 8 << 10] {
+        let (mut world, member) = with_a_backlog(Retention { spare_bytes, ..SMALL });
+        world.store_is_away = false;
+        let files = |disk: &mut FakeDisk| disk.list().unwrap().len();
+        world.until("the disks have room again", |world| {
+            world.machines.iter_mut().all(|it| files(&mut it.disk) < SEGMENTS / 5)
+        });
+        assert!(names(&world, "segments").len() >= SEGMENTS);
+        world.store_is_away = spare_bytes > 0;
+        let absent = world.join_from_the_beginning(3, 0);
+        world.until("it has read all", |world| world.members[absent].has_read("last"));
+        assert_eq!(world.members[absent].texts(), world.members[member].texts());
+    }
+}
+
+#[test]
+fn a_replica_that_cannot_read_its_backlog_back_ends_and_is_repaired() {
+    let (mut world, member) = with_a_backlog(SMALL);
+    let (written, machine) = (world.members[member].texts(), &mut world.machines[1]);
+    let mut files = machine.disk.list().unwrap();
+    files.sort_unstable();
+    machine.disk.truncate(&files[10], 1000).unwrap();
+    machine.may_end = true;
+    world.join_from_the_beginning(3, 1);
+    world.until("it ends", |world| world.machines[1].ended_with.is_some());
+    assert_eq!(world.machines[1].ended_with.as_deref(), Some("DATA_DIR_UNUSABLE"));
+    world.start(1);
+    world.all_ready();
+    assert!(world.whole_log().starts_with(&written));
+}
+
+#[test]
+fn the_alarm_says_for_how_long_the_backlog_has_room() {
+    let (mut world, member) = with_a_backlog(Retention { backlog_bytes: 2 << 20, ..SMALL });
+    let said = alarm(&mut world, "ARCHIVE_FAILING").unwrap();
+    let seconds: u64 =
+        said.strip_suffix(" seconds").unwrap().rsplit(' ').next().unwrap().parse().unwrap();
+    let began = world.now;
+    while !alarm(&mut world, "ARCHIVE_FAILING").unwrap().ends_with("new work is refused") {
+        world.send(member, submission(Class::NewWork, vec![0; 4096], &[2, 3]));
+        world.run_ms(100);
+    }
+    assert!((world.now - began).as_secs().abs_diff(seconds) <= seconds / 4, "{said}");
+}
