@@ -3,6 +3,12 @@
 //! A frozen replica must be left quickly, yet on a machine so loaded that everything is slow,
 //! leaving quickly would leave for ever. So patience starts short, doubles whenever every replica
 //! in turn has been too slow, and comes back down once one has served for a while.
+//!
+//! Patience also doubles with each round in which no replica has answered at all. Replicas that come back from an outage
+//! answer only after an election, and the handshakes of hundreds of members who kept dialling would starve that.
+//!
+//! Flaps are damped, much as BGP does. A *flap* is a connection that took long to get an answer on, and then ended. After
+//! a few of those, a member is more patient still, and waits for a random while before it dials again.
 
 use std::time::Duration;
 
@@ -15,6 +21,11 @@ const MAX_DOUBLINGS: u32 = 3;
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
 pub const MAX_TICK: Duration = Duration::from_millis(215);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
+const SLOW_ANSWER: Duration = Duration::from_millis(200);
+/// A start or a failover may cause one.
+const FREE_FLAPS: u32 = 1;
+const SPREAD_PER_FLAP: Duration = Duration::from_millis(700);
+const FORGIVE_FLAPS_AFTER: Duration = Duration::from_secs(4);
 const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
 /// How long a member stays with another site's replica before it looks at its own again.
@@ -34,6 +45,13 @@ pub struct Route {
     /// Connections that ended, and those of them that fell silent, since one last served well.
     failures: u32,
     silences: u32,
+    /// Connections that ended since anything was last heard.
+    unanswered: u32,
+    /// For how long connections have been open since one last ended that had answered, until one answers again.
+    seeking_for: Option<Duration>,
+    /// The open connection's first answer took long.
+    was_slow: bool,
+    flaps: u32,
     /// The replica in the member's own site.
     pub(crate) home: Option<u8>,
     /// Where the replica that it is connected to would rather that it went.
@@ -55,6 +73,10 @@ impl Route {
             silent_for: Duration::ZERO,
             failures: 0,
             silences: 0,
+            unanswered: 0,
+            seeking_for: Some(Duration::ZERO),
+            was_slow: false,
+            flaps: 0,
             home: None,
             suggested: None,
             scout_at: Duration::ZERO,
@@ -90,7 +112,8 @@ impl Route {
 
     /// Bytes arrived, even if not yet a whole message.
     pub fn heard(&mut self) {
-        self.silent_for = Duration::ZERO;
+        (self.silent_for, self.unanswered) = (Duration::ZERO, 0);
+        self.was_slow |= self.seeking_for.take() >= Some(SLOW_ANSWER);
     }
 
     /// The connection failed or ended.
@@ -99,9 +122,16 @@ impl Route {
             return;
         }
         self.failures = self.failures.saturating_add(1);
+        self.unanswered = self.unanswered.saturating_add(1);
         self.replica = (self.replica + 1) % self.replica_count;
         let rounds = self.failures / u32::from(self.replica_count);
         self.dial_at = now + PAUSE_PER_ROUND.saturating_mul(rounds).min(MAX_PAUSE);
+        self.flaps = self.flaps.saturating_add(std::mem::take(&mut self.was_slow).into());
+        if self.seeking_for.is_none() {
+            self.seeking_for = Some(Duration::ZERO);
+            // The microseconds of the members' clocks have nothing to do with each other.
+            self.dial_at += SPREAD_PER_FLAP * self.penalty() * (now.subsec_micros() % 1000) / 1000;
+        }
     }
 
     /// As [`Self::close`], for a caller that has no clock.
@@ -123,8 +153,15 @@ impl Route {
         self.replica = replica % self.replica_count;
     }
 
+    fn penalty(&self) -> u32 {
+        self.flaps.saturating_sub(FREE_FLAPS).min(MAX_DOUBLINGS)
+    }
+
     fn patience(&self) -> Duration {
-        PATIENCE * (1 << (self.silences / u32::from(self.replica_count)).min(MAX_DOUBLINGS))
+        // The connection on which something was last heard has ended too, and does not count.
+        let too_slow = self.silences.max(self.unanswered.saturating_sub(1));
+        PATIENCE
+            * (1 << (too_slow / u32::from(self.replica_count)).clamp(self.penalty(), MAX_DOUBLINGS))
     }
 
     /// False if a tick now is sure to leave it open.
@@ -141,11 +178,15 @@ impl Route {
             let waited = if gap > MAX_TICK + TICK { TICK } else { elapsed };
             self.open_for += waited;
             self.silent_for += waited;
+            self.seeking_for = self.seeking_for.map(|it| it + waited);
             if self.silent_for >= self.patience() {
                 self.silences = self.silences.saturating_add(1);
                 self.close(now);
             } else if self.open_for - self.silent_for >= FORGIVE_AFTER {
                 (self.failures, self.silences) = (0, 0);
+                if self.open_for - self.silent_for >= FORGIVE_FLAPS_AFTER {
+                    (self.flaps, self.was_slow) = (0, false);
+                }
             }
         }
         elapsed
@@ -172,6 +213,39 @@ mod tests {
         let (mut route, mut now) = (Route::new(3, 1), Duration::ZERO);
         let waits: Vec<_> = (0..4).map(|_| suffer_silence(&mut route, &mut now)).collect();
         assert_eq!(waits, [(1, 400), (2, 400), (0, 400), (1, 800)]);
+    }
+
+    #[test]
+    fn a_member_sits_out_the_election_that_follows_an_outage_of_all_replicas() {
+        let (mut route, mut now) = (Route::new(3, 0), Duration::ZERO);
+        for _refused in 0..10 {
+            now += MAX_PAUSE;
+            route.dial(now);
+            route.close(now);
+        }
+        assert_eq!(suffer_silence(&mut route, &mut now).1, 3200);
+        route.heard();
+        assert_eq!(suffer_silence(&mut route, &mut now).1, 400);
+    }
+
+    #[test]
+    fn members_spread_out_once_slow_connections_keep_ending_but_not_quick_ones() {
+        let last_pause = |member: u64, answer_ticks: u32| {
+            let (mut route, mut now) = (Route::new(3, 0), Duration::from_micros(member));
+            for _ in 0..4 {
+                now += Duration::from_secs(3);
+                route.dial(now).unwrap();
+                for _ in 0..answer_ticks {
+                    now += TICK;
+                    route.tick(now);
+                }
+                route.heard();
+                route.close(now);
+            }
+            (route.dial_at - now).as_millis()
+        };
+        assert_eq!([0, 500, 900].map(|member| last_pause(member, 6)), [25, 1075, 1915]);
+        assert_eq!([0, 500, 900].map(|member| last_pause(member, 1)), [25; 3]);
     }
 
     #[test]

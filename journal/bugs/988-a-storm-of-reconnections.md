@@ -1,0 +1,23 @@
+# Bug 988: a storm of reconnections prolonged a restart
+
+**How it showed.** Among 500 participants on one machine, a restart of all sequencers was followed by 11 to 26 s of elections.
+
+**What caused it.** Each member has two connections, and gave each up after 0.4 s of silence. A replica is silent until it has a leader, so all members kept dialling, and each attempt cost both ends a handshake.
+That starved the sequencers, which lost their leader or found that they limped. Either closes hundreds of connections at once, and so the storm fed itself.
+
+**What was tried.** The runs had 300 participants and three sequencers, on four cores of a busy machine, which is nearly five times as crowded. The time is from the start until every node was ready.
+The first row is a build for profiling, and the others are slower development builds.
+
+| rule | seconds in each run |
+| --- | --- |
+| as before | 3.7, 6.8, 9.9, 12.0 |
+| patience doubles with each round of replicas in which none has answered | 3.4, 4.1, 7.7, 9.7, 12.0, 17.0, 17.6, and once over 60 |
+| the same, and flaps are damped | 1.9, 3.0, 3.6, 3.8, 4.2, 5.0, 6.9, 10.0 |
+
+The second row was the first guess: that the storm came *before* the first election. It does not help alone. The logs showed the first leader within 3 s, and the collapse after it.
+
+**How it was fixed.** A flap is a connection that took 0.2 s or more to get an answer on, and then ended. From its second flap on, a member doubles its patience, and waits a random time of up to 0.7 s for each before it dials again, to at most 2.1 s.
+Four seconds of service forgive all. A ledger whose replicas answer quickly never pays this, and neither does a single failover. The pause between attempts that get no answer stays under 0.2 s,
+because a leader that audits its log gives members only a second to object.
+
+**Which tests show it.** `a_member_sits_out_the_election_that_follows_an_outage_of_all_replicas` and `members_spread_out_once_slow_connections_keep_ending_but_not_quick_ones`, in `stream/src/route.rs`.
