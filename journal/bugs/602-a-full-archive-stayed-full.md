@@ -26,9 +26,11 @@ It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)
 - A busy replica keeps only its last few backups. If it has tidied away those within the backlog, its anchor still waits for the one candidate. Pinning them all would fill the backups' room instead, as in [305](305-archive-crowds-out-backups.md).
   `the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups` shows the lag, and is expected to fail. No halt has been seen from it.
   A replica that restarts during the backlog lags in the same way, since the fix of [832](832-a-late-deletion-takes-the-anchor.md#after-a-restart).
-- Kept objects still overlap. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
-  It ends once that member's anchor passes them. `a_full_archive_keeps_no_envelope_twice`, in `sequencer/src/tests/pruning.rs`, shows it, and is expected to fail.
-  No fix was built. Deleting the first object is unsafe, since another leader may have deleted its segments by then. Building on it would have segments deleted for an object that the attempt has not confirmed.
+- Kept objects overlapped, which is now fixed. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
+  It ends once that member's anchor passes them. `a_full_archive_keeps_no_envelope_twice`, in `sequencer/src/tests/pruning.rs`, showed it, and passes now.
+  Deleting the first object is unsafe, since another leader may have deleted its segments by then. Building on it would have segments deleted for an object that the attempt has not confirmed.
+  So each attempt now lists the objects afresh, reads back one that already covers the start of what it would store, checks that it is of this log and that the store is the same, and stores only the rest.
+- The backlog can now be [as large as the disks](../the-backlog-on-disk.md), so a store with little room should be given a lower `backlog_bytes`. Refusing work by the store's own room was not built, as S3 does not tell it.
 
 The fix widened the window in which a deletion that lands late can take the anchor, which is [bug 832](832-a-late-deletion-takes-the-anchor.md).
 

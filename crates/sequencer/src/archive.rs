@@ -14,6 +14,7 @@
 //! history which has been given up, so the store's keeper can withhold envelopes but never hide that.
 
 mod ends;
+mod intent;
 mod jobs;
 mod kept;
 mod key;

@@ -336,7 +336,7 @@ impl Bucket {
     }
 
     /// Of an archive: the end of a gap that it has a note of, unless that is where pruning had to
-    /// delete a segment first. The next leader takes those for lost, which is known issue 850.
+    /// delete a segment first. The next leader takes those for lost if the store never had room for the record of intent.
     pub fn unexplained_gap(&self) -> Option<Timestamp> {
         let (gaps, volumes) = (self.times("gaps"), self.volumes());
         let is_explained =

@@ -185,7 +185,7 @@ impl Archive<'_> {
         let anchors = &pruning.anchors;
         let store = async |gathered: Option<(Gathered, usize)>| {
             let Some((gathered, count)) = gathered else { return Ok(0) };
-            self.store_kept(&gathered, listed).await.map(|()| count)
+            self.store_kept(gathered).await.map(|()| count)
         };
         let attempt =
             async |count| store(self.gather(&segments[..count], anchors, listed).await?).await;
@@ -275,15 +275,46 @@ impl Archive<'_> {
         Ok((!segments.is_empty()).then_some((gathered, segments.len())))
     }
 
-    async fn store_kept(&self, gathered: &Gathered, listed: &[Kept]) -> Result<(), Error> {
-        let each = gathered.iter().map(|(member, (after, new))| {
+    async fn store_kept(&self, gathered: Gathered) -> Result<(), Error> {
+        let listed = &if gathered.is_empty() { Vec::new() } else { self.list_kept().await? };
+        let each = gathered.into_iter().map(async |(member, (after, mut new))| {
+            let mut kept = Kept { member, after, through: new.end.offset, bytes: 0 };
+            self.skip_what_is_stored(&mut kept, &mut new, listed).await?;
+            if kept.after > after && kept.after >= kept.through {
+                return Ok(());
+            }
             let is_absorbed = |it: &&Kept| {
-                (it.member, it.through) == (*member, *after) && it.bytes < ABSORBED_BYTES
+                (it.member, it.through) == (member, kept.after) && it.bytes < ABSORBED_BYTES
             };
-            let kept = Kept { member: *member, after: *after, through: new.end.offset, bytes: 0 };
-            self.store_one(kept, new, listed.iter().find(is_absorbed))
+            self.store_one(kept, &new, listed.iter().find(is_absorbed)).await
         });
         iter(Vec::from_iter(each)).buffered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    /// An attempt that was refused another member's object may have stored this one's. That is built on, once it has been
+    /// read back and confirmed.
+    async fn skip_what_is_stored(
+        &self,
+        kept: &mut Kept,
+        new: &mut KeptEnvelopes,
+        listed: &[Kept],
+    ) -> Result<(), Error> {
+        for stored in listed.iter().filter(|it| it.member == kept.member) {
+            if (stored.after..stored.through).contains(&kept.after)
+                && kept.after < kept.through
+                && let Some(Some(KeptEnvelopes { end, .. })) =
+                    if_found(self.get_value(&stored.path()).await)?
+                && !self.lineage.has_given_up(end.epoch, end.offset)
+            {
+                self.guard.check_unchanged(self.store, self.serial).await?;
+                let is_stored = |batch: &mut Batch| batch.through.offset <= stored.through;
+                let skipped = new.received.extract_if(.., is_stored).flat_map(|it| it.deliveries);
+                new.previous = skipped.last().map_or(new.previous, |it| it.timestamp);
+                new.sent.retain_mut(|batch| !is_stored(batch));
+                kept.after = stored.through;
+            }
+        }
+        Ok(())
     }
 
     async fn store_one(

@@ -136,6 +136,8 @@ impl Archive<'_> {
             self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
             self.delete_all(PRUNED, Timestamp::ZERO..pruned.at).await?;
         }
+        // A store that is full may refuse even this, and the next round then tries again.
+        _ = self.clear_intent().await;
         if was_full {
             // Before a backup takes the room. If there is too little yet, the next upload tries again.
             let bytes = segments.iter().map(|it| it.directory.body_bytes()).max().unwrap_or(0);
@@ -153,7 +155,7 @@ impl Archive<'_> {
     }
 
     /// The marker goes first, or a leader that takes over could not tell pruning from a loss. Only a store that
-    /// refuses it even with the reserve gone loses its segments before that. Returns whether the store was full.
+    /// refuses it even with the reserve gone loses its segments before that, under [a record of intent](super::intent). Returns whether the store was full.
     async fn put_marker(&self, pruned: &Boundary, kept_before: Timestamp) -> Result<bool, Error> {
         let mut put = self.put_boundary(PRUNED, pruned).await;
         if !matches!(put, Err(Error::Refused(_))) {
@@ -168,7 +170,12 @@ impl Archive<'_> {
         }
         // Otherwise an upload has filled the reserve again, and the next round has that room.
         if self.list_reserve().await?.is_empty() {
-            self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
+            self.declare_unmarked_pruning().await?;
+            // One at a time, so that a pruning which is cut short leaves a single hole.
+            let listed = self.list(SEGMENTS).await?.into_iter();
+            for after in listed.filter(|it| (kept_before..pruned.at).contains(it)) {
+                self.delete(&path(SEGMENTS, after)).await?;
+            }
             put = self.put_boundary(PRUNED, pruned).await;
         }
         put.map(|()| true)
@@ -297,7 +304,9 @@ impl Archive<'_> {
                 |it: &Kept| it.member == *member && it.after < *last && *last <= it.through;
             *last > from && !is_covered(anchors, *member, *last) && !kept.iter().any(has_it)
         });
-        if lost.last_envelopes.is_empty() {
+        if lost.last_envelopes.is_empty()
+            || (pruned.at == from && self.has_unmarked_pruning().await?)
+        {
             tracing::warn!(%from, through = %end.at, "passing over missing segments that nobody needs");
             return Ok(end);
         }

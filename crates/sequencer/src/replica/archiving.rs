@@ -108,6 +108,8 @@ pub struct Archiving {
     stored_at_once: usize,
     /// Since when the next segment has been looked for in vain.
     missing_since: Option<Duration>,
+    /// The latest upload left out segments that were due, as it had to page them in.
+    is_cut_short: bool,
     store_problem: Option<String>,
     /// Why the last review did not find the ledger's own store.
     absence: Option<String>,
@@ -149,6 +151,7 @@ impl Archiving {
             last_review_took: Duration::ZERO,
             stored_at_once: 1,
             missing_since: None,
+            is_cut_short: false,
             store_problem: None,
             absence: None,
             findings: Ok(Findings::default()),
@@ -319,7 +322,8 @@ impl Archiving {
         }
         match stored {
             Ok(Stored { serial, through: Some(through), has_checkpoint }) => {
-                (self.store_at, self.missing_since) = (Some(now), None);
+                self.store_at = Some(now);
+                self.missing_since.take_if(|_| !self.is_cut_short);
                 self.stored_at_once = MAX_STORED_AT_ONCE.min(2 * self.stored_at_once);
                 if self.serial == Some(serial) {
                     self.set_archived(through, history);
@@ -465,7 +469,9 @@ impl Archiving {
         let may_upload = is_uploader
             || segments[0].through().offset <= self.replaced_at
             || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
-        if may_upload && segments.iter().any(|it| it.is_cold()) {
+        let needs_pages = may_upload && segments.iter().any(|it| it.is_cold());
+        self.is_cut_short = needs_pages && segments.len() > READ_AHEAD;
+        if needs_pages {
             segments.truncate(READ_AHEAD);
             if segments.iter().filter(|it| !history.has_whole(it)).count() > 0 {
                 return None;

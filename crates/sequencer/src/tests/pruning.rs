@@ -303,7 +303,6 @@ fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
 
 /// With some of these sizes, the store has room for all that one member needs, but not for the other's too.
 #[test]
-#[should_panic(expected = "known issue 602")]
 fn a_full_archive_keeps_no_envelope_twice() {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
@@ -326,7 +325,7 @@ fn a_full_archive_keeps_no_envelope_twice() {
         review_at(at, &mut world, pruning.clone(), room);
         let kept = Vec::from_iter(names(&world, "kept").iter().map(fields));
         let overlaps = kept.windows(2).any(|it| it[0][0] == it[1][0] && it[0][2] > it[1][1]);
-        assert!(!overlaps, "known issue 602: {kept:?}");
+        assert!(!overlaps, "bug 602: {kept:?}");
     }
 }
 
@@ -412,9 +411,8 @@ fn a_pruning_of_a_full_archive_that_was_cut_short_is_not_taken_for_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 850")]
 fn a_pruning_of_an_archive_far_over_its_room_that_was_cut_short_is_not_taken_for_a_gap() {
-    cut_a_pruning_short(|full| full / 2, "known issue 850");
+    cut_a_pruning_short(|full| full / 2, "bug 850");
 }
 
 /// Its quota has been lowered, so that the room of the reserve is not enough for the marker.
