@@ -38,6 +38,8 @@ pub struct Fitness {
     pub received: Option<LogId>,
     /// It has lately [given up the lead](super::stranded) for a fault that may not show while it follows.
     pub was_stranded: bool,
+    /// The replica in its own site that could [pass entries on](super::relay) to it.
+    pub neighbour: Option<u8>,
 }
 
 impl Consensus {
@@ -61,7 +63,7 @@ impl Consensus {
             && self.is_store_good_elsewhere(now)
     }
 
-    pub(super) fn fitness(&self) -> Fitness {
+    pub(super) fn fitness(&self, now: Duration) -> Fitness {
         let could_lead = self.restart.is_electable(self.synced)
             && self.disk_keeps_up()
             && !self.is_unfit()
@@ -72,6 +74,7 @@ impl Consensus {
             store: self.store_access,
             received,
             was_stranded: self.stranded.has_stepped_down(),
+            neighbour: self.neighbour(now),
         }
     }
 

@@ -54,7 +54,10 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self.body,
-            Body::Probe(_) | Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. }
+            Body::Probe(_)
+                | Body::Fanned { .. }
+                | Body::Relayed { .. }
+                | Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. }
         )
     }
 
@@ -150,8 +153,19 @@ pub(super) enum Body {
         term: u64,
         call: Call,
     },
-    /// From the leader of that entry's term: see [`super::shortcut`].
-    Synced(LogId),
+    /// The sender has synced this entry in its own term: see [`super::shortcut`].
+    Synced(LogId, Digest),
+    /// An append for the receiver, and one for its neighbour without the entries, which are the same. See [`super::relay`].
+    Fanned {
+        own: Box<PeerMessage>,
+        neighbour: u8,
+        onward: Box<PeerMessage>,
+    },
+    /// What the sender passes on for that leader.
+    Relayed {
+        leader: u8,
+        message: Box<PeerMessage>,
+    },
     Probe(Box<Probe>),
     Marks(Box<Marks>),
     /// For the replica, and not for consensus.

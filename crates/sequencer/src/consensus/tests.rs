@@ -74,6 +74,11 @@ impl Subject {
         subject
     }
 
+    /// A peer has synced this entry of the same log.
+    fn word_of(&self, synced: LogId) -> Body {
+        Body::Synced(synced, self.consensus.digest_at(synced.index))
+    }
+
     fn one_of_four() -> Self {
         let mut subject = Self::started_among(4);
         (0..2).for_each(|_| subject.answer_round(1, LAST));
@@ -230,8 +235,30 @@ fn a_follower_commits_an_entry_once_it_and_its_leader_have_both_synced_it() {
     let mut subject = Subject::rejoined(1);
     subject.is_sent(2, NEXT);
     assert_eq!(subject.committed_once_synced(), LAST);
-    subject.hear(1, subject.passes[1], Body::Synced(NEXT));
+    subject.hear(1, subject.passes[1], subject.word_of(NEXT));
     assert_eq!(subject.committed, NEXT);
+}
+
+#[test]
+fn a_follower_of_four_needs_the_word_of_its_leader_and_of_another_with_the_same_entry() {
+    let other = rollback::contact::Digest::of(Stamp { chain: [9; 16], ..Stamp::default() });
+    for (agreeing, differing, committed) in [
+        (&[1, 2][..], None, NEXT),
+        (&[1], None, LAST),
+        (&[2, 3], None, LAST),
+        (&[1], Some(2), LAST),
+    ] {
+        let mut subject = Subject::one_of_four();
+        subject.is_sent(2, NEXT);
+        subject.committed_once_synced();
+        let words = Vec::from_iter(agreeing.iter().map(|peer| (*peer, subject.word_of(NEXT))));
+        for (peer, word) in
+            words.into_iter().chain(differing.map(|it| (it, Body::Synced(NEXT, other))))
+        {
+            subject.hear(peer, subject.passes[usize::from(peer)], word);
+        }
+        assert_eq!(subject.committed, committed, "{agreeing:?}");
+    }
 }
 
 #[test]
@@ -241,11 +268,11 @@ fn a_leaders_word_is_void_once_it_has_asked_for_a_floor() {
         subject.is_disk_stuck = true;
         subject.is_sent(2, NEXT);
         let pass = subject.passes[1];
-        subject.hear(1, pass, Body::Synced(NEXT));
+        subject.hear(1, pass, subject.word_of(NEXT));
         assert_eq!(subject.committed, LAST);
         if has_restarted {
             subject.hear(1, 0, question(7));
-            subject.hear(1, pass, Body::Synced(NEXT));
+            subject.hear(1, pass, subject.word_of(NEXT));
         }
         assert_eq!(subject.committed_once_synced(), committed);
     }
@@ -257,7 +284,7 @@ fn a_leaders_word_commits_nothing_of_another_term() {
     for (term, synced) in [(3, LogId { term: 3, index: 3 }), (4, NEXT)] {
         let mut subject = Subject::rejoined(1);
         subject.is_readmitted();
-        subject.hear(1, subject.passes[1], Body::Synced(synced));
+        subject.hear(1, subject.passes[1], subject.word_of(synced));
         subject.is_sent(term, NEXT);
         assert_eq!(subject.committed_once_synced(), LAST);
     }

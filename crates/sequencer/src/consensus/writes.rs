@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Consensus;
-use super::message::Body;
 use crate::entry::{Base, Entry, LogId};
 use crate::{Now, Output, Write};
 
@@ -47,9 +46,7 @@ impl Consensus {
         self.repaired_by.take_if(|write| *write <= number);
         self.retirement_write.take_if(|write| *write <= number);
         self.check_floor(now.monotonic);
-        if self.shortcut.is_open && self.leading() == Some(self.synced.term) {
-            self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));
-        }
+        self.tell_of_sync(now);
     }
 
     pub fn is_disk_failing(&self) -> bool {

@@ -180,3 +180,53 @@ fn what_a_wiped_disk_has_acknowledged_makes_no_majority_once_it_has_rejoined() {
     assert!(!world.is_waiting_for(wiped, "sequencer-"), "it has not rejoined");
     assert!(!world.members[member].has_read("on two disks"));
 }
+
+/// Three sites of two are 20 ms apart. Returns the member, which sends at the leader, and the leader.
+fn in_three_sites() -> (World, usize, usize) {
+    let mut world = World::new(6, Retention::default(), 0);
+    (world.between_sites_ms, world.keeps_order) = (20, true);
+    let leader = world.leader();
+    let member = world.join_from_the_beginning(2, leader);
+    world.run_ms(3000);
+    (world, member, leader)
+}
+
+#[test]
+fn a_far_site_knows_of_a_commit_as_soon_as_the_entry_has_reached_it() {
+    let (mut world, member, leader) = in_three_sites();
+    let far = [2, 3].map(|turn| world.join_from_the_beginning(3, (leader / 2 * 2 + turn) % 6));
+    world.run_ms(1000);
+    world.send(member, submission(Class::NewWork, "paid", &[3]));
+    let took =
+        world.until("it is read", |it| far.iter().all(|far| it.members[*far].has_read("paid")));
+    assert!(took < Duration::from_millis(35), "{took:?}");
+}
+
+#[test]
+fn one_copy_of_the_log_goes_to_each_site() {
+    const BYTES: usize = 50 << 10;
+    let (mut world, member, _) = in_three_sites();
+    world.bytes_between_sites = 0;
+    for _ in 0..100 {
+        world.send(member, submission(Class::NewWork, vec![0; BYTES], &[2]));
+        world.run_ms(10);
+    }
+    world.say(member, "last");
+    assert_eq!((world.bytes_between_sites + 50 * BYTES) / (100 * BYTES), 2);
+    world.whole_log();
+}
+
+#[test]
+fn the_log_goes_on_at_once_when_both_relays_fall_silent_or_pass_nothing_on() {
+    for is_frozen in [true, false] {
+        let (mut world, member, leader) = in_three_sites();
+        for relay in [0, 2, 4].into_iter().filter(|it| it / 2 != leader / 2) {
+            world.machines[relay].is_frozen = is_frozen;
+            world.machines[relay].max_message_bytes = Some(1000);
+        }
+        let began = world.now;
+        world.say(member, &"paid".repeat(1000));
+        assert!(world.now - began < Duration::from_millis(500), "{:?}", world.now - began);
+        assert_eq!(world.leader(), leader);
+    }
+}

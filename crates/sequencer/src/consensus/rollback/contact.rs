@@ -385,7 +385,8 @@ impl Consensus {
         }
         let term = match body {
             Body::Raft { term, .. } => *term,
-            Body::Synced(synced) => synced.term,
+            Body::Synced(synced, _) if self.followed() == Some(from) => synced.term,
+            Body::Synced(..) => return self.contact.lapse.is_none(),
             _ => return true,
         };
         match body {
@@ -405,7 +406,7 @@ impl Consensus {
                 }
                 true
             }
-            Body::Synced(_)
+            Body::Synced(..)
             | Body::Raft {
                 call:
                     Call::Append { .. } | Call::Snapshot(_) | Call::Head { .. } | Call::TakeOver { .. },
