@@ -54,11 +54,12 @@ The model leaves out a second process in one seat, snapshots of memory and Raft'
 
 ## What went wrong on the way
 
-The model held at once. Every fault was in how a replica that was *not* asked comes to hear the new run, which the model does not have. The existing storms found all four.
+The model held at once. Every fault was in how a replica that was *not* asked comes to hear the new run, which the model does not have. The existing storms found all five.
 
 - It first gave the seat to any run with the latest incarnation. Numbers begin again after a cold start, so a late message of a dead run took the seat, and the living one ended. The message must now show the current pass.
 - The new run stopped asking to be seated as soon as the other had shown its pass. But that one might still be in its own rounds, and take an earlier run's answer. It now asks until the other is running.
 - The old process of a moved replica learned of its successor's number, went through the rule again, and claimed a seat that a restart had left vacant. A run that has once joined now claims nothing when it takes a new number.
+- Once it had been seated, the new run believed late copies of "I do not hear you", and ended. Both sides now issue a new pass at that moment. It took a sweep of 300 seeds to show.
 - A peer that missed the first round and answered the second was neither met nor skipped, and was never heard.
 
 A step of one peer's clock first made all the others stop vouching, since each takes it for time that it may have lost. A replacement machine whose clock was 0.3 s ahead would have halted the ledger.

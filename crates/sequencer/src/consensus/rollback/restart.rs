@@ -224,6 +224,7 @@ impl Restart {
             && self.is_latest(peer, vector.own);
         if is_seated {
             self.lines[usize::from(peer)].run = Some(run);
+            self.issue_pass(peer);
         }
         is_seated
     }
@@ -236,7 +237,10 @@ impl Restart {
     pub fn note_heard_by(&mut self, peer: u8, has_joined: bool) {
         let line = &mut self.lines[usize::from(peer)];
         line.skipped_under = None;
-        line.is_skipped &= line.run.is_none() || !has_joined;
+        if has_joined && line.run.is_some() && std::mem::take(&mut line.is_skipped) {
+            // Its late messages may still say that it does not hear this run.
+            self.issue_pass(peer);
+        }
     }
 
     fn is_in_first_round(&self) -> bool {
@@ -328,9 +332,11 @@ impl Restart {
     }
 
     fn issue_passes(&mut self) {
-        for peer in self.seat.others() {
-            self.lines[usize::from(peer)].issued = self.fresh();
-        }
+        self.seat.others().for_each(|peer| self.issue_pass(peer));
+    }
+
+    fn issue_pass(&mut self, peer: u8) {
+        self.lines[usize::from(peer)].issued = self.fresh();
     }
 
     fn begin(&mut self, purpose: Purpose) {
