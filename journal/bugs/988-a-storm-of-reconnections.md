@@ -12,9 +12,12 @@ The first row is a build for profiling, and the others are slower development bu
 | --- | --- |
 | as before | 3.7, 6.8, 9.9, 12.0 |
 | patience doubles with each round of replicas in which none has answered | 3.4, 4.1, 7.7, 9.7, 12.0, 17.0, 17.6, and once over 60 |
-| the same, and flaps are damped | 1.9, 3.0, 3.6, 3.8, 4.2, 5.0, 6.9, 10.0 |
+| the same, alternating with the next row | 3.2, 3.7, 4.4, 4.8, 5.3, 7.3, 7.7, 10.0, 10.7, 28.8, 29.3, 30.3 |
+| the same, and flaps are damped | 1.9, 3.3, 3.6, 4.2, 4.4, 4.7, 5.0, 5.2, 5.2, 5.5, 7.5, 7.8 |
 
 The second row was the first guess: that the storm came *before* the first election. It does not help alone. The logs showed the first leader within 3 s, and the collapse after it.
+In the last two rows the wait was given up after 25 s, and the machine's other load varied widely, so they show a direction and no ratio. A restart among 500 participants on a quiet machine has not been timed.
+The first build with damping seemed to help in eight runs, although it never counted a flap. Its unit test showed that, and those runs had been luck.
 
 **How it was fixed.** A flap is a connection that took 0.2 s or more to get an answer on, and then ended. From its second flap on, a member doubles its patience, and waits a random time of up to 0.7 s for each before it dials again, to at most 2.1 s.
 Four seconds of service forgive all. A ledger whose replicas answer quickly never pays this, and neither does a single failover. The pause between attempts that get no answer stays under 0.2 s,

@@ -60,8 +60,10 @@ impl Consensus {
         let (term, last) = (self.term(), self.node.store().last());
         let mut indices = [0; MAX_REPLICAS];
         for peer in self.seat.others().map(usize::from) {
-            while let Some((id, digest)) = self.shortcut.early[peer].pop_front_if(|it| it.0 <= last)
+            while let Some(&(id, digest)) =
+                self.shortcut.early[peer].front().filter(|it| it.0 <= last)
             {
+                self.shortcut.early[peer].pop_front();
                 if self.digest_of(id) == Some(digest) {
                     self.shortcut.synced[peer] = id.max(self.shortcut.synced[peer]);
                 }

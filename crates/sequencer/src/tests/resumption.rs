@@ -604,7 +604,7 @@ fn the_archive_works_again_after_the_store_is_swapped_in_the_middle_of_an_order(
 /// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
 #[test]
 fn old_disks_that_bring_a_retirement_back_end_no_replica() {
-    let (mut world, _) = running(5, Retention::default());
+    let (mut world, member) = running(5, Retention::default());
     world.machines.iter_mut().for_each(|machine| machine.may_end = true);
     world.set_retired(0, 4, true);
     world.run_ms(2000);
@@ -615,7 +615,12 @@ fn old_disks_that_bring_a_retirement_back_end_no_replica() {
     roll_back(&mut world, &copies, 0..4);
     world.run_ms(500);
     world.machines[4].is_cut_off = false;
-    world.run_ms(5000);
+    for _ in 0..5000 {
+        world.run_ms(1);
+        // The old disks lack what the member has read, so it may rightly be told of a fork before they halt.
+        let member = &mut world.members[member];
+        member.is_frozen |= matches!(member.broken, Some(stream::StreamError::Fork { .. }));
+    }
     let is_replaced =
         |it: usize| world.machines[it].ended_with.as_deref() == Some("SEQUENCER_REPLACED");
     assert!(!(0..5).any(is_replaced));

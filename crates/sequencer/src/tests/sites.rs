@@ -230,3 +230,12 @@ fn the_log_goes_on_at_once_when_both_relays_fall_silent_or_pass_nothing_on() {
         assert_eq!(world.leader(), leader);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 986")]
+fn a_cold_start_goes_on_without_one_replica_of_six() {
+    let (mut world, _) = running(6, Retention::default());
+    (0..6).for_each(|replica| world.lose_power(replica));
+    (0..5).for_each(|replica| world.start(replica));
+    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 986");
+}
