@@ -90,6 +90,22 @@ fn the_parcels_of_a_cancelled_instruction_neither_freeze_nor_probe() {
     }
 }
 
+/// The expiry and the release travel beside a parcel, where the coordinator can change them.
+#[test]
+fn a_coordinator_cannot_give_a_parcel_a_later_expiry_or_release() {
+    let forgeries: [fn(&mut Contribution); 2] = [
+        |it| it.expires_at = Offset::MAX,
+        |it| it.release = Some(Release { as_of: Offset::MAX, edition: 0 }),
+    ];
+    for forge in forgeries {
+        let mut scene = instructed(Scene::new(), Some(DAY));
+        let mut sides = contributions(&scene, "mallory/t1");
+        sides.iter_mut().for_each(forge);
+        let at = assemble(&mut scene, "mallory/t1", &sides);
+        assert_eq!(ballots(&scene, at), [Ballot::Reject(Reason::Malformed); 2]);
+    }
+}
+
 #[test]
 fn other_terms_under_the_id_do_not_pass_for_a_settlement() {
     for within in [None, Some(DAY)] {

@@ -562,3 +562,14 @@ fn a_question_gets_only_the_askers_own_legs_and_only_so_often() {
     let given = Vec::from_iter(answers(stage, "mint").into_iter().map(|it| (it.0, places(it.1))));
     assert_eq!(given, [("a", vec![1]), ("b", vec![1])]);
 }
+
+/// It reads the answers with the directory of its commit, in which no name has a number.
+#[test]
+fn a_node_that_is_held_before_the_upgrade_gets_its_legs_after_it() {
+    let mut scene = Scene::on(Stage::founded_under(Protocol::OLDEST));
+    ["a", "b"].into_iter().for_each(|it| scene.stage.trust(it, "mallory", Amount::MAX));
+    commit_unseen(&mut scene, "mallory/t1", TWO_LEGS, &[("a", Shown::Nothing)]);
+    scene.stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+    scene.stage.wake("a");
+    assert_committed(&scene.stage, "mallory/t1", &["a", "b", "mint", "registrar"]);
+}
