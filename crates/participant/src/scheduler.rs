@@ -14,6 +14,7 @@
 //! What has time to spare is [deferred] while a node that it needs has enough to do.
 
 mod deferred;
+mod delay;
 mod line;
 mod look;
 mod parking;

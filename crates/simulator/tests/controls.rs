@@ -380,3 +380,25 @@ fn a_ledger_of_the_oldest_format_refuses_every_control_and_its_instructions_can_
     assert!(stage.amend("a", "c/t", RELEASE).unwrap());
     assert_eq!(states(&stage, "c/t"), [Settled; 3]);
 }
+
+/// Nobody coordinates, as if every other side were still far back in its own waitlist.
+#[test]
+fn a_node_whose_releases_come_back_promptly_gets_through_what_has_fallen_due_within_two_seconds() {
+    let mut stage = Stage::default();
+    stage.fund("a", "3000 EUR");
+    let (date, end) = (stage.now().plus(HOUR / 2), stage.now().plus(HOUR));
+    for number in 0..300 {
+        let dated = Controls { settle_from: Some(date), ..NONE };
+        instruct(&mut stage, ("a", &format!("c/{number}"), PAYMENT), end, dated).unwrap();
+    }
+    pass(&mut stage, 3 * SECOND);
+    let length = stage.log.len();
+    // The node's reports that it is behind go only to itself.
+    let releases = |stage: &Stage| {
+        stage.log[length..].iter().filter(|it| it.submission.parts.len() > 1).count()
+    };
+    stage.pass_to(date);
+    assert_eq!(releases(&stage), 16, "it begins gently");
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(releases(&stage), 300);
+}

@@ -10,28 +10,32 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ledger::{Leg, Offset};
+use ledger::{Hours, Leg, Offset};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::largest_part;
+use crate::scheduler::delay::Delay;
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::high_needs;
 use crate::state::schema::{
-    Account, InstructionKey, RANKED_WAITLISTS, Resource, Shortfall, WAITLISTS, WaitKey,
+    Account, InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
 };
 
-/// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
-/// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.
-const PROMPT: Duration = Duration::from_millis(120);
+/// A [`Delay`] within this long widens the window, and a longer one narrows it. The second is for dated
+/// instructions, which fall due in great numbers and can give way to all others.
+const PROMPT: (Duration, Duration) = (Duration::from_millis(120), Duration::from_millis(80));
 /// After this long a turn holds up no other, since its counterparty may never be ready.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// An outcome that is later still says nothing about the ledger's load.
+/// A release that comes back later than this says nothing about the ledger's load.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
 /// Turns that may be out at once: the fewest, at first, the most if none ends, and the most.
-const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 1024.0);
-/// What one turn adds to the window, and what a slow one takes from it.
-const STEP: (f64, f64) = (0.125, 0.5);
+const WINDOW: (f64, f64, f64, f64) = (4.0, 16.0, 256.0, 2048.0);
+/// What a turn adds to the window if the ledger is prompt, and what it takes if not. It depends on whether
+/// the turn had an outcome, ran out of patience, or did so while it [awaited other turns](Turn::awaits_other_turns).
+const STEP_IF_DECIDED: Step = Step { wider: 0.125, narrower: 0.5, widest: WINDOW.3 };
+const STEP_IF_OVERDUE: Step = Step { wider: 0.125, narrower: 0.25, widest: WINDOW.2 };
+const STEP_IF_AHEAD: Step = Step { wider: 0.5, narrower: 0.25, widest: WINDOW.3 };
 /// The search for one turn bypasses no more than this many, and goes on after the next batch.
 const MAX_BYPASSES: u32 = 256;
 
@@ -49,10 +53,19 @@ struct List {
     overbooking: u128,
 }
 
+struct Step {
+    wider: f64,
+    narrower: f64,
+    widest: f64,
+}
+
 struct Turn {
+    is_dated: bool,
     began_at: Offset,
     /// `None` once it has run out of patience.
     promise: Option<Shortfall>,
+    /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
+    awaits_other_turns: bool,
 }
 
 pub struct Waitlists {
@@ -67,7 +80,7 @@ pub struct Waitlists {
     /// How many of those still have a promise.
     turns_out: u32,
     window: f64,
-    fastest: Duration,
+    delay: Delay,
     review_at: Offset,
     /// While the window keeps some from their turns: since when it has.
     full_since: Option<Offset>,
@@ -84,7 +97,7 @@ impl Waitlists {
             turns: BTreeMap::new(),
             turns_out: 0,
             window: WINDOW.1,
-            fastest: FORGET_AFTER,
+            delay: Delay::default(),
             review_at: Offset::ZERO,
             full_since: None,
         };
@@ -149,31 +162,63 @@ impl Waitlists {
         }
     }
 
-    /// The log has a release of what was waiting. If a twin gave it that turn, the funds count as promised
-    /// here too, or this replica would give them to the next in order as well.
-    pub fn on_release(&mut self, case: &InstructionKey, waited_for: &Shortfall, now: Offset) {
-        if !self.turns.contains_key(case) && f64::from(self.turns_out) < WINDOW.3 {
-            self.begin_turn(case, waited_for.clone(), now);
+    /// The log has a release of what was waiting. If a twin gave that turn to one that has a `rank`, the funds
+    /// count as promised here too, or this replica would give them to the next in order as well.
+    pub fn on_release(
+        &mut self,
+        case: &InstructionKey,
+        waited_for: &Shortfall,
+        rank: Option<Rank>,
+        now: Offset,
+    ) {
+        if let Some(turn) = self.turns.get_mut(case) {
+            turn.awaits_other_turns = turn.is_dated;
+            self.delay.on_release(turn.began_at, now);
+        } else if let Some(rank) = rank
+            && f64::from(self.turns_out) < WINDOW.3
+        {
+            self.begin_turn(case, waited_for.clone(), rank.window.hours != Hours::Always, now);
         }
     }
 
-    fn begin_turn(&mut self, case: &InstructionKey, (resource, need): Shortfall, now: Offset) {
+    fn begin_turn(
+        &mut self,
+        case: &InstructionKey,
+        (resource, need): Shortfall,
+        is_dated: bool,
+        now: Offset,
+    ) {
         let list = self.list(&resource);
         (list.promised, list.turns_out) = (list.promised + need, list.turns_out + 1);
         self.turns_out += 1;
         self.stir(&resource);
-        let turn = Turn { began_at: now, promise: Some((resource, need)) };
+        let turn = Turn {
+            began_at: now,
+            promise: Some((resource, need)),
+            is_dated,
+            awaits_other_turns: false,
+        };
         let earlier = self.turns.insert(case.clone(), turn);
         self.take_back(earlier.and_then(|it| it.promise), |same| same);
     }
 
-    pub fn on_outcome(&mut self, case: &InstructionKey, now: Offset) {
-        let Some(turn) = self.turns.remove(case) else { return };
-        let took = now.since(turn.began_at);
-        self.fastest = self.fastest.min(took);
-        let step = if took <= PROMPT.max(2 * self.fastest) { STEP.0 } else { -STEP.1 };
-        self.window = (self.window + step).clamp(WINDOW.0, WINDOW.3);
-        self.take_back(turn.promise, |_| 1);
+    pub fn on_attempt(&mut self, case: &InstructionKey) {
+        self.turns.get_mut(case).into_iter().for_each(|turn| turn.awaits_other_turns = false);
+    }
+
+    pub fn on_outcome(&mut self, case: &InstructionKey, requested_at: Offset, now: Offset) {
+        self.delay.on_outcome(requested_at, now);
+        if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
+            self.resize(STEP_IF_DECIDED, turn.is_dated, now);
+            self.take_back(turn.promise, |_| 1);
+        }
+    }
+
+    fn resize(&mut self, step: Step, is_dated: bool, now: Offset) {
+        self.window = match self.delay.is_within(if is_dated { PROMPT.1 } else { PROMPT.0 }, now) {
+            true => self.window.max(step.widest.min(self.window + step.wider)),
+            false => WINDOW.0.max(self.window - step.narrower),
+        };
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
@@ -234,7 +279,7 @@ impl Waitlists {
             let (party, _) = resource.account().expect("nothing waits for a label");
             let case = (party.clone(), place.key);
             let promise = largest_part(db, &case)?.unwrap_or((resource, place.need));
-            self.begin_turn(&case, promise, now);
+            self.begin_turn(&case, promise, place.hours != Hours::Always, now);
             return Ok(Some(case));
         }
         self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());
@@ -260,12 +305,15 @@ impl Waitlists {
         let mut overdue = Vec::new();
         self.turns.retain(|_, turn| {
             let age = now.since(turn.began_at);
-            overdue.extend(turn.promise.take_if(|_| age >= PATIENCE));
+            if age >= PATIENCE && turn.promise.is_some() {
+                overdue.push(Turn { promise: turn.promise.take(), ..*turn });
+            }
             age < FORGET_AFTER
         });
-        for promise in overdue {
-            self.window = self.window.max(WINDOW.2.min(self.window + STEP.0));
-            self.take_back(Some(promise), |it| it.saturating_mul(2));
+        for turn in overdue {
+            let step = if turn.awaits_other_turns { STEP_IF_AHEAD } else { STEP_IF_OVERDUE };
+            self.resize(step, turn.is_dated, now);
+            self.take_back(turn.promise, |it| it.saturating_mul(2));
         }
     }
 

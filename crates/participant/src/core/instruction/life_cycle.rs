@@ -173,10 +173,15 @@ impl Step<'_> {
             return self.amend(case, now, |life| note_release(life, release));
         };
         note_release(&mut match_state.life, release);
-        if let InstructionRecord { control: Some(_), lack: Some(lack), .. } = &match_state.life
+        if let InstructionRecord { control, lack: Some(lack), .. } = &match_state.life
             && release.is_some()
         {
-            self.scheduler.waitlists.on_release(case, lack, now);
+            self.scheduler.waitlists.on_release(
+                case,
+                lack,
+                control.as_ref().map(|it| it.rank),
+                now,
+            );
         }
         self.assess(match_state, true, now)
     }
@@ -317,6 +322,7 @@ impl Step<'_> {
                 claims.agreed.insert(case.0.clone());
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
+                self.scheduler.waitlists.on_attempt(&case);
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             } else {
                 claims.is_barred |= has_a_say;
@@ -361,7 +367,7 @@ impl Step<'_> {
             };
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
-            self.scheduler.waitlists.on_outcome(&case, now);
+            self.scheduler.waitlists.on_outcome(&case, requested_at, now);
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
