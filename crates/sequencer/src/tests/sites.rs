@@ -239,3 +239,27 @@ fn a_cold_start_goes_on_without_one_replica_of_six() {
     (0..5).for_each(|replica| world.start(replica));
     assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 986");
 }
+
+#[test]
+#[should_panic(expected = "known issue 980")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_paused() {
+    goes_on_after(3, Mishap::Pause { ms: 1500 }, "known issue 980");
+}
+
+#[test]
+#[should_panic(expected = "known issue 981")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_has_its_clock_stepped() {
+    goes_on_after(3, Mishap::ClockStep, "known issue 981");
+}
+
+#[test]
+#[should_panic(expected = "known issue 982")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_silent_for_a_moment() {
+    goes_on_after(3, Mishap::Pause { ms: 750 }, "known issue 982");
+}
+
+#[test]
+#[should_panic(expected = "known issue 983")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_restarts() {
+    goes_on_after(3, Mishap::Restart, "known issue 983");
+}
