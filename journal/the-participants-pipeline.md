@@ -21,7 +21,7 @@ The streams were recorded at 500 and 700 trades a second, and replayed in batche
 
 ## The stages
 
-The times are microseconds for each of the counterparty's trades, from replays of builds without link-time optimisation. The rooflines are estimates.
+The times are rough, since they come from different moments. They are microseconds for each of the counterparty's trades, from replays of builds without link-time optimisation. The rooflines are estimates.
 
 | stage | thread | before | after | roofline | what the roofline is |
 | --- | --- | --- | --- | --- | --- |
@@ -57,6 +57,8 @@ an API on several threads, and smaller messages. So the threads' own times are t
 | the same at `--rate 13000`: goodput | 824 to 1,656 | 1,999 to 3,137 |
 | `--rate 14000`, the usual mix: p99 | 125 to 136 ms | 83 to 93 ms |
 | the cash issuer's core, µs for each trade offered | 39.6 to 42.5 | 37.3 to 39.2 |
+
+The changes after `ee775efd` were timed only in replays. Those cannot show what the core gains by waking fewer threads.
 
 ## How it works
 
@@ -98,7 +100,7 @@ Only about a sixth is accounts and reservations, which are all that needs one or
 - **That names were the cost.** `memcmp` and hashing were high in the profile, but the names gave 3%. Most calls of `memcmp` compare the store's keys.
 - **That a quiet machine would be twice as fast.** The core took more there than in a replay on the busy one. It runs in smaller batches, and reads what other processors have written.
 - **That words need no mixing.** The first hash of a name gave its padded words to the directory's multiplicative hash, in which the first letters hardly reach the bucket's bits.
-  Tickers that differ only there would have collided. It was found by reading, since the benchmark's names differ at their ends.
+  Tickers that differ only there would have collided. It was found by reading. The benchmark's names differ at their ends, and gained nothing. Mixing the bytes cost about 1% of a replay (`b0ec6744`).
 
 ## The bytes that a participant writes
 
