@@ -212,10 +212,13 @@ impl Entry {
     }
 }
 
+/// BLAKE3 hashes sixteen chunks at once only if it is given them together, and from a multiple of sixteen.
+/// So the short prefix is joined to the beginning of the body.
 fn chain(previous: &Stamp, offset: Timestamp, epoch: [u8; 8], body: &[u8]) -> [u8; 16] {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&previous.chain).update(&offset.0.to_le_bytes());
-    truncated(hasher.update(&epoch).update(body))
+    const JOINED_BYTES: usize = 16 * blake3::CHUNK_LEN - 32;
+    let (first, rest) = body.split_at(body.len().min(JOINED_BYTES));
+    let joined = [&previous.chain[..], &offset.0.to_le_bytes(), &epoch, first].concat();
+    truncated(blake3::Hasher::new().update(&joined).update(rest))
 }
 
 fn truncated<const BYTES: usize>(hasher: &blake3::Hasher) -> [u8; BYTES] {
@@ -235,6 +238,11 @@ impl Draft {
     pub fn new(previous: Stamp, clock: Timestamp) -> Self {
         let next = clock.max(Timestamp(previous.position.offset.0 + 1));
         Self { previous, next, body: Vec::new(), has_registry: false, weight: ENTRY_WEIGHT }
+    }
+
+    /// Makes room for so many bytes, so that the body need not be moved as it grows.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.body.reserve(bytes);
     }
 
     pub fn next_timestamp(&self) -> Timestamp {

@@ -122,7 +122,8 @@ fn bounded_parts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(MemberId, B
         }
 
         fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
-            let mut parts = Vec::new();
+            // Most submissions have a few recipients, and the count that is claimed is not trusted further.
+            let mut parts = Vec::with_capacity(items.size_hint().unwrap_or(0).min(16));
             while let Some(part) = items.next_element()? {
                 if parts.len() == MAX_RECIPIENTS {
                     return Err(de::Error::invalid_length(parts.len() + 1, &self));
