@@ -292,9 +292,9 @@ impl Sender {
         self.link.outbox().admission().liveness()
     }
 
-    /// The readers that the leader has given a pace, because they are overloaded.
-    pub fn paced(&self) -> Vec<MemberId> {
-        self.link.outbox().admission().paced()
+    /// The members that the leader has given a pace or an admission level.
+    pub fn overloaded(&self) -> Vec<MemberId> {
+        self.link.outbox().admission().overloaded()
     }
 
     /// See [`Outbox::is_sending`].

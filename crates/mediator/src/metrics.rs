@@ -63,12 +63,12 @@ impl Vitals {
         METRICS.early.inc_by(counts.early);
         METRICS.timeouts.inc_by(counts.timeouts);
 
-        let (liveness, paced) = (link.liveness(), link.paced());
+        let (liveness, overloaded) = (link.liveness(), link.overloaded());
         health.silent.clear();
         for (id, member) in core.roster().members.iter().filter(|it| *it.0 != MemberId::MEDIATOR) {
             let missed = counts.missed_votes.get(id).copied().unwrap_or(0);
             METRICS.missed_votes.of(&member.name).inc_by(missed);
-            METRICS.overloaded.of(&member.name).set(paced.contains(id).into());
+            METRICS.overloaded.of(&member.name).set(overloaded.contains(id).into());
             let silent = METRICS.silent.of(&member.name);
             // Without a leader nobody knows, and an alert must not end for that.
             if let Some(liveness) = &liveness {

@@ -215,6 +215,11 @@ impl AdmissionControl {
         self.liveness.clone()
     }
 
+    /// The members that have a pace or a level.
+    pub fn overloaded(&self) -> Vec<MemberId> {
+        self.paced().into_iter().chain(self.shedder.members()).collect()
+    }
+
     pub fn paced(&self) -> Vec<MemberId> {
         self.limiters
             .iter()

@@ -16,8 +16,9 @@ pub const MAX_REQUEST_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
 /// Room for a full batch that ends in the largest entry.
 pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 
-/// A connection may submit in a [`Lane`] while less than this weight of it is unsettled.
-pub const WINDOW_WEIGHT: usize = 1 << 20;
+/// A connection may submit in a [`Lane`] while less than this weight of it is unsettled. It lasts a
+/// counterparty of 20,000 trades a second for 70 ms, which covers a commit from another site.
+pub const WINDOW_WEIGHT: usize = 4 << 20;
 
 /// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
 pub const REPORT_READ_EVERY: usize = 64;

@@ -264,6 +264,11 @@ impl FlowControl {
         })
     }
 
+    /// About what timestamp would be given out `now`.
+    pub fn time_at(&self, now: Duration) -> Timestamp {
+        self.stamped.1.plus(now.saturating_sub(self.stamped.0))
+    }
+
     pub fn set_policy(&mut self, policy: &Policy) {
         let usual = Quota::default().bytes_per_s;
         let large = policy.terms.iter().filter(|(_, terms)| terms.quota.bytes_per_s > usual);
@@ -281,7 +286,7 @@ impl FlowControl {
         member: MemberId,
         through: Timestamp,
     ) -> Reading {
-        let time = self.stamped.1.plus(now.saturating_sub(self.stamped.0));
+        let time = self.time_at(now);
         let reader = self.reader(member);
         let behind = head.since(through.max(reader.through));
         reader.resize_windows(behind);

@@ -44,6 +44,10 @@ impl Shedder {
         self.key[8..16].copy_from_slice(&period.to_le_bytes());
     }
 
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.levels.iter().map(|level| level.member)
+    }
+
     /// The highest level that a trade meets if it needs these members.
     pub fn level(&self, is_needed: impl Fn(MemberId) -> bool) -> Option<Level> {
         let levels = self.levels.iter().filter(|it| it.is_for_all() || is_needed(it.member));

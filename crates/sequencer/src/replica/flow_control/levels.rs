@@ -168,6 +168,11 @@ impl Levels {
         self.members.iter().filter(|(_, it)| it.own_wait() > AIM).map(|(member, _)| *member)
     }
 
+    /// How long work queues in the ledger as a whole.
+    pub fn common_delay(&self) -> Duration {
+        self.ledger.delay
+    }
+
     pub fn note_commit(&mut self, took: Duration) {
         self.commit.note(took);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// About 6,000 trades a second. Below it there is no gap, and above it the gaps grow with the square
 /// of the flow, up to about 18,000.
-const BUSY_BYTES_PER_S: f64 = 20e6;
+const BUSY_BYTES_PER_S: f64 = 16e6;
 const MAX_STRETCH: f64 = 10.0;
 /// When the log is just busy.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
@@ -16,7 +16,10 @@ const BATCH_GAP: Duration = Duration::from_millis(2);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
 /// About 9,000 trades a second. The log is heavy from then until it is no longer busy.
-const HEAVY_BYTES_PER_S: f64 = 30e6;
+const HEAVY_BYTES_PER_S: f64 = 24e6;
+/// A shorter delay is one slow sync, and no sign that processors are short.
+const SHORT_DELAY: Duration = Duration::from_millis(15);
+const LONGEST_GAP_FOR_QUEUES: Duration = Duration::from_millis(12);
 const SMOOTH_OVER: Duration = Duration::from_millis(200);
 const LASTING_OVER: Duration = Duration::from_secs(5);
 
@@ -27,6 +30,8 @@ pub struct Batching {
     lasting_bytes_per_s: f64,
     last_entry_at: Duration,
     is_heavy: bool,
+    /// The gap that the members' queues call for.
+    gap_for_queues: Duration,
 }
 
 impl Batching {
@@ -57,8 +62,19 @@ impl Batching {
         stretch(self.bytes_per_s.max(self.lasting_bytes_per_s)).max(1.0)
     }
 
+    /// Where the typical member has a queue, processors are short whatever the flow. A gap that is
+    /// small beside that `delay` then saves a trade more time than it costs.
+    pub fn set_delay(&mut self, delay: Duration) {
+        let wanted = (delay.saturating_sub(SHORT_DELAY) / 4).min(LONGEST_GAP_FOR_QUEUES);
+        self.gap_for_queues = wanted.max(self.gap_for_queues * 15 / 16);
+    }
+
+    pub fn entry_gap(&self) -> Duration {
+        ENTRY_GAP.mul_f64(stretch(self.bytes_per_s)).max(self.gap_for_queues)
+    }
+
     pub fn is_entry_due(&self, now: Duration) -> bool {
-        now >= self.last_entry_at + ENTRY_GAP.mul_f64(stretch(self.bytes_per_s))
+        now >= self.last_entry_at + self.entry_gap()
     }
 
     /// For a reader that has little to read.
@@ -91,6 +107,6 @@ mod tests {
             }
             batching.batch_gap().as_millis()
         });
-        assert_eq!(gaps, [0, 9, 20, 0]);
+        assert_eq!(gaps, [0, 15, 20, 0]);
     }
 }

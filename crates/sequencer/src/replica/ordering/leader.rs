@@ -43,10 +43,16 @@ const EAGER_SPACING: Duration = Duration::from_millis(1);
 /// may follow, this far apart.
 const ENTRY_SPACING: Duration = Duration::from_millis(5);
 pub const MAX_ENTRIES_IN_FLIGHT: usize = 24;
-/// Over the time that a commit takes, this is the most that the log can carry: 18,000 trades a second
-/// while that stays under 50 ms.
-const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;
+/// Over the time that a commit takes, this is the most that the log can carry: 50,000 instructed trades a
+/// second while that stays under 50 ms.
+const MAX_WEIGHT_IN_FLIGHT: usize = 12 << 20;
 const MAX_ENTRY_WEIGHT: usize = 512 << 10;
+/// Between two entries, votes are stamped and previewed this often, or four times if entries are further apart.
+const PREVIEW_EVERY: Duration = Duration::from_micros(250);
+/// They may take this much of the next entry, so that a flood of them leaves room for new work.
+const MAX_EARLY_WEIGHT: usize = MAX_ENTRY_WEIGHT / 4;
+/// An entry's timestamps run on from its first. So it takes nothing more once those would be this old.
+const LONGEST_OPEN: Duration = Duration::from_millis(15);
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A member whose new work has waited this long is told to send no more.
 const SHED_AFTER: Duration = Duration::from_millis(250);
@@ -108,6 +114,13 @@ impl MemberSession {
     }
 }
 
+/// The entry in the making.
+struct OpenEntry {
+    draft: Draft,
+    weight: usize,
+    settles: Vec<(ConnectionId, Lane, usize)>,
+}
+
 struct Proposal {
     index: u64,
     at: Duration,
@@ -141,6 +154,8 @@ pub struct Leader {
     /// No wait before that is overload.
     held_for_quota: BTreeMap<MemberId, Duration>,
     batching: Batching,
+    open: Option<OpenEntry>,
+    previewed_at: Duration,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: DedupKeys,
     previews: Previews,
@@ -189,6 +204,8 @@ impl Leader {
             held_for_the_store: BTreeMap::new(),
             held_for_quota: BTreeMap::new(),
             batching: Batching::default(),
+            open: None,
+            previewed_at: Duration::ZERO,
             in_flight: VecDeque::new(),
             tags_in_flight: DedupKeys::default(),
             previews: Previews::default(),
@@ -290,6 +307,7 @@ impl Leader {
         if let Some(member_session) = self.member_sessions.remove(&connection) {
             self.queue.remove(member_session.member, connection);
             self.unanswered.remove(&connection);
+            self.previews.forget(connection);
         }
     }
 
@@ -329,6 +347,10 @@ impl Leader {
         *unsettled_weight += submission.weight();
         let origin =
             Origin { sender: member_session.member, outbox: member_session.outbox, number };
+        if let Some(premise) = premise {
+            self.previews
+                .note_answer(connection, self.unread.time_at(now).since(premise.timestamp));
+        }
         self.queue.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
     }
@@ -372,7 +394,8 @@ impl Leader {
 
     pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
         self.backlog = backlog;
-        let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Completion))
+        let has_work = self.open.is_some()
+            || (backlog < Backlog::Full && self.queue.has(Lane::Completion))
             || (backlog == Backlog::Clear && self.queue.has(Lane::NewWork));
         let was_full = self.in_flight.back().is_some_and(|it| it.weight >= MAX_ENTRY_WEIGHT);
         let has_work = has_work && (was_full || self.batching.is_entry_due(now));
@@ -425,6 +448,54 @@ impl Leader {
         shares: Option<Shares>,
         connections: &mut Connections,
     ) -> Vec<u8> {
+        let mut entry = self.open_entry(now, time, history, connections);
+        if time.since(entry.draft.next_timestamp()) < LONGEST_OPEN {
+            self.fill(&mut entry, Lane::NewWork, now, history, shares);
+        }
+        self.send_previews(now, connections);
+        self.close_entry(entry, now, time, index)
+    }
+
+    /// Stamps the votes that are waiting while no entry is due, and previews them. Their verdicts can then
+    /// share the next entry with them, which saves a trade the wait for a further one.
+    pub fn stamp_votes(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        history: &History,
+        shares: Option<Shares>,
+        connections: &mut Connections,
+    ) {
+        let is_fresh = |it: &OpenEntry| time.since(it.draft.next_timestamp()) < LONGEST_OPEN;
+        if self.previews.has_readers()
+            && self.queue.has(Lane::Completion)
+            && self.backlog < Backlog::Full
+            && now >= self.previewed_at + PREVIEW_EVERY.max(self.batching.entry_gap() / 4)
+            && self.open.as_ref().is_none_or(is_fresh)
+        {
+            let mut entry = self.open_entry(now, time, history, connections);
+            self.fill(&mut entry, Lane::Completion, now, history, shares);
+            self.send_previews(now, connections);
+            self.open = Some(entry);
+        }
+    }
+
+    fn send_previews(&mut self, now: Duration, connections: &mut Connections) {
+        self.previews.send(self.tip.position.epoch, connections);
+        self.previewed_at = now;
+    }
+
+    /// Takes the entry that is open, or begins the next.
+    fn open_entry(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        history: &History,
+        connections: &Connections,
+    ) -> OpenEntry {
+        if let Some(entry) = self.open.take() {
+            return entry;
+        }
         // Time alone may have made room.
         self.queue.release(None);
         self.unread.begin_entry(now, time);
@@ -432,8 +503,9 @@ impl Leader {
         if self.tip.resumed.at <= self.archived_through {
             self.tip.recorded_order_at = self.tip.resumed.at;
         }
-        let (mut draft, mut settles, mut taken_weight) =
-            (Draft::new(self.tip, time), Vec::new(), 0);
+        let mut draft = Draft::new(self.tip, time);
+        draft
+            .reserve(self.in_flight.back().map_or(0, |last| 2 * last.weight).min(MAX_ENTRY_WEIGHT));
         if self.backlog < Backlog::Full
             && let Some(mark) =
                 self.overloads.mark(now, self.last_timestamp(), draft.next_timestamp())
@@ -446,17 +518,31 @@ impl Leader {
         {
             self.replay_next(&mut draft);
         }
+        OpenEntry { draft, weight: 0, settles: Vec::new() }
+    }
+
+    /// Stamps what is waiting, which includes new work only if that is the `last` lane to be served.
+    fn fill(
+        &mut self,
+        OpenEntry { draft, weight: taken_weight, settles }: &mut OpenEntry,
+        last: Lane,
+        now: Duration,
+        history: &History,
+        shares: Option<Shares>,
+    ) {
+        let takes_all = last == Lane::NewWork;
+        let max_weight = if takes_all { MAX_ENTRY_WEIGHT } else { MAX_EARLY_WEIGHT };
         let unclosed_weight =
             history.open.weight() + self.in_flight.iter().map(|it| it.weight).sum::<usize>();
         while self.backlog < Backlog::Full
-            && taken_weight < MAX_ENTRY_WEIGHT
+            && *taken_weight < max_weight
             && !draft.is_ended()
-            && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
+            && let Some(waiting) = self.queue.pop(takes_all && self.backlog == Backlog::Clear)
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
             let Submission { class, expires_at, .. } = waiting.submission;
             let (written, weight) =
-                ((&self.written, unclosed_weight + taken_weight), waiting.submission.weight());
+                ((&self.written, unclosed_weight + *taken_weight), waiting.submission.weight());
             let is_over = |shares: &Shares| !shares.allow(written, sender, class, weight);
             let lacks_share = timestamp <= expires_at && shares.as_ref().is_some_and(is_over);
             let awaited = if lacks_share {
@@ -475,7 +561,7 @@ impl Leader {
             }
             let Waiting { connection, origin, premise, submission, .. } = waiting;
             settles.push((connection, class.into(), weight));
-            taken_weight += weight;
+            *taken_weight += weight;
             let tagged = submission.once.map(|tag| Tagged { timestamp, sender, tag });
             let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
             // An envelope for somebody who is no member would never be covered by a backup.
@@ -510,7 +596,17 @@ impl Leader {
                 self.previews.push(timestamp, sender, &submission);
             }
         }
-        self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
+    }
+
+    fn close_entry(
+        &mut self,
+        entry: OpenEntry,
+        now: Duration,
+        time: Timestamp,
+        index: u64,
+    ) -> Vec<u8> {
+        let OpenEntry { draft, weight, settles } = entry;
+        self.in_flight.push_back(Proposal { index, at: now, weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
         let span = time.since(*self.open_segment_began_at.get_or_insert(time));
@@ -525,7 +621,6 @@ impl Leader {
         let data;
         (self.tip, data) = draft.finish(closes_segment);
         self.batching.note_entry(now, data.len());
-        self.previews.finish_entry(self.tip.position, connections);
         data
     }
 
@@ -546,10 +641,8 @@ impl Leader {
         }
     }
 
-    /// A heavy log has none, since the leader's link is then dearer than a round.
     fn choose_previews(&mut self, history: &History, connections: &Connections) {
-        let is_open =
-            self.tip.registry_count == history.head.registry_count && !self.batching.is_heavy();
+        let is_open = self.tip.registry_count == history.head.registry_count;
         let keeps_up = |connection: &ConnectionId| {
             self.member_sessions
                 .get(connection)
@@ -557,7 +650,7 @@ impl Leader {
                 && connections.has_room(*connection)
         };
         let readers = connections.of(MemberId::MEDIATOR).filter(|it| is_open && keeps_up(it));
-        self.previews.begin_entry(self.tip.position.offset, readers);
+        self.previews.begin_entry(self.tip.position.offset, readers.collect());
     }
 
     /// Fails with the reader that the submission must wait for, or with the sequencer if it must wait
@@ -604,6 +697,7 @@ impl Leader {
         let mut has_news = false;
         if now >= self.paced_at + PACE_EVERY {
             self.levels = self.controllers.steer(now);
+            self.batching.set_delay(self.controllers.common_delay());
             self.queueing = self.controllers.queueing().collect();
             let (old, new) = (std::mem::take(&mut self.paces), self.unread.paces(now));
             let is_known =
