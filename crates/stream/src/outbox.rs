@@ -17,7 +17,9 @@ use crate::admission::credits::Credits;
 use crate::admission::late_calls::LateCalls;
 use crate::admission::own_rate_limit::OwnRateLimit;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
-use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
+use crate::wire::{
+    Lane, OwnWaits, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT,
+};
 use crate::{
     AdmissionError, AdmissionRequest, Batch, Class, DedupKey, Delivery, EpochHistory, Liveness,
     MemberId, OverloadMark, Position, Premise, Preview, QuotaUsage, Route, Submission, Timestamp,
@@ -394,13 +396,15 @@ impl Outbox {
         self.call_wait = Some(self.call_wait.map_or(wait, |least| least.min(wait)));
     }
 
-    /// Clients time their own calls, so they are believed only while the API is saturated.
-    fn take_queueing(&mut self) -> Option<Duration> {
-        let calls = self.call_wait.take().filter(|_| self.admission.is_saturated);
-        let sends =
-            self.check_quota().is_ok().then(|| self.admission.deferral.in_flight.wait(self.now));
-        let wait = calls.unwrap_or_default().saturating_add(sends.unwrap_or_default());
-        (!wait.is_zero()).then_some(wait)
+    fn take_queueing(&mut self) -> Option<OwnWaits> {
+        let calls = self.call_wait.take().unwrap_or_default();
+        let in_flight = &self.admission.deferral.in_flight;
+        let sends = self.check_quota().map_or(Duration::ZERO, |()| in_flight.wait(self.now));
+        let waits = match self.admission.is_saturated {
+            true => OwnWaits { at_node: sends.saturating_add(calls), at_clients: Duration::ZERO },
+            false => OwnWaits { at_node: sends, at_clients: calls },
+        };
+        (waits != OwnWaits::default()).then_some(waits)
     }
 
     /// The leader enforces the quota, by making work wait. This is so that clients are told instead.

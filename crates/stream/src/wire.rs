@@ -99,8 +99,8 @@ pub enum Request {
     /// Forget the new work from this connection that has yet to be taken. The member sends no more of
     /// that until [`Reply::Recalled`]. Only in answer to [`Status::is_blocked`].
     Recall,
-    /// With each report, while it is so: new work waits this long in front of the member's API and in its outbox.
-    Queueing(Duration),
+    /// It comes with each report, for as long as any new work is queueing.
+    Queueing(OwnWaits),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +215,16 @@ pub struct Status {
     pub archived_through: Timestamp,
     /// The archive has pruned this member's envelopes at least up to here.
     pub pruned_through: Timestamp,
+}
+
+/// How long a member's new work waits before it reaches the leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnWaits {
+    /// This is spent in its outbox, and in front of its API while that is saturated.
+    pub at_node: Duration,
+    /// Its clients say that they have spent this. It counts only towards the median of all members, so
+    /// that no client can have its node's other work refused.
+    pub at_clients: Duration,
 }
 
 /// How far the trades that need one member must give way. Every node is told the same.

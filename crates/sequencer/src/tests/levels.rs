@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rand::RngExt;
-use stream::wire::Request;
+use stream::wire::{OwnWaits, Request};
 use stream::{AdmissionRequest, Class, DedupKey, MemberId, Submission, Timestamp, Work};
 
 use super::submission;
@@ -204,7 +204,9 @@ impl Market {
             due.into_iter().for_each(|call| self.call(call));
             for (member, unsent) in &mut self.unsent {
                 let outbox = &mut self.world.members[usize::from(member - MEDIATOR)].outbox;
-                while unsent.pop_front_if(|it| outbox.send(it.clone()).is_ok()).is_some() {}
+                while unsent.front().is_some_and(|it| outbox.send(it.clone()).is_ok()) {
+                    unsent.pop_front();
+                }
             }
             self.send_deferred();
             self.share_processors();
@@ -304,11 +306,30 @@ fn members_that_are_slow_or_lie_about_their_queues_hold_up_only_the_trades_that_
     [false, true].into_iter().for_each(|can_wait| market.offer(8000, 0..8000, can_wait));
     for step in 1..=180 {
         for liar in liars.clone() {
-            market.world.request(usize::from(liar - MEDIATOR), Request::Queueing(Duration::MAX));
+            market.world.request(
+                usize::from(liar - MEDIATOR),
+                Request::Queueing(OwnWaits { at_node: Duration::MAX, at_clients: Duration::MAX }),
+            );
         }
         market.run_until(step * 50);
     }
     let needs_none = |it: &Trade| it.members.iter().all(|it| *it != slow && !liars.contains(it));
     assert!(market.prompt_share(|it| !needs_none(it)) < 0.5);
     assert!(matches!(market.worst(needs_none), (..100, 0)), "{:?}", market.worst(needs_none));
+}
+
+#[test]
+fn calls_that_queue_in_clients_raise_a_level_only_if_they_do_at_most_members() {
+    for (members, is_shed) in [(3, false), (20, true)] {
+        let mut market = Market::new(1_000_000);
+        // Nodes that have nothing to read would be no faster with less.
+        market.world.members.iter_mut().for_each(|it| it.reads_late_by = Duration::from_millis(20));
+        market.offer(6000, 0..3000, false);
+        for step in 1..=300 {
+            let queueing = market.world.members.iter_mut().rev().take(members);
+            queueing.for_each(|it| it.outbox.note_call_wait(Duration::from_millis(500)));
+            market.run_until(step * 10);
+        }
+        assert_eq!(market.worst(|_| true).1 > 0, is_shed);
+    }
 }

@@ -13,7 +13,7 @@ use crate::admission::{
     AdmissionError, AdmissionRequest, CALM_AFTER, LONGEST_AFTER_OVERLOAD, longest_retry,
 };
 use crate::wire::{Level, Status};
-use crate::{DedupKey, MemberId, Timestamp};
+use crate::{DedupKey, LASTING_OVERLOAD, MemberId, Timestamp};
 
 /// The sides of a trade that straddles a change may differ. Their clocks differ by a heartbeat, so
 /// that is one trade in a hundred.
@@ -93,6 +93,10 @@ impl Shedder {
         self.overloads.insert(member, began..now);
         // A slight overload leaves a small backlog, which need not be spread over as long.
         let to_clear = LONGEST_AFTER_OVERLOAD * (8 + u32::from(shed)).min(128) / 128;
-        Err(AdmissionError::Overloaded(longest_retry(now.saturating_sub(began), to_clear)))
+        let lasted = now.saturating_sub(began);
+        // Where all are short of processors, early retries would soon be most of the work.
+        let ageing =
+            if member == MemberId::SEQUENCER && lasted >= LASTING_OVERLOAD { 3 } else { 1 };
+        Err(AdmissionError::Overloaded(longest_retry(ageing * lasted, to_clear)))
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stream::MemberId;
-use stream::wire::{Level, SHORT_LINE};
+use stream::wire::{Level, OwnWaits, SHORT_LINE};
 
 /// A trade passes a node two or three times, so a ledger that keeps its p99 under 250 ms never gets here.
 const SHED_FROM: Duration = Duration::from_millis(180);
@@ -31,7 +31,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(3);
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(400);
 /// Where processors are shared, the busiest members queue longest. So a member's delay counts only beyond
 /// this many times the ledger's, or they would bear all of an overload that all have caused.
-const TIMES_THE_COMMON: u32 = 3;
+const TIMES_THE_COMMON: u32 = 2;
 /// A member that has not reported for this long is the failure detector's business.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A member tells of its own queues with every report, for as long as it has any.
@@ -106,14 +106,22 @@ struct Member {
     kept_up_at: Duration,
     usual_per_s: f64,
     /// How long its calls and its sends are queueing, and when it said so.
-    own_wait: (Duration, Duration),
+    own_waits: (OwnWaits, Duration),
     controller: Controller,
 }
 
 impl Member {
+    fn own_waits(&self) -> OwnWaits {
+        let (waits, said_at) = self.own_waits;
+        if self.reported_at < said_at + OWN_WAIT_LASTS { waits } else { OwnWaits::default() }
+    }
+
     fn own_wait(&self) -> Duration {
-        let (wait, said_at) = self.own_wait;
-        if self.reported_at < said_at + OWN_WAIT_LASTS { wait } else { Duration::ZERO }
+        self.own_waits().at_node.min(LONGEST_DELAY)
+    }
+
+    fn whole_wait(&self) -> Duration {
+        self.wait_in_stream() + self.own_wait() + self.own_waits().at_clients.min(LONGEST_DELAY)
     }
 
     /// The lag is the wait of the oldest envelope, which shows a change only once that has been read. The
@@ -159,8 +167,8 @@ impl Levels {
     }
 
     /// See [`Request::Queueing`](stream::wire::Request::Queueing).
-    pub fn note_own_wait(&mut self, now: Duration, member: MemberId, wait: Duration) {
-        self.members.entry(member).and_modify(|it| it.own_wait = (wait.min(LONGEST_DELAY), now));
+    pub fn note_own_wait(&mut self, now: Duration, member: MemberId, waits: OwnWaits) {
+        self.members.entry(member).and_modify(|it| it.own_waits = (waits, now));
     }
 
     /// The members whose own new work is queueing.
@@ -195,9 +203,9 @@ impl Levels {
         if unread.sum::<usize>() <= SHORT_LINE {
             return Duration::ZERO;
         }
-        let mut delays =
-            Vec::from_iter(self.members.values().map(|it| it.wait_in_stream() + it.own_wait()));
+        let mut delays = Vec::from_iter(self.members.values().map(Member::whole_wait));
         let middle = (delays.len() - 1) / 2;
-        *delays.select_nth_unstable(middle).1 + self.commit.latest
+        // Where all queue, so do their answers to clients, which nothing measures.
+        *delays.select_nth_unstable(middle).1 * 3 / 2 + self.commit.latest
     }
 }

@@ -61,8 +61,8 @@ impl DedupKeys {
     }
 
     pub fn forget_through(&mut self, time: Timestamp) {
-        while let Some((_, hash)) = self.oldest_first.pop_front_if(|(old, _)| old.timestamp <= time)
-        {
+        while let Some(&(_, hash)) = self.oldest_first.front().filter(|it| it.0.timestamp <= time) {
+            self.oldest_first.pop_front();
             let entry = self.index[shard(hash)].find_entry(hash, |serial| *serial == self.first);
             entry.expect("each tag is in the index").remove();
             self.first = self.first.wrapping_add(1);
