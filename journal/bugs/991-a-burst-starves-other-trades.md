@@ -1,0 +1,9 @@
+# Bug 991: a batch with time to spare starved the trades that had none
+
+**How it showed.** For 15 s after 100,000 instructions that had 100 s to settle, 1% of other trades committed within a second.
+
+**What caused it.** All new work stood in the same queues, whatever its deadline. So it did in the driver, whose places the batch took.
+
+**What was done.** [Work that can wait](../admission-levels.md#who-waits) is held at its node while a reader that it needs has enough to do. The driver gives such calls places of their own.
+
+**Which test shows it.** `a_burst_that_can_wait_is_never_refused_uses_the_room_that_is_left_and_starves_nobody`, in `sequencer/src/tests/levels.rs`.
