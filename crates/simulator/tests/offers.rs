@@ -436,3 +436,14 @@ fn a_member_cannot_fill_a_node_with_alleged_offers_and_one_that_matches_needs_no
     stage.send_all(member("mallory"), messages);
     assert_eq!(stage.offer("b", "p").state, Pending);
 }
+
+#[test]
+fn deliveries_that_found_no_room_are_matched_as_soon_as_the_receiver_offers_the_other_side() {
+    let mut stage = market("30 BOND", "285 EUR");
+    stage.make_offers((0..16_384).map(|it| held(offer(&it.to_string(), "a delivers b 1 BOND"))));
+    stage.make_offers(["x", "y", "z"].map(|it| offer(it, SALE)));
+    assert_eq!(alleged(&stage, "b"), 16_384);
+    stage.make_offers(["x", "y", "z"].map(|it| offer(it, PURCHASE)));
+    pass(&mut stage, 200);
+    assert_eq!(stage.balance("b", "BOND", "b"), 30);
+}

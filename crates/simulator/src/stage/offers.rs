@@ -46,6 +46,16 @@ impl Stage {
         self.see_through(offer.terms.party.clone().as_str(), MakeOffer::new(offer, false))
     }
 
+    /// They reach the nodes in one batch.
+    pub fn make_offers(&mut self, offers: impl IntoIterator<Item = Offer>) {
+        for offer in offers {
+            let host = self.host(&offer.terms.party);
+            let mut call = PendingCommand::new(MakeOffer::new(offer, false), Duration::ZERO);
+            self.poll(host, &mut call).expect("the node takes it");
+        }
+        self.run();
+    }
+
     pub fn cancel_offer(&mut self, asker: &str, reference: &str) -> Answer {
         self.see_through(asker, ChangeOffer::cancel(party(asker), parse(reference)))
     }

@@ -22,7 +22,7 @@ use stream::Delivery;
 
 use crate::Topic;
 use crate::core::Step;
-use crate::offer_notice::{OfferChange, OfferNotice};
+use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::schema::{
     Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
@@ -30,7 +30,7 @@ use crate::state::schema::{
     Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
-/// An offer to receive is alleged only if it is still unmatched after this long.
+/// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
 const ALLEGE_AFTER: Duration = Duration::from_millis(500);
 /// A hostile counterparty could otherwise make an offer use up ids and quota without end.
 const MAX_RESTARTS: u8 = 100;
@@ -92,7 +92,7 @@ impl Step<'_> {
         if offer.terms.delivers() {
             self.note_advice(&mut record, advice.disclosure, now)?;
             self.instruct_remainder(&key, &record, release, now)?;
-        } else {
+        } else if !asks(&self.db, self.context, &record, now)? {
             record.allege_at = Some(now.plus(ALLEGE_AFTER));
         }
         self.carry_offer_on(&key, None, record, now)?;
