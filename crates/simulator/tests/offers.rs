@@ -14,6 +14,7 @@ use ledger::{
     Amendment, Amount, Code, InstructionState, NearMiss, Obstacle, Offer, OfferDirection,
     OfferFilter, Offset,
 };
+use participant::OfferNotice;
 use participant::state::schema::{OfferId, Stance};
 use seal::Change;
 
@@ -446,4 +447,27 @@ fn deliveries_that_found_no_room_are_matched_as_soon_as_the_receiver_offers_the_
     stage.make_offers(["x", "y", "z"].map(|it| offer(it, PURCHASE)));
     pass(&mut stage, 200);
     assert_eq!(stage.balance("b", "BOND", "b"), 30);
+}
+
+#[test]
+fn a_member_can_neither_make_nor_allege_an_offer_in_the_name_of_anothers_party() {
+    let mut stage = market("10 BOND", "95 EUR");
+    make(&mut stage, [offer("s", "a delivers mallory 10 BOND for 95 JUNK")]);
+    let mut target = target(&mut stage);
+    let (gift, id) = (offer("forged", "a delivers mallory 10 BOND"), OfferId([7; 16]));
+    let made = stage
+        .hostile()
+        .tell(&target, [OfferNotice::Made { offer: gift, id, release: None }.into()]);
+    target.advice.terms = offer("p", "a receives c 10 BOND").terms;
+    let advised = stage.hostile().advise(&target, Stance::Firm, 0);
+    stage.send_all(member("mallory"), [made, advised]);
+    assert_eq!(stage.offers("a", OfferFilter::default()).len(), 1);
+}
+
+#[test]
+fn of_two_offers_that_race_under_one_reference_the_first_stands() {
+    let mut stage = market("10 BOND", "95 EUR");
+    stage.make_offers([offer("p", PURCHASE), offer("p", "b receives a 1 BOND")]);
+    let offers = stage.offers("b", OfferFilter::default());
+    assert_eq!(Vec::from_iter(offers.iter().map(|it| it.terms.quantity.get())), [10]);
 }

@@ -167,7 +167,12 @@ impl Hostile {
         (contribution.expect("its legs are valid"), release)
     }
 
-    fn tell(&mut self, target: &Target, notices: impl IntoIterator<Item = Notice>) -> Submission {
+    /// Sends any notices to the node of the target's party.
+    pub fn tell(
+        &mut self,
+        target: &Target,
+        notices: impl IntoIterator<Item = Notice>,
+    ) -> Submission {
         let host = self.registry.directory.host(&target.advice.terms.party).expect("it is listed");
         let (notices, once) =
             (notices.into_iter().map(|it| (host, it)), DedupKey(self.rng.random()));
