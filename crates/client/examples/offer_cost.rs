@@ -130,7 +130,12 @@ impl Member {
 
     async fn offer(&self, terms: OfferTerms, settle_by: Offset, wait: Wait) -> Outcome {
         let offer = Offer::new(fresh_name().parse()?, terms, settle_by);
-        let status = self.client.make_offer(&offer, wait).await?;
+        let status = loop {
+            match self.client.make_offer(&offer, wait).await {
+                Err(Problem { retry_after: Some(pause), .. }) => tokio::time::sleep(pause).await,
+                answer => break answer?,
+            }
+        };
         match (wait, status.state) {
             (Wait::No, InstructionState::Unmatched)
             | (Wait::ForOutcome, InstructionState::Settled) => Ok(()),
