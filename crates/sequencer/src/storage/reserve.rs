@@ -13,6 +13,8 @@ const STEP_BYTES: usize = 128 << 10;
 /// A base may have to hold the tags of the last window, which are a small part of its log.
 const LOG_BYTES_PER_TAG_BYTE: u64 = 16;
 const MAX_TAG_BYTES: u64 = 16 << 20;
+/// All replicas make their first reserve at the same entry, while commits wait. So each write adds only this much of it.
+const FIRST_FILL_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Reserve {
@@ -20,6 +22,8 @@ pub struct Reserve {
     pub registry_bytes: usize,
     /// Zero unless this run has filled the file.
     held_bytes: usize,
+    /// Whether the file has yet to be whole for the first time.
+    is_new: bool,
 }
 
 impl Reserve {
@@ -31,6 +35,12 @@ impl Reserve {
         if self.held_bytes >= wanted {
             return;
         }
+        if self.held_bytes == 0 {
+            self.is_new = wanted > FIRST_FILL_BYTES
+                && disk.list().is_ok_and(|names| !names.iter().any(|it| it == RESERVE));
+        }
+        self.is_new &= wanted > self.held_bytes + FIRST_FILL_BYTES;
+        let wanted = if self.is_new { self.held_bytes + FIRST_FILL_BYTES } else { wanted };
         // Zeros would take no room on a file system that compresses.
         let held = std::mem::take(&mut self.held_bytes);
         let mut noise = vec![0; wanted - held];
@@ -64,4 +74,29 @@ impl Reserve {
 
 pub fn is_for_want_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::Directory;
+
+    #[test]
+    fn a_large_reserve_is_first_made_in_small_steps_and_later_refilled_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = Directory::new(folder.path());
+        let size = || std::fs::metadata(folder.path().join(RESERVE)).unwrap().len() as usize;
+        let new = || Reserve { registry_bytes: 2 * FIRST_FILL_BYTES, ..Reserve::default() };
+        let (mut reserve, whole) = (new(), 4 * FIRST_FILL_BYTES + STEP_BYTES);
+        for writes in 1..=6 {
+            reserve.fill(&mut disk, 0);
+            assert_eq!(size(), whole.min(writes * FIRST_FILL_BYTES));
+        }
+        reserve.give_up(&mut disk).unwrap();
+        // No entry may take the room of one that has been spent, or that an earlier run has left.
+        for mut reserve in [reserve, new()] {
+            reserve.fill(&mut disk, 0);
+            assert_eq!(size(), whole);
+        }
+    }
 }
