@@ -29,6 +29,15 @@ and a batch reads only a window of the log. The window is half as long again as 
 
 ## What it gains
 
-WIDE
+These are single runs of `bench --participants 8 --rate 100 --seconds 10 --parties N`, on four cores of a very busy machine. The figures are microseconds of CPU a trade.
 
-At the peak, with four parties a node, it gains little by itself: most trades concern one party of a node. [An API on several threads](an-api-on-several-threads.md) has the figures with the other changes.
+| parties | | six ordinary nodes' main threads | the driver |
+| --- | --- | --- | --- |
+| 8,000 | a stream for each | 3,180 | 2,500 |
+| 8,000 | one for each node | 2,720 | 1,430 |
+| 32 | one for each node | 3,780 | 1,250 |
+| 100,000 | one for each node | 3,780 | 3,530 |
+
+The last two rows had ten times the contracts, and the builds of the first two differ in other changes too. The driver's extra cost at 100,000 parties was not traced, and nor was that run's p99 of 561 ms.
+
+At the peak, with four parties a node, we expect little of it by itself, since most trades concern one party of a node. [An API on several threads](an-api-on-several-threads.md) has the figures with the other changes.

@@ -1,0 +1,28 @@
+# Waking with cold caches
+
+At the peak, ordinary participants take 1.5 of a trade's 2.6 ms of CPU. The aim was to halve the whole. **We gained a tenth, and found nothing that would give the rest.**
+
+On a quiet machine of 32 cores, their main threads took 1,500 µs a trade in 6.95 wake-ups at 4,000 trades a second, and 628 µs in 1.74 at 16,000. That is about 170 µs for each wake-up,
+against a roofline of 45, and 340 µs for each trade. Nearly all of the wake-ups at the peak are a call, a notice, a request or a verdict, and could be merged only by making trades wait.
+The profile is flat: no function of ours has 2%.
+
+| change | result |
+| --- | --- |
+| **Time without a processor counts by half towards moving the core to its own thread** (`0b549821`) | Before, 1.3 to 3.1 wake-ups a trade were on cores' own threads, even on a machine that was half idle. Now next to none are. Together with [the API's changes](an-api-on-several-threads.md), CPU fell from 2.87 to 2.62 ms. |
+| **One thread polls the pins and the revoked tokens** (`39e767ad`) | By count, an idle node wakes about six times a second less, of 40. |
+| The program's code is on huge pages (`a7bc0767`, taken out in `65955f6e`) | It took 2.60, 2.55 and 2.63 ms, against 2.62, 2.57 and 2.77. |
+| The heap is too, with `MALLOC_CONF=thp:always,metadata_thp:always,narenas:4` | It took 2.45, 2.58 and 2.51 ms. The median node held 66 MiB against 39, and the p99 was 46, 41 and 28 ms against 28, 31 and 32. |
+| The same, with an arena for each thread | It took 2.38 and 2.47 ms, with 108 MiB, and a p99 of 69 and 25 ms. |
+
+## Wrong guesses
+
+- **That the TLB was most of it.** On four cores of a busy machine, code on huge pages saved 9%, and the heap as much again. The quiet machine showed a third of that.
+  Alignment also does nothing unless the page cache holds the file in huge pages. It does after `dd bs=128M`, and does not after the linker or `cp`. `MADV_COLLAPSE` mends that, but needs unsafe code.
+- **That 150 copies of the program at random addresses defeat the branch predictor.** One run with `setarch -R` was within the noise.
+
+## Quiet members
+
+An idle participant now takes about 3.4 ms a second on a busy machine: 2.2 in its main thread, in 18 wake-ups, 0.95 in its backups, and 0.25 in polling files. A thousand were not run again.
+
+- A third of the main thread's wake-ups are the leader's statuses. To read those only with the next batch would make admission levels and silences up to 150 ms late. That was argued, and left.
+- A node with nothing new could check its backup less often. But each check renews its promise to the sequencer, and finds damage. That was left too.
