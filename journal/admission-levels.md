@@ -1,7 +1,7 @@
 # Admission levels, and work that can wait
 
 **The leader steers a share of trades to refuse, for the ledger and for each overloaded member, and nodes refuse by a keyed hash. Work with time to spare is paused instead.
-In a model of the cores, goodput is 99% of capacity at twice and four times the load. On real nodes it is better than before, but the targets of 90% and 80% are not met.**
+In a model of the cores, goodput is 99% of capacity at twice and four times the load. On four real cores about 90% of what commits under overload is on time. The targets of 90% and 80% of capacity are not shown, and a full machine still dips for seconds.**
 It was built at `cbd565aa`, for bugs [990](bugs/990-goodput-collapses-beyond-capacity.md) and [991](bugs/991-a-burst-starves-other-trades.md).
 
 ## The problem
@@ -73,3 +73,14 @@ The last pair is why the median member's delay now counts one and a half times. 
 - **The longest queue may be in the client.** With 150 participants offered 32,000 a second, 17,000 a second committed and none was on time, while no node's delay stayed far above its aim.
   All 40,000 of the driver's places were taken. So the wait that clients report now counts towards the ledger's level, and a coordination gives up on an overloaded side after a second.
 - **A burst of 200,000 in 20 s needs a faster counterparty.** At 4,000 a second with bursts of 24,000 and 60,000, 4.4% of its trades were turned away, of which 2% cannot be paid for. But its core was 95% busy at about 5,000 a second, and the bursts took 30 s.
+
+These single runs came after the changes above, with the code of `efb90984`. It also has others' cheaper calls and messages, and we did not measure its capacity again. It is over 3,600 a second, where the p99 was 199 ms.
+
+| offered | goodput, for each 2 s | committed, on average | on time for the busiest submitter, and for the 30th |
+| --- | --- | --- | --- |
+| 7,200 | 6617, 2208, 3415, 4217, 4810, 4070, 5264, 5274 | 4,800 | 58% and 66% |
+| 14,400 | 304, 3132, 3952, 3897, 4526, 5915, 4177, 4821 | 4,500 | 19% and 30% |
+| 4,500 instructed, with 3 s to settle | 4371, 1948, 1261, 2020, 2131, 2265, 1519, 1747 | 2,800 | 36% and 54% |
+| 32,000 on all 32 cores, with the usual swing | 18952, 903, 6894, 8750, 15900, 18343 | 19,500 | 25% and 39% |
+
+In none of them did the lead move or a trade time out. No funded instruction with a settle-by time expired. In the mixed runs, from 27 to 672 funded trades still ended as `EXPIRED`, which was not traced.

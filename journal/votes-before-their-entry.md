@@ -1,6 +1,6 @@
 # Votes are previewed before their entry is due
 
-**The leader stamps votes as they come, and previews them to the mediator that answers soonest, at every load. That saves a trade the wait for one entry. The gain has not been isolated on a quiet machine.**
+**The leader stamps votes as they come, and previews them to the mediator that answers soonest, at every load. That saves a trade the wait for one entry. At the peak on one machine the gain is within the noise. It should be larger between sites and in a heavy log, where it has not been measured.**
 
 ## The problem
 
@@ -33,7 +33,17 @@ These are single runs of 8 s on a machine of 32 cores whose host withheld about 
 | the same, with entries 2 ms apart and turns 0.15 ms apart | 17.6 | 40.4 | 0.68 | 2.14 |
 | the same, with entries 3.5 ms apart | 16.2 | 34.9 | 0.54 | 1.92 |
 
-So cadence alone gives neither a third of the p99 nor half of the CPU: a sixth less CPU cost 5 ms of the median. Serving readers off the loop looks like the next step.
+So cadence alone gives neither a third of the p99 nor half of the CPU: a sixth less CPU cost 5 ms of the median.
+
+Two later rounds of 6 s, on a quiet machine of 32 cores, gave these.
+
+| design | p50, ms | p99, ms | sequencers' CPU a trade, ms |
+| --- | --- | --- | --- |
+| previews with each entry | 14.6, 12.8 | 32.5, 29.9 | 0.69, 0.75 |
+| **an open entry** | 11.6, 13.3 | 31.2, 30.6 | 0.74, 0.62 |
+| the same, with participants' reading connections always in the pool | 11.1, 11.0 | 22.7, 28.5 | 0.81, 0.82 |
+
+The last was a trial, and was not kept. It buys a shorter wait with more CPU, and the loop stays 96% busy. One hand-over for each turn, in place of one for each reader, is the next thing to try.
 
 ## The loop's own work
 
