@@ -211,6 +211,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md) |
+| Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md) |
 | Changed tests | [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
@@ -569,6 +570,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 505: [the outside check excused too much](bugs/505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](bugs/506-tests-that-fail-by-chance.md)
 - 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)
+- 1250: [a submitter's node could send hidden legs again under another id](bugs/1250-hidden-legs-under-another-header.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md) (open in part)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)

@@ -32,6 +32,7 @@ So read it only beside a finite p99.
 
 It is in the request's common bytes, under a key that derives from its salt. Each view has the salt already, and the mediator has only the salted hash.
 A submitter can no longer show two recipients different headers in this form. It still can in that of format 4, and the tests of decoys use that.
+The submitter's node has the salt too, so a client [binds each part to the header](bugs/1250-hidden-legs-under-another-header.md).
 
 ### One ephemeral key for all recipients
 

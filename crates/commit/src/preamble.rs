@@ -17,6 +17,7 @@ pub struct Preamble<'a> {
     /// A client seals all parts under this. A node needs none, since it shares a key with each recipient.
     pub encapsulation: Option<Encapsulation>,
     /// The trade's header, under a key that the views give, and that the mediator lacks.
+    /// A client's node has that key too, so the client binds each part to these bytes as associated data.
     pub header: &'a [u8],
 }
 
@@ -44,11 +45,11 @@ impl<'a> SealedPart<'a> {
     }
 
     pub fn decrypt(&self, purpose: Purpose, reader: &Keyring) -> Result<Vec<u8>, Malformed> {
-        match self.preamble(reader).map(|it| it.encapsulation) {
-            Some(Some(it)) => {
-                reader.open(|keys| keys.open_multicast(purpose, &it, self.ciphertext))
+        match self.preamble(reader) {
+            Some(Preamble { encapsulation: Some(it), header }) => {
+                reader.open(|keys| keys.open_multicast(purpose, header, &it, self.ciphertext))
             }
-            Some(None) => reader.decrypt_from(self.sender, purpose, self.ciphertext),
+            Some(_) => reader.decrypt_from(self.sender, purpose, self.ciphertext),
             None => reader.open(|keys| keys.open(purpose, self.ciphertext)),
         }
     }

@@ -100,10 +100,12 @@ pub struct Multicast {
 
 impl Multicast {
     /// Returns the encapsulation apart from the ciphertext. Each plaintext must hold something random.
+    /// The `associated` data is authenticated and not sent.
     pub fn seal(
         &self,
         recipient: &PublicKeys,
         purpose: Purpose,
+        associated: &[u8],
         plaintext: &[u8],
     ) -> Result<(Encapsulation, Vec<u8>), CryptoError> {
         let known = self.channels.lock().get(&recipient.sealing).cloned();
@@ -116,8 +118,12 @@ impl Multicast {
                 channel
             }
         };
-        Ok((encapsulation, key.encrypt(purpose.as_bytes(), plaintext)))
+        Ok((encapsulation, key.encrypt(&context(purpose, associated), plaintext)))
     }
+}
+
+pub(crate) fn context(purpose: Purpose, associated: &[u8]) -> Vec<u8> {
+    [purpose.as_bytes(), &[0], associated].concat()
 }
 
 impl Channel {
@@ -163,7 +169,7 @@ impl Inbox {
 
     pub fn open(
         &self,
-        purpose: Purpose,
+        context: &[u8],
         encapsulation: &Encapsulation,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, CryptoError> {
@@ -175,7 +181,7 @@ impl Inbox {
                 self.known.lock().remember(*encapsulation, key)
             }
         };
-        key.decrypt(purpose.as_bytes(), ciphertext)
+        key.decrypt(context, ciphertext)
     }
 
     fn decapsulate(&self, encapsulation: &Encapsulation) -> Result<SymmetricKey, HpkeError> {
@@ -257,13 +263,17 @@ mod tests {
         let (first, second, channels) = (keys(), keys(), Channels::default());
         let seal = |period, recipient: &SecretKeys| {
             channels.enter_period(period);
-            channels.multicast(&mut rand::rng()).seal(&recipient.public(), "view", b"leg").unwrap()
+            channels
+                .multicast(&mut rand::rng())
+                .seal(&recipient.public(), "view", b"t1", b"leg")
+                .unwrap()
         };
         let [(shared, for_first), (same, for_second)] = [seal(0, &first), seal(0, &second)];
         assert_eq!(shared, same);
-        assert_eq!(first.open_multicast("view", &shared, &for_first).unwrap(), b"leg");
-        assert_eq!(second.open_multicast("view", &shared, &for_second).unwrap(), b"leg");
-        assert!(first.open_multicast("view", &shared, &for_second).is_err());
+        assert_eq!(first.open_multicast("view", b"t1", &shared, &for_first).unwrap(), b"leg");
+        assert_eq!(second.open_multicast("view", b"t1", &shared, &for_second).unwrap(), b"leg");
+        assert!(first.open_multicast("view", b"t1", &shared, &for_second).is_err());
+        assert!(first.open_multicast("view", b"t2", &shared, &for_first).is_err());
         assert_ne!(seal(1, &first).0, shared);
     }
 

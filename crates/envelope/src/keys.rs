@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use signing::Signer;
 use x25519_dalek::StaticSecret;
 
-use crate::channel::{Encapsulation, Inbox};
+use crate::channel::{Encapsulation, Inbox, context};
 use crate::{CryptoError, Purpose, Signature, SymmetricKey, TagKey, Verifier};
 
 /// The one secret that a member must keep safe, and apart from its data disk.
@@ -94,17 +94,18 @@ impl SecretKeys {
     pub fn open(&self, purpose: Purpose, sealed: &[u8]) -> Result<Vec<u8>, CryptoError> {
         let (encapsulation, ciphertext) =
             sealed.split_first_chunk().ok_or(CryptoError::NotAuthentic)?;
-        self.sealing.open(purpose, encapsulation, ciphertext)
+        self.sealing.open(purpose.as_bytes(), encapsulation, ciphertext)
     }
 
     /// Opens what [`Multicast::seal`](crate::Multicast::seal) made.
     pub fn open_multicast(
         &self,
         purpose: Purpose,
+        associated: &[u8],
         encapsulation: &Encapsulation,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, CryptoError> {
-        self.sealing.open(purpose, encapsulation, ciphertext)
+        self.sealing.open(&context(purpose, associated), encapsulation, ciphertext)
     }
 
     /// The keys that this member shares with `other` and nobody else. Both derive the same ones.

@@ -123,13 +123,13 @@ impl Draft {
     ) -> Result<Sealed, Problem> {
         let sealed = if roster.protocol().allows(Feature::CompactMessages) {
             let (multicast, mut encapsulation) = (channels.multicast(rng), None);
+            let header = &self.header.encrypt(directory);
             let parts = self.compact_parts(directory, |member, purpose, plaintext| {
                 let (shared, part) =
-                    multicast.seal(roster.keys(member)?, purpose, plaintext).ok()?;
+                    multicast.seal(roster.keys(member)?, purpose, header, plaintext).ok()?;
                 encapsulation = Some(shared);
                 Some(part)
             })?;
-            let header = &self.header.encrypt(directory);
             Sealed::new(Some(Preamble { encapsulation, header }), parts, roster)
         } else {
             v4::encrypt(self, roster, directory, channels, rng)?

@@ -27,7 +27,7 @@ pub enum Feature {
     HeldCoordinations,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
-    /// Requests, parcels, notices and votes have their compact forms. The earlier forms are still read.
+    /// Requests, parcels and notices have their compact forms. The earlier forms are still read.
     CompactMessages,
     /// Offers are matched on their terms, and settle whole or in parts.
     Offers,

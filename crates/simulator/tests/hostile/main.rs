@@ -10,6 +10,7 @@ mod contributions;
 mod controls;
 mod extremes;
 mod forgeries;
+mod headers;
 mod hidden_mandates;
 mod holdings;
 mod ids;
