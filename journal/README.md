@@ -46,6 +46,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Early verdicts](early-verdicts.md) | Mediators preview votes before the log has committed them, while votes stay logged and a verdict stays a function of the log. | current |
 | [Delivering keys](delivering-keys.md) | A sealer runs HPKE once for each recipient and 65,536 envelopes, and every envelope carries the encapsulation. | current |
 | [Tags in place of signatures](tags-for-signatures.md) | Recipients authenticate requests and verdicts by symmetric tags, verdicts stay signed for third parties, and votes travel in batches. | current |
+| [Compact messages](compact-messages.md) | Names travel as their numbers in the directory, a header is sent once, and a parcel is bound to its trade as associated data. | current |
+| [Votes before their entry](votes-before-their-entry.md) | The leader previews votes as they come, at every load, to the mediator that answers soonest. | current |
 
 ### Contracts and mandates
 
@@ -68,6 +70,9 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What an allegement costs](what-an-allegement-costs.md) | An instruction without a deadline is alleged only after 2 s, and one member's unanswered allegements may take 4 MiB of a node. | current |
 | [What a client is told about an id](answers-about-an-id.md) | No answer may say "refused", or advise a new id outright, while the old id has settled or can settle. | partly replaced by [one kind of instruction](one-kind-of-instruction.md) |
 | [Whom a trade waits for](whom-a-trade-waits-for.md) | A party is told which of its own confirmers are silent and whether it queues for its own holding, but never who has voted. | current |
+| [Dates and controls](dates-and-controls.md) | A party's own vote enforces its dates, holds and high priorities, as of the request's timestamp. | current |
+| [Offers](offers.md) | Only the receiver's node matches offers, and ordinary instructions settle them. | current |
+| [Trades that fall due together](trades-that-fall-due-together.md) | Waiting instructions take their turns at a pace that follows the ledger's own delay. | current |
 
 ### The sequencer
 
@@ -83,6 +88,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Sparing the leader](sparing-the-leader.md) | A follower commits what it and the leader have both synced, sockets use CUBIC, and members could send through a relay. | partly replaced by [one loop for a sequencer](one-loop-for-a-sequencer.md) |
 | [The bytes of the log](bytes-of-the-log.md) | Smaller records, verdicts that are archived once and recycled files took the sequencers' writes from 17.1 KB a trade to 13.4. | current |
 | [Quiet members](quiet-members.md) | A member says when nothing of its own waits for the time, and then gets half as many empty batches. | current |
+| [One copy for each site](one-copy-for-each-site.md) | Four to six replicas keep the followers' shortcut, and one replica of a site passes the log on to the other. | current |
 
 ### Sequencers that lose or forget their disks
 
@@ -94,6 +100,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Retiring a sequencer](retiring-a-sequencer.md) | An order that every message between replicas carries excuses a dead replica from the restart rule, and majorities stay as they were. | current |
 | [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
+| [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. | current |
 
 ### The archive and the object store
 
@@ -103,6 +110,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What the archive must keep](what-the-archive-must-keep.md) | The archive takes every envelope, even one that a backup covers, since members need those after the log has been resumed. | current |
 | [The wrong object store](the-wrong-object-store.md) | A label and high-water marks tell the store from another or an older one, and a replica that restores holds the log by a lease there. | current |
 | [Releasing the archive](releasing-the-archive.md) | Governance can stop the archive waiting for one member's backups, and nothing is sequenced for an id that no member has. | current |
+| [The backlog on disk](the-backlog-on-disk.md) | What the archive has yet to take waits on the sequencers' disks, and not in their memory. | current |
 
 ### A participant's store and threads
 
@@ -116,6 +124,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What a trade leaves](what-a-trade-leaves.md) | A trade's rows are encoded a quarter smaller, and pruning drops whole files in place of deleting rows. | current |
 | [Reconciling from the disk](reconciling-from-the-disk.md) | Owner and issuer compare digests that are made from the stored rows, off the core's thread, and remembered by range. | current |
 | [One thread for a quiet participant](one-thread-for-a-participant.md) | Link, core and API share one thread while a node is quiet, and spread over three under load, with no setting. | current |
+| [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | current |
+| [A directory by the row](a-directory-by-the-row.md) | The directory is stored by the row, changed by the difference, and looked up by the name. | current |
 
 ### Pauses and overload
 
@@ -128,6 +138,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Instructions under overload](instructions-under-overload.md) | A node stops new instructions whose attempts would meet an overload, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry. | partly replaced by [reporting overload in time](reporting-overload-in-time.md) and the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
 | [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
+| [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
 
 ### Governance, keys and hostile members
 
@@ -143,6 +154,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Keys in hardware](keys-in-hardware.md) | A hardware token wraps one data key for each folder of secrets, which a process opens once, and a governor's key stays in the token. | current |
 | [Hostile members](hostile-members.md) | A sender may be only 512 envelopes ahead of each recipient, since one member's flood could otherwise stop the ledger. | partly replaced by [starved machines](starved-machines.md) |
 | [Quotas](quotas.md) | The leader holds each member to a leaky bucket that follows from the log, and requests pay for the votes that answer them. | current |
+| [Proposals that outlast each other](proposals-that-outlast-each-other.md) | A change of the registry voids only the proposals that conflict with it. | current |
 
 ### Clients and the API
 
@@ -160,6 +172,9 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [A newcomer's first trade](a-newcomers-first-trade.md) | A test runs the commands of the first trade as they are written, and the Python client has no dependencies. | current |
 | [The console](the-console.md) | The console is static pages that call the JSON API with the user's token, and the demo's powers are in another process. | current |
 | [What the demo shows](what-the-demo-shows.md) | The demo takes its evidence of privacy from the nodes' disks, and not from their APIs. | current |
+| [One stream for all parties](one-stream-for-all-parties.md) | One stream serves all of a node's parties, and reads only those that the core has touched. | current |
+| [An API on several threads](an-api-on-several-threads.md) | A busy node shares its calls' work among several threads, and writes to each client once a turn. | current |
+| [Importing positions](importing-positions.md) | Opening positions are imported from a file through the public API, with the consent of their holders. | current |
 
 ### Running and upgrading
 
@@ -180,6 +195,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Toward 12,000 trades a second](capacity.md) | A filter of ids in front of RocksDB and a wider window for the log were chosen over a second thread for the cash issuer. | partly replaced by [files that are the backup](files-that-are-the-backup.md) |
 | [The CPU that batching cannot remove](what-batching-cannot-remove.md) | Release builds use thin LTO with one codegen unit, for about 5%, and the profile showed no large item that was left. | current |
 | [What separate machines uncovered](what-machines-uncovered.md) | A participant syncs its store with each backup, and readers fetch archived segments side by side, so nodes return quickly from a loss of power. | current |
+| [The instructed path](the-instructed-path.md) | A coordinator's own delivery skips a round of the log, and cryptography proved a small part of the cost. | current |
+| [Waking with cold caches](waking-with-cold-caches.md) | Most of an ordinary participant's CPU goes to waking up, and huge pages did not help enough to keep. | current |
 
 ### Testing
 
@@ -596,3 +613,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 626: [after a fork with a slow clock, a lost offset was not known to be abandoned](bugs/626-a-lost-offset-that-the-kept-branch-has-passed.md)
 - 627: [if only a member knows of a fork with a slow clock, it is told to give up too much](bugs/627-a-member-alone-knows-of-a-fork.md)
 - 628: [a real disk is overwritten in silence if it has not marked the commits that are lost](bugs/628-an-unmarked-commit-is-overwritten.md)
+
+### Sites, overload, width and dates
+
+- 980: [a lost site, and one more fault](bugs/980-a-lost-site-and-one-more-fault.md)
+- 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
+- 986: [a cold start waits for every sequencer](bugs/986-a-cold-start-waits-for-every-sequencer.md)
+- 987: [the ledger waited for a member that had left](bugs/987-the-ledger-waited-for-a-member-that-had-left.md)
+- 988: [a storm of reconnections prolonged a restart](bugs/988-a-storm-of-reconnections.md)
+- 990: [beyond capacity, next to nothing committed in time](bugs/990-goodput-collapses-beyond-capacity.md)
+- 991: [a batch with time to spare starved the trades that had none](bugs/991-a-burst-starves-other-trades.md)
+- 992: [with 100,000 instruments, listing one more took 25 s](bugs/992-listing-a-security-was-quadratic.md)
+- 993: [with a million instruments, each change of the registry stopped commits for 2 s](bugs/993-a-large-registry-stalled-trades.md)
+- 1190: [two uncommitted tails beside a retired replica halt the log](bugs/1190-deposed-tails-beside-a-retired-replica.md)
+- 1191: [a replica that has just started leads by the clocks that it has heard](bugs/1191-a-new-run-leads-by-the-clocks-that-it-has-heard.md)
+- 1200: [an amendment said that it had not gone out, while part of its call was on its way](bugs/1200-amendment-denies-its-send.md)
+- 1201: [a trade shows as aborted at some sides, and as expired at its coordinator](bugs/1201-aborted-at-the-sides-and-expired-at-the-coordinator.md)
+- 1220: [sequencers write the whole registry](bugs/1220-sequencers-write-the-whole-registry.md)

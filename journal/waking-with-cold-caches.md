@@ -13,6 +13,7 @@ The profile is flat: no function of ours has 2%.
 | The program's code is on huge pages (`a7bc0767`, taken out in `65955f6e`) | It took 2.60, 2.55 and 2.63 ms, against 2.62, 2.57 and 2.77. |
 | The heap is too, with `MALLOC_CONF=thp:always,metadata_thp:always,narenas:4` | It took 2.45, 2.58 and 2.51 ms. The median node held 66 MiB against 39, and the p99 was 46, 41 and 28 ms against 28, 31 and 32. |
 | The same, with an arena for each thread | It took 2.38 and 2.47 ms, with 108 MiB, and a p99 of 69 and 25 ms. |
+| A node sleeps on the log's socket alone ([the trial](waking-with-cold-caches.patch), which is unfinished) | Wake-ups fell from 1.09 to 0.70 a trade in one trial. |
 
 ## Wrong guesses
 
