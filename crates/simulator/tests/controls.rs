@@ -142,6 +142,24 @@ fn a_replica_that_lags_does_not_confirm_a_hold_that_has_been_lifted_since() {
     assert_eq!(states(&stage, "c/t"), [Pending; 3]);
 }
 
+/// The first call sleeps through its own release and the hold after it, as at a replica that lags.
+#[test]
+fn a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well() {
+    let mut stage = Stage::default();
+    agree(&mut stage, "c/t", PAYMENT, Controls { is_held: true, ..NONE });
+    let mut call = PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE), Duration::ZERO);
+    let mut is_answered = |stage: &mut Stage| {
+        let polled = stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
+        pass(stage, SECOND);
+        matches!(polled, Poll::Ready(_))
+    };
+    assert!(!is_answered(&mut stage));
+    assert!(stage.amend("a", "c/t", Amendment { if_revision: Some(1), ..HOLD }).unwrap());
+    stage.fund("a", "10 EUR");
+    let is_answered = is_answered(&mut stage);
+    assert_eq!((states(&stage, "c/t"), is_answered), ([Pending; 3], true));
+}
+
 #[test]
 fn an_amendment_for_another_revision_changes_nothing_and_a_retry_is_safe() {
     let mut stage = Stage::default();
@@ -401,4 +419,21 @@ fn a_node_whose_releases_come_back_promptly_gets_through_what_has_fallen_due_wit
     assert_eq!(releases(&stage), 16, "it begins gently");
     pass(&mut stage, 2 * SECOND);
     assert_eq!(releases(&stage), 300);
+}
+
+#[test]
+fn a_coordinators_hold_stays_when_it_instructs_its_own_side_with_other_controls() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    let end = stage.now().plus(HOUR);
+    stage.coordinate_within(Some(HOUR), "a/t", &["a", "b"]).unwrap();
+    assert!(stage.amend("a", "a/t", HOLD).unwrap());
+    for side in ["a", "b"] {
+        let low = Controls { priority: Low, ..NONE };
+        instruct(&mut stage, (side, "a/t", PAYMENT), end, low).unwrap();
+    }
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(obstacles(&stage, "b", "a/t"), [Obstacle::Hold(party("a"))]);
+    assert!(stage.amend("a", "a/t", RELEASE).unwrap());
+    assert_eq!(stage.instruction("b", "a/t").unwrap().state, Settled);
 }

@@ -471,3 +471,17 @@ fn of_two_offers_that_race_under_one_reference_the_first_stands() {
     let offers = stage.offers("b", OfferFilter::default());
     assert_eq!(Vec::from_iter(offers.iter().map(|it| it.terms.quantity.get())), [10]);
 }
+
+/// The first call sleeps through its own release and the hold after it, as at a replica that lags.
+#[test]
+fn one_release_of_an_offer_lifts_one_hold() {
+    let mut stage = market("10 BOND", "95 EUR");
+    make(&mut stage, [held(offer("s", SALE))]);
+    let release = participant::ChangeOffer::amend(party("a"), "s".parse().unwrap(), hold(false));
+    let mut call = participant::PendingCommand::new(release, Duration::ZERO);
+    stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
+    pass(&mut stage, 100);
+    stage.amend_offer("a", "s", Amendment { if_revision: Some(1), ..hold(true) }).unwrap();
+    let polled = stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
+    assert!(matches!(polled, participant::Poll::Ready(status) if status.controls.is_held));
+}

@@ -34,8 +34,16 @@ impl Amend {
         snapshot: &LedgerSnapshot,
         rng: &mut impl CryptoRng,
     ) -> Result<Amending, CallError> {
-        let barrier = Some(self.barrier.nonce(rng));
+        let barrier = Some(self.barrier.carried_nonce(rng));
         let found = snapshot.amend(&self.party, &self.key, &self.amendment, barrier)?;
+        // It has taken effect and been undone since. To send it again could lift a hold that was confirmed.
+        if matches!(found, Amending::Send(..))
+            && self.amendment.hold != Some(true)
+            && self.barrier.has_carrier_passed(snapshot)?
+        {
+            let status = snapshot.instruction(&self.party, &self.key, &|_| false)?;
+            return Ok(Amending::Done(status.into()));
+        }
         if let (Amending::Send(..), None, Some(at)) = (&found, self.sent, self.amendment.settle_by)
         {
             snapshot.check_new_deadline(&self.party, &self.key, at)?;

@@ -20,6 +20,8 @@ pub struct ReadBarrier {
     /// The trade whose call it wakes.
     key: Option<TradeKey>,
     nonce: Option<u64>,
+    /// The nonce that another notice of the call takes along.
+    carried_nonce: Option<u64>,
     /// How far the node had read when it last sent the nonce.
     sent_at: Option<Offset>,
 }
@@ -33,13 +35,24 @@ impl ReadBarrier {
         *self.nonce.get_or_insert_with(|| rng.next_u64())
     }
 
+    pub(super) fn carried_nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
+        let nonce = !self.nonce(rng);
+        *self.carried_nonce.insert(nonce)
+    }
+
+    /// Whether the log has the very notice that [carried](Self::carried_nonce) the barrier.
+    pub(super) fn has_carrier_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+        self.carried_nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
+    }
+
     /// Another notice of the call has taken the nonce along.
     pub(super) fn was_carried(&mut self, offset: Offset) {
         self.sent_at = Some(offset);
     }
 
     pub(super) fn has_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
-        self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
+        Ok(self.has_carrier_passed(snapshot)?
+            || self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))?)
     }
 
     pub(super) fn send_if_due(

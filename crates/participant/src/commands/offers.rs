@@ -160,6 +160,14 @@ impl ChangeOffer {
             Some(_) if self.sent.is_some_and(|it| it.0 == revision && offset < it.1) => {
                 Changing::Waits
             }
+            // It has taken effect and been undone since.
+            Some(_)
+                if !stops
+                    && self.sent.is_some_and(|it| it.0 + 1 < revision)
+                    && self.barrier.has_carrier_passed(snapshot)? =>
+            {
+                Changing::Done(status.into())
+            }
             Some(_) if status.settle_by <= offset => Changing::Waits,
             Some(change) if change.settle_by <= offset => {
                 let what = "The new `settle_by` has passed. To end the offer now, cancel it";
@@ -197,7 +205,7 @@ impl Command for ChangeOffer {
         _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<OfferStatus>, Problem> {
-        let nonce = self.barrier.nonce(rng);
+        let nonce = self.barrier.carried_nonce(rng);
         let (found, offset, is_fresh) = node.ask(|snapshot| {
             snapshot.check_hosts(&self.party)?;
             let found = match self.look(snapshot, nonce) {
