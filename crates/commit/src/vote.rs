@@ -35,6 +35,9 @@ pub enum Reason {
     Postponed,
     /// Governance had suspended a member, a party or an instrument of the trade when it was sequenced.
     Suspended,
+    /// A label is taken in an attempt that could otherwise be made again. The abort ends the id for good, so
+    /// the mediator first awaits the vote of the coordinator's node, whose coordination may have ended.
+    LotLabelTakenInAttempt,
 }
 
 impl From<Malformed> for Reason {

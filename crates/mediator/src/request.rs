@@ -54,7 +54,7 @@ impl Request {
             for (member, leaves) in &mut request.recipients {
                 *leaves = tree.leaves_of(*member);
             }
-            Ok(Tally::new(root, request.recipients.clone()))
+            Ok(Tally::new(root, delivery.sender, request.recipients.clone()))
         };
         Some((request, tally))
     }

@@ -7,13 +7,16 @@ use stream::MemberId;
 #[derive(Clone)]
 pub struct Tally {
     root: Root,
+    sender: MemberId,
+    /// A confirmer has rejected with [`Reason::LotLabelTakenInAttempt`].
+    is_label_taken: bool,
     /// Those who have yet to vote, ascending, and the leaves that each must approve.
     awaited: Vec<(MemberId, LeafSet)>,
 }
 
 impl Tally {
-    pub fn new(root: Root, awaited: Vec<(MemberId, LeafSet)>) -> Self {
-        Self { root, awaited }
+    pub fn new(root: Root, sender: MemberId, awaited: Vec<(MemberId, LeafSet)>) -> Self {
+        Self { root, sender, is_label_taken: false, awaited }
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = MemberId> {
@@ -25,12 +28,18 @@ impl Tally {
         let place = self.awaited.binary_search_by_key(&voter, |(member, _)| *member).ok()?;
         let (_, owed) = self.awaited.remove(place);
         match ballot {
-            Ballot::Reject(reason) => Some(Decision::Abort(reason)),
+            Ballot::Reject(Reason::LotLabelTakenInAttempt) => self.is_label_taken = true,
+            Ballot::Reject(reason) => return Some(Decision::Abort(reason)),
             // The voter was shown another tree, or not all of its own leaves.
             Ballot::Approve { root, leaves } if root != self.root || leaves != owed => {
-                Some(Decision::Abort(Reason::Malformed))
+                return Some(Decision::Abort(Reason::Malformed));
             }
-            Ballot::Approve { .. } => self.awaited.is_empty().then_some(Decision::Commit),
+            Ballot::Approve { .. } => {}
         }
+        if self.is_label_taken {
+            let has_sender_voted = self.awaited().all(|member| member != self.sender);
+            return has_sender_voted.then_some(Decision::Abort(Reason::LotLabelTaken));
+        }
+        self.awaited.is_empty().then_some(Decision::Commit)
     }
 }

@@ -613,7 +613,8 @@ impl Participant {
         let may_go =
             |it: &&PendingRequest| it.requested_at > fence || !it.local_verdict.has_approved();
         let votes = self.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
-            let vote = Vote { requested_at: pending.requested_at, ballot: pending.ballot()? };
+            let ballot = pending.ballot(self.context.protocol())?;
+            let vote = Vote { requested_at: pending.requested_at, ballot };
             Some((vote, pending.deadline))
         });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()

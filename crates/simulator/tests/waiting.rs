@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::version::Protocol;
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
 use ledger::{Code, Coordination, Instruction, InstructionState, Term, TradeState};
 use participant::{CallError, LedgerSnapshot, Participant};
@@ -254,7 +255,12 @@ fn a_cancelled_coordination_is_refused_even_while_an_attempt_that_it_overtook_is
 /// Bug 295. The issuer has not been told of the cancellation, and its reason would end any other attempt's id.
 #[test]
 fn an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_after_refused() {
-    let (mut stage, life) = (Stage::default(), Some(PERIOD * 5));
+    cancel_ahead_of_an_attempt(Protocol::OLDEST, InstructionState::Failed(Code::LotLabelTaken));
+    cancel_ahead_of_an_attempt(Protocol::default(), InstructionState::Expired);
+}
+
+fn cancel_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState) {
+    let (mut stage, life) = (Stage::founded_under(protocol), Some(PERIOD * 5));
     let issue = || trade("c/t", "mint issues a 1 EUR as L1");
     stage.fund("a", "5 EUR as L1");
     let before = stage.now();
@@ -280,8 +286,10 @@ fn an_attempt_that_a_cancellation_overtook_gives_its_coordinator_no_outcome_afte
     assert_eq!(told(&stage), TradeState::Refused);
 
     stage.wake("mint");
-    let state = stage.instruction("mint", "c/t").unwrap().state;
-    assert_eq!(state, InstructionState::Failed(Code::LotLabelTaken));
+    assert_eq!(told(&stage), TradeState::Refused);
+    stage.let_through("c");
+    pass(&mut stage, 50);
+    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
     assert_eq!(told(&stage), TradeState::Refused);
     assert_eq!(stage.updates("c", before), []);
 }
@@ -303,7 +311,16 @@ fn a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_s
 /// at that time that its core comes to this one only after the abort.
 #[test]
 fn an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused() {
-    let (mut stage, life) = (Stage::default(), Some(HOUR));
+    expire_ahead_of_an_attempt(Protocol::OLDEST, InstructionState::Failed(Code::LotLabelTaken));
+}
+
+#[test]
+fn a_taken_label_is_no_outcome_at_the_sides_once_the_coordination_has_expired() {
+    expire_ahead_of_an_attempt(Protocol::default(), InstructionState::Expired);
+}
+
+fn expire_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState) {
+    let (mut stage, life) = (Stage::founded_under(protocol), Some(HOUR));
     let issue = || trade("c/t", "mint issues a 1 EUR as L1");
     stage.fund("a", "5 EUR as L1");
     let (before, end) = (stage.now(), stage.now().plus(PERIOD * 3));
@@ -330,8 +347,10 @@ fn an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_r
     ["a", "c"].into_iter().for_each(|name| stage.pause(name));
     stage.let_through("c");
     ["a", "c"].into_iter().for_each(|name| stage.wake(name));
-    let state = stage.instruction("mint", "c/t").unwrap().state;
-    assert_eq!(state, InstructionState::Failed(Code::LotLabelTaken));
+    assert_eq!(told(&stage), TradeState::Refused);
+    stage.let_through("c");
+    pass(&mut stage, 50);
+    assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
     assert_eq!(told(&stage), TradeState::Refused);
     assert_eq!(stage.updates("c", before), []);
 }

@@ -331,7 +331,7 @@ fn code(reason: Reason, trade: &LocalTrade) -> Code {
         Reason::InstructionMismatch => Code::InstructionMismatch,
         Reason::InsufficientFunds => Code::InsufficientFunds,
         Reason::UnknownLot => Code::UnknownLot,
-        Reason::LotLabelTaken => Code::LotLabelTaken,
+        Reason::LotLabelTaken | Reason::LotLabelTakenInAttempt => Code::LotLabelTaken,
         Reason::Suspended => Code::Suspended,
         Reason::BalanceOverflow => Code::BalanceOverflow,
         Reason::Postponed if trade.waits() => Code::Postponed,

@@ -1,6 +1,7 @@
 //! A request that is in flight, and where this node stands on it.
 
 use base::FlatSet;
+use base::version::{Feature, Protocol};
 use commit::{Ballot, Decision, LeafSet, Reason, Root, SealedVerdict, Tagged, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
 use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
@@ -82,7 +83,7 @@ impl LocalTrade {
 }
 
 impl PendingRequest {
-    pub(crate) fn ballot(&self) -> Option<Ballot> {
+    pub(crate) fn ballot(&self, protocol: Protocol) -> Option<Ballot> {
         match self.local_verdict {
             LocalVerdict::Waiting | LocalVerdict::Abstained => None,
             // The verdict goes to every node of the trade, and must not tell them that a party is short.
@@ -93,6 +94,12 @@ impl PendingRequest {
                 | Reason::Contended,
             ) if self.trade.as_ref().is_some_and(LocalTrade::waits) => {
                 Some(Ballot::Reject(Reason::Postponed))
+            }
+            LocalVerdict::Rejected(Reason::LotLabelTaken)
+                if protocol.allows(Feature::SharedExpiry)
+                    && self.trade.as_ref().is_some_and(LocalTrade::waits) =>
+            {
+                Some(Ballot::Reject(Reason::LotLabelTakenInAttempt))
             }
             LocalVerdict::Rejected(reason) => Some(Ballot::Reject(reason)),
             LocalVerdict::Approved | LocalVerdict::Overtaken => {
