@@ -437,3 +437,24 @@ fn a_coordinators_hold_stays_when_it_instructs_its_own_side_with_other_controls(
     assert!(stage.amend("a", "a/t", RELEASE).unwrap());
     assert_eq!(stage.instruction("b", "a/t").unwrap().state, Settled);
 }
+
+#[test]
+fn funds_that_a_twin_has_released_are_not_offered_to_the_next_in_order() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    let date = stage.now().plus(HOUR / 2);
+    for (name, priority) in [("c/first", Normal), ("c/second", Low)] {
+        agree(&mut stage, name, PAYMENT, Controls { settle_from: Some(date), priority, ..NONE });
+    }
+    pass(&mut stage, 3 * SECOND);
+    let (mut twin, length) = (stage.fork(), stage.log.len());
+    twin.pause("c");
+    twin.pass_to(date);
+    assert_eq!(twin.log.len(), length + 1);
+
+    ["a", "c"].into_iter().for_each(|name| stage.pause(name));
+    stage.pass_to(date);
+    stage.send(member("a"), twin.log[length].submission.clone()).unwrap();
+    stage.wake("a");
+    assert_eq!(stage.log.len(), length + 1);
+}

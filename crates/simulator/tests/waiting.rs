@@ -1,5 +1,8 @@
 //! Many instructions that wait at one node.
 
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
 use std::sync::Arc;
 use std::time::Duration;
 
