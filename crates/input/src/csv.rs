@@ -135,9 +135,14 @@ impl CsvFile {
                 return Err(self.error("a quote is never closed"));
             }
             let filled = self.row.iter().enumerate().filter(|(_, it)| !it.trim_ascii().is_empty());
+            // In a row that is too long, a cell that is passed over may be the rest of a number.
+            let is_too_long = self.row.len() > self.header.len();
+            let may_end_at = |last: usize| {
+                self.header.get(last).is_some_and(|it| it.1.is_some() || !is_too_long)
+            };
             match filled.map(|(place, _)| place).max() {
                 None => {}
-                Some(last) if last < self.header.len() => return Ok(true),
+                Some(last) if may_end_at(last) => return Ok(true),
                 Some(_) => {
                     return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
                 }
@@ -219,6 +224,7 @@ mod tests {
     fn no_row_is_dropped_or_cut_short_in_silence() {
         for (text, beginning) in [
             ("name,count\na,1\nb,1,234\n", ", line 3: it has more cells"),
+            ("name,count,note\na,1,\nb,1,234,\n", ", line 3: it has more cells"),
             ("name,count\na,1\nb\n", ", line 3: it has no count"),
             ("name,count\n\na,x\n", ", line 3: the count \"x\""),
             ("name,count,note\na,1,\"open\nb,2,\n", ", line 2: a quote"),

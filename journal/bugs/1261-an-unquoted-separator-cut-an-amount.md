@@ -1,0 +1,6 @@
+# Bug 1261: an unquoted separator cut an amount short
+
+Under the header `owner,instrument,amount,note`, the row `registrar,FU,1,500.00,` imported one unit. The reader refused a row only if a *filled* cell lay beyond the header, and here the empty note had been pushed out.
+A row with more cells than the header is now also refused if its last filled cell is in a column that is not read. `no_row_is_dropped_or_cut_short_in_silence` has the case.
+
+A row that also leaves out its last separator has just as many cells as the header, and is still read as an amount and a note.
