@@ -329,6 +329,8 @@ pub struct InstructionStatus {
     pub sides: BTreeSet<Party>,
     /// The party's own. One that has only been alleged has none.
     pub term: Option<Term>,
+    /// When the party's instruction, or else its coordination, was sequenced.
+    pub filed_at: Option<Offset>,
     pub controls: Controls,
     /// It is still open after the first cut-off that followed its settlement date.
     pub is_failing: bool,

@@ -24,14 +24,18 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
     // It is before the second day's opening, and belongs to that day.
     let early = commit(cluster, pay("early", 150)).await.offset;
     client.settle(pay("short", 99_999)).await.unwrap();
-    for id in ["open", "cancelled"] {
+    let instruct = |id: &str| {
         let terms = "--coordinator bank-a --settle-from 2020-01-01T00:00:00Z --settle-within 1h";
         let mut instruct = command(&test, &format!("instruct --id {id} {terms} --as bank-a"));
         success(instruct.arg("5 EUR from bank-a to bank-b"));
-    }
+    };
+    instruct("open");
+    instruct("cancelled");
     // It is at the very close, and belongs to the third day.
     let late = commit(cluster, pay("late", 1)).await.offset;
     run("instructions cancel cancelled --as bank-a");
+    // Its date has long come, but it is no fail of a day that closed before it was given.
+    instruct("backdated");
 
     let day = |date: &str, closes_at: Offset| BusinessDay {
         date: date.into(),
@@ -65,12 +69,10 @@ async fn each_date_opens_as_the_last_one_closed_and_lists_its_own_movements_and_
         outline("2031-03-14"),
         json!([[balance("100.00"), [["-1.50", "early", null]], balance("98.50"), fails], true])
     );
+    let still_open = [unsettled("backdated"), unsettled("open")];
     assert_eq!(
         outline("2031-03-17"),
-        json!([
-            [balance("98.50"), [["-0.01", "late", null]], balance("98.49"), [unsettled("open")]],
-            false
-        ])
+        json!([[balance("98.50"), [["-0.01", "late", null]], balance("98.49"), still_open], false])
     );
     assert_eq!(
         failure(&mut command(&test, "statement 2031-03-15 --as bank-a")).0,

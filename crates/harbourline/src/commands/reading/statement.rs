@@ -174,9 +174,10 @@ impl Statement<'_> {
         Ok(())
     }
 
-    /// Whether its settlement date had come by the close.
+    /// Whether it had been given, and its settlement date had come, by the close.
     fn was_due(&self, status: &InstructionStatus) -> bool {
-        status.controls.settle_from.is_some_and(|from| from <= self.closing)
+        let times = status.filed_at.zip(status.controls.settle_from);
+        times.is_some_and(|(filed_at, from)| filed_at.max(from) <= self.closing)
     }
 
     async fn instruction(&self, key: &TradeKey) -> Result<Option<InstructionStatus>, Problem> {

@@ -121,6 +121,7 @@ impl LedgerSnapshot<'_> {
             legs: Vec::new(),
             sides: BTreeSet::new(),
             term: None,
+            filed_at: None,
             controls: Controls::default(),
             is_failing: false,
             waiting_for: Vec::new(),
@@ -134,6 +135,7 @@ impl LedgerSnapshot<'_> {
             Some(state) => (state, Vec::new()),
             None => self.obstacles(&match_state, is_silent)?,
         };
+        status.filed_at = Some(match_state.life.filed_at);
         status.controls = match_state.life.controls();
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
