@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{
     Balance, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
+    TradeKey,
 };
 
 use crate::Client;
@@ -89,6 +90,21 @@ impl Client {
             with_emptied: true,
             ..self.balances_request(holdings)
         })
+    }
+
+    /// The oldest of the party's undecided trades, each with the offset at which it was sequenced.
+    pub async fn trades_in_flight(
+        &self,
+        party: &Party,
+    ) -> Result<AsOf<Vec<(TradeKey, Offset)>>, Problem> {
+        let request = v1::ListTradesInFlightRequest { party: party.to_string() };
+        let answer = self.call(request, rpc!(list_trades_in_flight)).await?;
+        let trades = answer.trades.into_iter().map(|it| {
+            let key = TradeKey { submitter: it.submitter.parse()?, id: it.trade_id.parse()? };
+            Ok((key, Offset(it.in_flight.unwrap_or_default().requested_at)))
+        });
+        let value = trades.collect::<Result<_, Problem>>()?;
+        Ok(AsOf { offset: self.observe(answer.offset), value })
     }
 
     fn balances_request(&self, holdings: &Holdings) -> v1::GetBalancesRequest {

@@ -8,7 +8,7 @@ use client::Holdings;
 use serde_json::{Value, json};
 
 use crate::support::trading::{commit, leg, party, trade, trust};
-use crate::support::{TestCluster, failure, harbourline, success};
+use crate::support::{TestCluster, eventually, failure, harbourline, success};
 
 /// Enough for several trades.
 const BONDS: u64 = 100;
@@ -105,6 +105,48 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
     );
     assert_eq!(run("import p.csv --skip-existing --as registrar"), json!([0, 1, 0]));
     assert_eq!(total().await, all);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
+    let test = TestCluster::start().await;
+    let save = |rows: &str| {
+        fs::write(test.dir().join("p.csv"), format!("owner,instrument,amount\n{rows}")).unwrap();
+    };
+    let import = || command(&test, "import p.csv --as registrar");
+    let (registrar, issuer) = (test.client("registrar").await, party("registrar"));
+    trust(test.cluster(), "bank-a", "registrar", &["XS0001"]).await;
+    let has_in_flight = async |count| {
+        let undecided = registrar.trades_in_flight(&issuer).await.ok()?;
+        (undecided.value.len() == count).then_some(())
+    };
+
+    test.nodes.pause("bank-a").unwrap();
+    save("bank-a,XS0001,10");
+    let mut killed = import().spawn().unwrap();
+    eventually("its trade is in flight", async || has_in_flight(1).await).await;
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    save("bank-a,XS0001,10\nregistrar,XS0001,5");
+    assert_eq!(failure(&mut import()).0, "CONTENDED");
+
+    test.nodes.resume("bank-a").unwrap();
+    eventually("its trade is decided", async || has_in_flight(0).await).await;
+    success(&mut import());
+    let issued = registrar.balances(&Holdings::issued_by(&issuer)).await.unwrap().value;
+    assert_eq!(Vec::from_iter(issued.iter().map(|it| it.amount)), [10, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_holder_consents_to_thousands_of_positions_in_one_run() {
+    let test = TestCluster::start().await;
+    // Each command passes over the other's columns.
+    let mut file = "instrument,kind,issuer,owner,amount\n".to_owned();
+    (0..12_000).for_each(|n| writeln!(file, "B{n},bond,registrar,bank-a,1").unwrap());
+    fs::write(test.dir().join("p.csv"), file).unwrap();
+    success(&mut command(&test, "govern add-instruments p.csv"));
+    let answer = success(&mut command(&test, "import p.csv --consent --as bank-a"));
+    assert_eq!(counts(&answer), json!([12_000, 0, 0]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

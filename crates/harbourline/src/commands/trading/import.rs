@@ -23,6 +23,7 @@ use crate::output::Output;
 
 /// Enough to fill the log's batches, and too few to crowd other trades out.
 const CALLS_AT_ONCE: usize = 32;
+const ASK_AGAIN: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Problem, Right};
+use ledger::{
+    Code, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, Party, Problem, Right,
+};
 
 use super::positions::{Position, Positions};
-use super::{CALLS_AT_ONCE, cut_short, progress};
+use super::{ASK_AGAIN, CALLS_AT_ONCE, cut_short, progress};
 use crate::failure::Failure;
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -31,7 +33,7 @@ pub async fn give(
         );
         return Err(positions.error(it, why));
     }
-    let due = Vec::from_iter(uncovered.into_iter().map(|(it, _)| it));
+    let mut due = Vec::from_iter(uncovered.into_iter().map(|(it, _)| it));
     if only_checks {
         return Ok(due.len());
     }
@@ -46,15 +48,34 @@ pub async fn give(
                         .with_total_limit(it.amount),
                 }
             }));
-        let granted = client.set_mandates(&rows[0].owner, &mandates, &[]).await;
+        let granted = grant_once_there_is_room(&rows[0].owner, &mandates, client).await;
         bar.inc(rows.len() as u64);
-        granted
-            .map(drop)
-            .map_err(|it| cut_short(it, format!("{} could not consent", rows[0].owner)))
+        granted.map_err(|it| cut_short(it, format!("{} could not consent", rows[0].owner)))
     };
-    let calls = by_relation(&due).flat_map(|it| it.chunks(MAX_MANDATE_CHANGES / 10));
-    stream::iter(calls).map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant).await?;
+    // Each change of a grantor's mandates names the one before, so its calls take turns.
+    let grant_all = async |rows: &[&Position]| {
+        stream::iter(rows.chunks(MAX_MANDATE_CHANGES / 10)).map(Ok).try_for_each(&grant).await
+    };
+    due.sort_by_key(|it| &it.owner);
+    let owners = stream::iter(due.chunk_by(|a, b| a.owner == b.owner));
+    owners.map(Ok).try_for_each_concurrent(4 * CALLS_AT_ONCE, &grant_all).await?;
     Ok(due.len())
+}
+
+/// The command's own calls can fill the node's queue.
+async fn grant_once_there_is_room(
+    owner: &Party,
+    mandates: &[Mandate],
+    client: &Client,
+) -> Result<(), Problem> {
+    loop {
+        match client.set_mandates(owner, mandates, &[]).await {
+            Err(Problem { code: Code::Overloaded, retry_after, .. }) => {
+                tokio::time::sleep(retry_after.unwrap_or_default() + ASK_AGAIN).await;
+            }
+            answer => return answer.map(drop),
+        }
+    }
 }
 
 /// As their issuers. It fails with the first line to which the holder has not consented.

@@ -3,6 +3,7 @@
 //! **Invariant:** no run issues a position that an earlier one has. A trade's id is a keyed hash of its batch of the
 //! file, and the ledger gives an id one outcome. A batch takes its next id only once the last has aborted.
 //! If the file has been edited, the batches differ, so an account that has ever been used is never issued to.
+//! An account shows only what has committed, so no run begins while another has a trade in flight.
 
 use std::collections::BTreeMap;
 
@@ -11,12 +12,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Code, Leg, LegKind, MAX_LEGS, Outcome, Party, Problem, Trade, TradeKey, TradeState};
 
 use super::positions::{Position, Positions};
-use super::{CALLS_AT_ONCE, consent, cut_short, progress};
+use super::{ASK_AGAIN, CALLS_AT_ONCE, consent, cut_short, progress};
 use crate::failure::Failure;
 
 /// How often one run tries a batch that fails only for want of time.
 const ATTEMPTS: usize = 5;
-const ASK_AGAIN: std::time::Duration = std::time::Duration::from_millis(100);
+const ID_PREFIX: &str = "import-";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Account {
@@ -46,6 +47,7 @@ pub async fn issue(
     // The accounts are read last, so that they show what an earlier run still had in flight.
     let open = stream::iter(batches(&positions.rows, &keys)).map(|it| it.unless_committed(client));
     let open: Vec<_> = open.buffered(CALLS_AT_ONCE).try_collect().await?;
+    check_no_other_run(&positions.rows, client).await?;
     let accounts = accounts(&positions.rows, client).await?;
     let in_state = |state| {
         let rows = open.iter().flatten().flat_map(|it| it.rows.iter().zip(&accounts[it.first..]));
@@ -85,6 +87,31 @@ pub async fn issue(
         .try_for_each_concurrent(CALLS_AT_ONCE, &send)
         .await?;
     Ok(count)
+}
+
+/// It fails if a trade of another import by one of these issuers is undecided.
+async fn check_no_other_run(rows: &[Position], client: &Client) -> Result<(), Failure> {
+    client.catch_up().await?;
+    let begun = client.offset().await?;
+    for issuer in issuers(rows) {
+        let is_import =
+            |key: &TradeKey| key.submitter == *issuer && key.id.as_str().starts_with(ID_PREFIX);
+        // The node lists only the oldest, so those of other business are waited out.
+        loop {
+            let undecided = client.trades_in_flight(issuer).await?;
+            if undecided.value.iter().any(|(key, _)| is_import(key)) {
+                let why = format!(
+                    "Another import by {issuer} has a trade in flight. Nothing has been changed. Run the command again once that has ended."
+                );
+                return Err(Failure::new(Code::Contended.as_str(), why).retryable(true));
+            }
+            if begun <= undecided.offset && undecided.value.iter().all(|(_, at)| begun < *at) {
+                break;
+            }
+            tokio::time::sleep(ASK_AGAIN).await;
+        }
+    }
+    Ok(())
 }
 
 fn issuers(rows: &[Position]) -> impl Iterator<Item = &Party> {
@@ -133,7 +160,7 @@ async fn accounts(rows: &[Position], client: &Client) -> Result<Vec<Account>, Pr
 
 impl Batch<'_> {
     fn key(&self) -> TradeKey {
-        let id = format!("import-{:.32}-{}", self.hash.to_hex(), self.attempt);
+        let id = format!("{ID_PREFIX}{:.32}-{}", self.hash.to_hex(), self.attempt);
         TradeKey {
             submitter: self.rows[0].issuer.clone(),
             id: id.parse().expect("it is short and plain"),
