@@ -412,6 +412,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 978: [small wrong answers at the edge](bugs/978-small-wrong-answers-at-the-edge.md)
 - 1110: [a short extension passed for a repeat](bugs/1110-a-short-extension-passed-for-a-repeat.md)
 - 1240: [one release lifted two holds](bugs/1240-one-release-lifted-two-holds.md)
+- 1241: [an older allegement undid an extension](bugs/1241-an-older-allegement-undid-an-extension.md)
 - 1140 and 1141: [what was left of changed deadlines](bugs/1140-what-was-left-of-changed-deadlines.md)
 - 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
 

@@ -458,3 +458,20 @@ fn funds_that_a_twin_has_released_are_not_offered_to_the_next_in_order() {
     stage.wake("a");
     assert_eq!(stage.log.len(), length + 1);
 }
+
+/// A twin's allegement crosses the extension, and the node is then away until after its first deadline.
+#[test]
+fn an_older_allegement_does_not_undo_an_extension_at_a_party_that_has_yet_to_instruct() {
+    let mut stage = Stage::default();
+    let (first, later) = (stage.now().plus(3 * SECOND), stage.now().plus(HOUR));
+    instruct(&mut stage, ("a", "c/t", PAYMENT), first, Controls { is_held: true, ..NONE }).unwrap();
+    let mut twin = stage.fork();
+    pass(&mut twin, SECOND);
+    stage.pause("a");
+    pass(&mut stage, SECOND);
+    stage.amend("a", "c/t", until(later)).unwrap();
+    stage.send(member("a"), twin.log.last().unwrap().submission.clone()).unwrap();
+    instruct(&mut stage, ("b", "c/t", PAYMENT), later, NONE).unwrap();
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(stage.instruction("b", "c/t").unwrap().state, Pending);
+}

@@ -33,7 +33,7 @@ impl Step<'_> {
         &mut self,
         case @ (to, key): &InstructionKey,
         from: &Party,
-        (term, timing): (Term, Option<Timing>),
+        (mut term, mut timing): (Term, Option<Timing>),
         SharedLegs { legs, names_sides, asks }: &SharedLegs,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
@@ -57,9 +57,13 @@ impl Step<'_> {
         if has_earlier {
             let earlier = self.indexed(&row)?;
             let as_of = |timing: Option<Timing>| timing.map(|it| it.as_of);
+            let is_older = as_of(timing) < as_of(earlier.timing);
             // What nobody here has asked for is always replaced, so that no large row is read in vain.
-            if earlier.is_withdrawn || charge.1 == 0 && as_of(timing) < as_of(earlier.timing) {
+            if earlier.is_withdrawn || charge.1 == 0 && is_older {
                 return Ok(());
+            }
+            if is_older {
+                (term, timing) = (earlier.term, earlier.timing);
             }
             // A question is answered once, however often the allegement is revised.
             let answered_at = INSTRUCTION_RECORDS.get(&self.db, case)?.and_then(|it| it.alleged_at);
