@@ -126,9 +126,10 @@ impl Route {
         self.replica = (self.replica + 1) % self.replica_count;
         let rounds = self.failures / u32::from(self.replica_count);
         self.dial_at = now + PAUSE_PER_ROUND.saturating_mul(rounds).min(MAX_PAUSE);
-        self.flaps = self.flaps.saturating_add(std::mem::take(&mut self.was_slow).into());
-        if self.seeking_for.is_none() {
-            self.seeking_for = Some(Duration::ZERO);
+        self.seeking_for.get_or_insert_default();
+        // Only a flap costs a pause. A redirection or a change of keys ends several quick connections in a row.
+        if std::mem::take(&mut self.was_slow) {
+            self.flaps = self.flaps.saturating_add(1);
             // The microseconds of the members' clocks have nothing to do with each other.
             self.dial_at += SPREAD_PER_FLAP * self.penalty() * (now.subsec_micros() % 1000) / 1000;
         }
@@ -246,6 +247,15 @@ mod tests {
         };
         assert_eq!([0, 500, 900].map(|member| last_pause(member, 6)), [25, 1075, 1915]);
         assert_eq!([0, 500, 900].map(|member| last_pause(member, 1)), [25; 3]);
+    }
+
+    #[test]
+    fn a_member_that_has_flapped_follows_a_prompt_redirection_at_once() {
+        let (mut route, now) = (Route { flaps: 4, ..Route::new(3, 0) }, Duration::from_micros(900));
+        route.dial(now).unwrap();
+        route.heard();
+        route.redirect(now, 2);
+        assert_eq!(route.dial(now), Some(2));
     }
 
     #[test]
