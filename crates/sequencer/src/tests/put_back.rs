@@ -368,3 +368,78 @@ fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
     }
     assert!(passed_over > 0);
 }
+
+/// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.
+/// All lose power, and one of those voters never comes back, and is retired.
+fn with_two_tails_beside_a_retired_replica() -> (World, usize) {
+    let (mut world, member) = running(5, Retention::default());
+    world.run_ms(1500);
+    world.say(member, "paid");
+    let deposed = world.leader();
+    let seats = [0, 1, 2, 3, 4].map(|turn| (deposed + turn) % 5);
+    let (minority, majority) = seats.split_at(2);
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+    for &one in minority {
+        world.cuts.extend(majority.iter().flat_map(|&other| [(one, other), (other, one)]));
+    }
+    world.send(member, submission(Class::NewWork, "tail", &[2]));
+    let last_term = |world: &World, replica: usize| {
+        let (disk, seat) = (world.machines[replica].disk.copy(), Seat::new(replica as u8, 5));
+        Log::open(disk, seat.unwrap()).unwrap().1.entries.last().unwrap().id.term
+    };
+    let term = last_term(&world, deposed);
+    world.until("an election", |world| majority.iter().all(|it| last_term(world, *it) > term));
+    world.cuts.clear();
+    start_all_but(&mut world, seats[4]);
+    (world, member)
+}
+
+fn start_all_but(world: &mut World, retired: usize) {
+    (0..5).for_each(|replica| world.lose_power(replica));
+    (0..5).filter(|it| *it != retired).for_each(|replica| world.start(replica));
+    world.set_retired((retired + 1) % 5, retired, true);
+    world.run_ms(10_000);
+}
+
+fn has_halted(world: &World) -> bool {
+    (0..5).any(|replica| world.health(replica).alarms.contains_key("LOG_LOST"))
+}
+
+#[test]
+#[should_panic(expected = "known issue 1190")]
+fn two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log() {
+    let (mut world, member) = with_two_tails_beside_a_retired_replica();
+    assert!(!has_halted(&world), "known issue 1190");
+    world.say(member, "end");
+}
+
+#[test]
+fn an_order_ends_a_halt_for_two_uncommitted_tails_and_loses_nothing() {
+    let (mut world, member) = with_two_tails_beside_a_retired_replica();
+    world.resume_log();
+    world.say(member, "end");
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}
+
+/// To the replicas, this looks like two uncommitted tails.
+#[test]
+fn two_real_disks_beside_a_retired_replica_halt_the_log_and_keep_their_last_commit() {
+    let (mut world, member) = running(5, Retention::default());
+    admit(&mut world, member, Policy::default());
+    world.run_ms(1500);
+    let (copies, leader) = (copy_disks(&world), world.leader());
+    world.say(member, "paid");
+    world.run_ms(10);
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..5);
+    world.run_ms(3000);
+    for replica in [1, 2].map(|turn| (leader + turn) % 5) {
+        world.restart(replica, |disk, _| *disk = real[replica].copy());
+    }
+    world.store_is_away = false;
+    start_all_but(&mut world, leader);
+    assert!(has_halted(&world), "it has gone on with {:?}", world.whole_log());
+    world.resume_log();
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}
