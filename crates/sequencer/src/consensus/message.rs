@@ -99,6 +99,13 @@ impl PeerMessage {
         self.body == Body::Upload
     }
 
+    /// Adds the log's time to an answer that vouches. Any other sender may have stood still, or be a copy.
+    pub(crate) fn vouch_for_time(&mut self, time: Option<Timestamp>) {
+        if let Body::Answer { report, .. } = &mut self.body {
+            report.time = report.vouches_as.and(time);
+        }
+    }
+
     pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
         match &mut self.body {
             Body::Raft { call: Call::Snapshot(base), .. } => Some(base),

@@ -263,3 +263,48 @@ fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_silent_for_a_momen
 fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_restarts() {
     goes_on_after(3, Mishap::Restart, "known issue 983");
 }
+
+/// The leader dies and a follower restarts, which then leads without having had an entry.
+/// Returns how far the log's time is from the true time. `meddle` is given the leader and that follower.
+fn error_under_a_new_run(count: usize, meddle: fn(&mut World, usize, usize)) -> Duration {
+    let (mut world, member) = running(count, Retention::default());
+    world.run_ms(1000);
+    let old = world.leader();
+    let new = (old + 1) % count;
+    meddle(&mut world, old, new);
+    world.lose_power(old);
+    world.run_ms(20);
+    world.restart(new, |_, _| {});
+    let others = || (0..count).filter(|it| *it != new);
+    world.cuts.extend(others().flat_map(|from| others().map(move |to| (from, to))));
+    assert_eq!(world.leader(), new);
+    let (paid, truth) = (world.paid_at(member), world.true_time());
+    paid.max(truth).since(paid.min(truth))
+}
+
+#[test]
+fn time_does_not_jump_when_a_new_run_leads_and_every_clock_that_it_hears_is_ahead() {
+    for count in 4..=6 {
+        let error = error_under_a_new_run(count, |world, old, _| {
+            for replica in (0..world.machines.len()).filter(|it| *it != old) {
+                world.machines[replica].clock_error_s = 600;
+                world.run_ms(1000);
+            }
+            world.run_ms(5000);
+            assert_eq!(world.leader(), old);
+        });
+        assert!(error < Duration::from_secs(1), "{error:?} with {count}");
+    }
+}
+
+#[test]
+fn time_does_not_fall_behind_when_a_new_run_leads_and_a_dead_replica_was_last_heard_late() {
+    let error = error_under_a_new_run(6, |world, _, new| {
+        let late = (new + 1) % 6;
+        world.machines[late].late_ms = 3000;
+        world.run_ms(200);
+        world.lose_power(late);
+        world.run_ms(2800);
+    });
+    assert!(error < Duration::from_millis(200), "{error:?}");
+}

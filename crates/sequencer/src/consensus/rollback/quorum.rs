@@ -13,8 +13,10 @@
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
+use stream::Timestamp;
 
 use crate::config::MAX_REPLICAS;
+use crate::consensus::message::Body;
 use crate::consensus::{Consensus, PeerMessage, raft_id};
 
 /// The latest incarnation that is known of each replica, in their order.
@@ -37,6 +39,12 @@ impl Consensus {
         let has_caught_up = self.doubt.is_confirmed() && self.restart.is_electable(self.synced);
         let is_sound = !self.is_suspect && !self.may_be_a_copy() && !self.doubt.is_raised();
         (has_caught_up && is_sound).then(|| self.restart.incarnation())
+    }
+
+    /// The log's time, if `message` tells it to a replica that is rejoining. An answer to an earlier round may be of any age.
+    pub(crate) fn time_in(&self, message: &PeerMessage) -> Option<Timestamp> {
+        let Body::Answer { nonce, report } = &message.body else { return None };
+        report.time.filter(|_| self.restart.is_waiting_for_round(*nonce))
     }
 
     /// Must come before anything in `message` is counted.

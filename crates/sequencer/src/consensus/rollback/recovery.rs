@@ -54,6 +54,7 @@ impl Consensus {
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
             is_confirmed: self.doubt.is_confirmed(),
             vouches_as: self.vouches_as(),
+            time: None,
             marks: self.marks,
             is_restarting,
             loss: self.loss,

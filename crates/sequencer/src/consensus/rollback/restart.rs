@@ -407,6 +407,11 @@ impl Restart {
         Some(&round.unanswered)
     }
 
+    /// Whether Raft is waiting for the round with this nonce.
+    pub fn is_waiting_for_round(&self, nonce: u64) -> bool {
+        self.waiting_for().and(self.round.as_ref()).is_some_and(|round| round.nonce == nonce)
+    }
+
     /// Whether a log that ends at `last` may be voted for, this replica's own included.
     pub fn is_electable(&self, last: LogId) -> bool {
         self.waiting_for().is_none() && self.floor.is_none_or(|floor| last >= floor)

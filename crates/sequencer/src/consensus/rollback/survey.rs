@@ -75,6 +75,8 @@ pub struct Report {
     pub is_confirmed: bool,
     /// The incarnation in which it [vouches](crate::consensus::rollback::quorum), if it does.
     pub vouches_as: Option<u64>,
+    /// The log's time as it counts it, if it vouches. The replica fills it in.
+    pub time: Option<Timestamp>,
     pub marks: Marks,
     pub loss: Option<Loss>,
     /// The latest [lease](crate::consensus::lease) that it knows of.

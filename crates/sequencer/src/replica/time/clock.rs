@@ -2,7 +2,8 @@
 //!
 //! **Invariant.** While the log is alive, time runs within one per cent of real speed, whatever any one
 //! wall clock says. It holds because a leader counts on from the last timestamp that it saw, on its
-//! monotonic clock. Wall clocks only steer, by their median. Time jumps in three cases alone: after
+//! monotonic clock, and a replica that starts is told the time by those that [vouch](crate::consensus::rollback::quorum).
+//! Wall clocks only steer, by their median. Time jumps in three cases alone: after
 //! every replica has been down, to a time that all their clocks agree has passed; when they have all got
 //! [ahead of it](crate::replica::time::lost_time); and when an operator resumes the log.
 //! A long jump also needs [witnesses](crate::replica::time::clock_witnesses).
@@ -129,7 +130,7 @@ impl Clock {
         others.clone().any(|wall| backers(wall) > self.peers.len() / 2)
     }
 
-    /// A leader's entry arrived. One that was long on its way does not set the clock back.
+    /// A leader's entry arrived, or an answer that vouches. One that was long on its way does not set the clock back.
     pub fn saw(&mut self, now: Now, time: Timestamp) {
         let slowest = |log: Reading| log.projected(now).minus(log.elapsed(now) / STEERING_DIVISOR);
         let time = time.max(self.log.map_or(time, slowest));
