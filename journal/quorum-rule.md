@@ -72,3 +72,13 @@ A machine that was really put back sees *every* peer step, so it now takes two.
 - Before, a wiped replica waited for everybody, so it could not be misled by a machine that ran on from a snapshot unseen. Now those two faults together can lose a commit, if the replicas that have it are away as well.
   No rule can avoid that: its inputs are those of a lost site and one empty disk. The manual has always excluded a snapshot while another replica is refilled.
 - Nothing could be deleted for it. The rules about replicas that are out of touch are what protects three and five from a snapshot.
+
+## The stage that was not taken in
+
+With three or five replicas, a lost site and one more fault still halt the log. [This patch](marking-replicas-out.patch) marks the lost replicas out, and applies to commit `ef6ff151` with `git apply`.
+[Bug 980](bugs/980-a-lost-site-and-one-more-fault.md#marking-the-lost-replicas-out) has its rule and its costs. These points are unsettled:
+
+- Its model breaks the promise about leases, and it is not known whether the model or the rule is at fault.
+- The searches of five replicas, and of three terms, did not end.
+- The tests of lost commits were not run on it.
+- Two of its 30 simulated runs failed, and have not been repeated since [bug 1191](bugs/1191-a-new-run-leads-by-the-clocks-that-it-has-heard.md) was fixed.

@@ -1,12 +1,17 @@
-# Bug 1191: a replica that has just started leads by the clocks that it has heard
-
-**This bug is open.** The cause below is by reading.
+# Bug 1191: a replica that had just started led by the clocks that it had heard
 
 **How it showed.** With [lost replicas marked out](980-a-lost-site-and-one-more-fault.md), two of 30 simulated runs had the log's time jump by minutes, to a time that some clock had yet to reach.
-It has not shown in 150 such runs under the quorum rule alone, but nothing rules it out there.
+In the simulator's seed 143000007001, a replica led a second after its restart, and the log was 1.08 s behind the true time.
 
-**What causes it.** A leader that has not seen the log alive in its own run goes by the slowest wall clock that it has heard. Before [the quorum rule](../quorum-rule.md), it had heard all.
-Now it may have heard only a majority, so time jumps if all of those clocks are ahead of the log. A jump of more than two hours still needs the members' word.
+**What caused it.** A leader that has not seen the log alive in its own run goes by the slowest wall clock that it has heard. Before [the quorum rule](../quorum-rule.md), it had a fresh answer from all.
+Now every clock that it has heard may be ahead. And its only reading of a dead replica may be a message that was long on its way, which looks like a slow clock.
 
-**The remedy** would be for each answer that vouches to carry the log's time as its sender counts it, so that the new run counts on from there.
-That may also cure the simulator's seed 143000007001, in which a replica led a second after its restart, and the log was 1.08 s behind the true time. That one has not been diagnosed.
+The seed fits the second case: nobody led between the restart and the election, and a replica whose links had been cut had just died. That is by elimination from its story. Later builds no longer draw the same run.
+
+**How it was fixed.** An answer that vouches carries the log's time as its sender counts it, and a replica that is rejoining counts on from the latest of those.
+Only answers to its open round count, since any other may be of any age. Forgetting the clocks of the skipped replicas would have cured only the second case.
+
+**Which tests show it.** Both are in `sequencer/src/tests/sites.rs`. Without the fix, the time is 600 s ahead in `time_does_not_jump_when_a_new_run_leads_and_every_clock_that_it_hears_is_ahead`,
+and 0.65 s behind in `time_does_not_fall_behind_when_a_new_run_leads_and_a_dead_replica_was_last_heard_late`.
+
+**What is left.** By reading, the replicas vouch for a moment after a cold start before its first entry reaches them. If the leader dies just then, they have no time to tell.

@@ -23,3 +23,5 @@ On real processes, three replicas with the draft went on after each of the four 
 
 It has two costs. A replica that is out cannot stand in for a member that dies, as one that was only cut off can today. So the draft marks a replica out after 2 s only if its address refuses connections, and otherwise after 20 s.
 And the old process of a member that was moved stays sealed for ever, so the others must raise the term on their disks before they leave.
+
+The draft is kept as [a patch](../marking-replicas-out.patch), which applies to commit `ef6ff151`. That is before the fix of bug 1191, and the two failed runs have not been repeated with it.

@@ -346,6 +346,27 @@ fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
     world.all_ready();
 }
 
+/// The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
+#[test]
+#[should_panic(expected = "known issue 1192")]
+fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run() {
+    let (mut world, member) = running(3, Retention::default());
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(100);
+    world.machines[2].is_cut_off = true;
+    world.run_ms(3000);
+    let deposed = cut_off_with_a_tail(&mut world, member);
+    let copy = world.machines[deposed].disk.copy();
+    world.machines[2].is_cut_off = false;
+    world.say(member, "later");
+    world.machines[deposed].is_cut_off = false;
+    world.all_ready();
+    world.run_ms(2000);
+    let ended_with = turn_up(&mut world, deposed, copy);
+    assert_ne!(ended_with.as_deref(), Some("LOG_ABANDONED"), "known issue 1192");
+    world.all_ready();
+}
+
 /// All lose power when a successor has been elected, and has stamped nothing. The cold start goes on from its log.
 #[test]
 fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
