@@ -100,7 +100,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Retiring a sequencer](retiring-a-sequencer.md) | An order that every message between replicas carries excuses a dead replica from the restart rule, and majorities stay as they were. | current |
 | [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
-| [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. | current |
+| [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. A further stage is kept as [a patch](marking-replicas-out.patch). | current |
 
 ### The archive and the object store
 
@@ -629,6 +629,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 993: [with a million instruments, each change of the registry stopped commits for 2 s](bugs/993-a-large-registry-stalled-trades.md)
 - 1190: [two uncommitted tails beside a retired replica halt the log](bugs/1190-deposed-tails-beside-a-retired-replica.md)
 - 1191: [a replica that has just started leads by the clocks that it has heard](bugs/1191-a-new-run-leads-by-the-clocks-that-it-has-heard.md)
+- 1192: [an old copy of a deposed leader's disk is turned away](bugs/1192-an-old-copy-of-a-deposed-leader.md)
+- 1193: [a member that had flapped paused after every connection](bugs/1193-pauses-after-prompt-connections.md)
 - 1200: [an amendment said that it had not gone out, while part of its call was on its way](bugs/1200-amendment-denies-its-send.md)
 - 1201: [a trade shows as aborted at some sides, and as expired at its coordinator](bugs/1201-aborted-at-the-sides-and-expired-at-the-coordinator.md)
 - 1220: [sequencers write the whole registry](bugs/1220-sequencers-write-the-whole-registry.md)
