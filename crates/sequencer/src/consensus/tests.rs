@@ -118,7 +118,12 @@ impl Subject {
     }
 
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
-        let message = PeerMessage {
+        self.consensus.receive(NOW, from, self.message(from, shown, body), true);
+        if self.is_busy { Vec::new() } else { self.settle() }
+    }
+
+    fn message(&self, from: u8, shown: u64, body: Body) -> PeerMessage {
+        PeerMessage {
             run: from.into(),
             replica_count: self.consensus.seat.replica_count,
             assurance: Assurance::None,
@@ -133,9 +138,7 @@ impl Subject {
             wall_clock: NOW.wall,
             covered_through: NOW.wall,
             body,
-        };
-        self.consensus.receive(NOW, from, message, true);
-        if self.is_busy { Vec::new() } else { self.settle() }
+        }
     }
 
     fn answer_round(&mut self, term: u64, synced: LogId) {
@@ -258,6 +261,19 @@ fn a_follower_of_four_needs_the_word_of_its_leader_and_of_another_with_the_same_
             subject.hear(peer, subject.passes[usize::from(peer)], word);
         }
         assert_eq!(subject.committed, committed, "{agreeing:?}");
+    }
+}
+
+#[test]
+fn a_run_that_knows_of_its_successor_ends_no_replica() {
+    for (own, known, is_replaced) in [(3, 4, false), (4, 4, true), (0, 4, true)] {
+        let mut subject = Subject::rejoined(1);
+        let mut refusal = subject.message(1, subject.passes[1], Body::Unheard);
+        (refusal.vector.own, refusal.vector.known[1]) = (own, known);
+        for monotonic in (0..2000).step_by(100).map(Duration::from_millis) {
+            subject.consensus.receive(Now { monotonic, ..NOW }, 1, refusal.clone(), true);
+        }
+        assert_eq!(subject.consensus.is_replaced, is_replaced, "incarnation {own} of {known}");
     }
 }
 
