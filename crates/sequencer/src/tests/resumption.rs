@@ -604,26 +604,40 @@ fn the_archive_works_again_after_the_store_is_swapped_in_the_middle_of_an_order(
 /// Bug 243. The four start without asking the fifth, which still hears their earlier runs.
 #[test]
 fn old_disks_that_bring_a_retirement_back_end_no_replica() {
+    let is_forked = [50, 100].map(bring_a_retirement_back_after);
+    assert!(!is_forked[0], "the old disks lack no entry");
+}
+
+/// Returns whether the member is told of a fork, which needs a commit that the old disks lack.
+fn bring_a_retirement_back_after(span_ms: u64) -> bool {
     let (mut world, member) = running(5, Retention::default());
     world.machines.iter_mut().for_each(|machine| machine.may_end = true);
     world.set_retired(0, 4, true);
     world.run_ms(2000);
-    let copies = copy_disks(&world);
+    let (copies, copied) = (copy_disks(&world), world.replica(0).unwrap().position().offset);
     world.set_retired(0, 4, false);
-    world.run_ms(100);
+    world.run_ms(span_ms);
+    let committed = (0..5).map(|it| world.replica(it).unwrap().position().offset).max().unwrap();
     world.machines[4].is_cut_off = true;
     roll_back(&mut world, &copies, 0..4);
     world.run_ms(500);
     world.machines[4].is_cut_off = false;
     for _ in 0..5000 {
         world.run_ms(1);
-        // The old disks lack what the member has read, so it may rightly be told of a fork before they halt.
         let member = &mut world.members[member];
-        member.is_frozen |= matches!(member.broken, Some(stream::StreamError::Fork { .. }));
+        member.is_frozen |= matches!(
+            member.broken,
+            Some(StreamError::Fork { at }) if copied < at && at <= committed
+        );
     }
     let is_replaced =
         |it: usize| world.machines[it].ended_with.as_deref() == Some("SEQUENCER_REPLACED");
     assert!(!(0..5).any(is_replaced));
+    let is_forked = world.members[member].is_frozen;
+    if is_forked {
+        stays_halted(&mut world);
+    }
+    is_forked
 }
 
 /// Bug 722. Whoever is told that it has begun goes on to report success, with the offset that it had named.

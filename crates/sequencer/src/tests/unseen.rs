@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stream::{Class, Policy};
 
+use super::disk::FakeDisk;
 use super::lost_disks::running;
 use super::old_disks::admit;
 use super::reverted::{Store, Wakes};
@@ -24,6 +25,17 @@ fn with_snapshots(count: usize) -> (World, World, usize) {
 /// The largest minority misses "paid". One follower then forgets it, and as many of the others go down as can be
 /// spared. Returns whether the log has it once it goes on, for which those come back if they must.
 fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool {
+    is_paid_kept_despite(count, span_ms, wakes, store, |_, _| {})
+}
+
+/// Just after the snapshot is put back, `mishap` befalls the next replica. Of an even count, that one has the last copy within reach.
+fn is_paid_kept_despite(
+    count: usize,
+    span_ms: u64,
+    wakes: Wakes,
+    store: Store,
+    mishap: fn(&mut World, usize),
+) -> bool {
     let (mut world, mut earlier, member) = with_snapshots(count);
     let (leader, taken_at, minority) = (world.leader(), world.now, (count - 1) / 2);
     let seats = Vec::from_iter((0..count).map(|turn| (leader + turn) % count));
@@ -46,6 +58,7 @@ fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool 
         (world.machines[replica].is_frozen, world.machines[replica].is_cut_off) = (false, false);
     }
     dead.iter().for_each(|it| world.close_connections_of(*it));
+    mishap(&mut world, seats[minority + 1]);
     let latecomer = world.join_from_the_beginning(3, victim);
     world.send(latecomer, submission(Class::NewWork, "later", &[2, 3]));
     world.run_ms(5000);
@@ -75,6 +88,30 @@ fn a_snapshot_that_looks_like_a_short_stall_loses_no_commit_that_the_store_has_m
 #[test]
 fn a_snapshot_that_no_clock_shows_loses_no_commit() {
     assert_eq!([4, 6].map(survives_clocks_that_go_back), [true; 2]);
+}
+
+#[test]
+fn an_unseen_snapshot_loses_no_commit_when_the_last_holder_restarts_on_its_own_disk() {
+    let restart = |world: &mut World, holder| world.restart(holder, |_, _| {});
+    for count in [4, 6] {
+        for (span_ms, wakes, store) in [
+            (800, Wakes::AsFromAPause, Store::MissesTheCommit),
+            (5000, Wakes::WithClocksBehind, Store::GoesAway),
+        ] {
+            assert!(is_paid_kept_despite(count, span_ms, wakes, store, restart), "{count}");
+        }
+    }
+}
+
+/// The second case is a limit, since every input is then that of a lost site and one empty disk.
+#[test]
+fn a_snapshot_misleads_an_empty_disk_only_if_no_clock_shows_it() {
+    let wipe =
+        |world: &mut World, holder| world.restart(holder, |disk, _| *disk = FakeDisk::default());
+    for (wakes, is_kept) in [(Wakes::AsFromAPause, true), (Wakes::WithClocksBehind, false)] {
+        let kept = [4, 6].map(|it| is_paid_kept_despite(it, 5000, wakes, Store::GoesAway, wipe));
+        assert_eq!(kept, [is_kept; 2]);
+    }
 }
 
 /// This is the limit that `status` tells such a ledger of. They could wait only if every failover waited too.

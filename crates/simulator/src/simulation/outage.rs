@@ -26,13 +26,12 @@ const MISHAP_COUNT: u32 = 3;
 const LONGEST_MISHAP: Duration = millis(1_500);
 /// From the beginning of a mishap until every survivor is ready, and has a later commit.
 const TIME_TO_GO_ON: Duration = millis(8_000);
-const TIME_TO_MARK_OUT: Duration = millis(0);
 
 impl Simulation<'_> {
     pub(super) fn run_through_an_outage(&mut self, outage: Outage) -> Checked {
         self.env.witness.log.disaster_ended_at = Duration::MAX;
         let preamble = match outage {
-            Outage::Site => TIME_TO_MARK_OUT + (1 + MISHAP_COUNT) * TIME_TO_GO_ON,
+            Outage::Site => (1 + MISHAP_COUNT) * TIME_TO_GO_ON,
             _ => TIME_TO_RETIRE,
         };
         let until = self.env.now() + preamble + PLAN_COUNT * PLAN_EVERY + TIME_TO_SETTLE;
@@ -125,7 +124,6 @@ impl Simulation<'_> {
         self.nodes.sequencers.iter_mut().for_each(|it| it.copy_disk());
         lost.into_iter().for_each(|replica| self.take_away(replica, until));
         self.see_the_log_go_on(&survivors, Duration::ZERO)?;
-        self.run_until(self.env.now() + TIME_TO_MARK_OUT)?;
         for _ in 0..MISHAP_COUNT {
             self.clients.plan_something(&mut self.env);
             let Self { env, nodes, .. } = self;
