@@ -225,7 +225,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | The protocol | [the protocol](reviews/attacking-the-protocol.md), [instructions](reviews/attacking-instructions.md), [the first fixes](reviews/attacking-the-fixes.md), [the later fixes](reviews/attacking-the-later-fixes.md), [the participant's core and the lanes](reviews/attacking-the-core-and-the-lanes.md) |
 | The API | [the API](reviews/attacking-the-api.md), [what clients are told](reviews/attacking-what-clients-are-told.md) |
 | Governance | [governors and early verdicts](reviews/attacking-governors-and-early-verdicts.md), [keys](reviews/attacking-keys.md) |
-| Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md) |
+| Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the quorum rule](reviews/review-the-quorum-rule.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md) |
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
@@ -360,6 +360,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 241: [a snapshot of an earlier run halted the log](bugs/241-a-snapshot-of-an-earlier-run-halted-the-log.md)
 - 242: [a follower that was put back by a moment stayed behind](bugs/242-a-follower-put-back-by-a-moment.md)
 - 243: [old disks that bring a retirement back end sound replicas](bugs/243-a-retirement-that-comes-back-ends-replicas.md)
+- 1230: [the old process of a moved replica ended a sound one](bugs/1230-a-moved-replicas-old-process-ended-a-sound-one.md)
 - 244: [a fork with a slow clock leaves a segment that stops the archive](bugs/244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md)
 - 250: [a claim of keys was given up, and its replica never made it again](bugs/250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](bugs/260-a-total-started-afresh-twice.md)
