@@ -8,3 +8,4 @@ Its sender corrects that when it reads its own allegement. If it was away until 
 **The fix.** The row is still replaced, but keeps the newer deadline and hold.
 
 **The test** is `an_older_allegement_does_not_undo_an_extension_at_a_party_that_has_yet_to_instruct`, in `simulator/tests/controls.rs`.
+The simulation's seed, 64500000395, fails without the fix and passes with it.

@@ -3,6 +3,7 @@
 ## What broke
 
 - [One release lifted two holds](../bugs/1240-one-release-lifted-two-holds.md), so a trade settled on a hold that had been confirmed.
+- [An older allegement undid an extension](../bugs/1241-an-older-allegement-undid-an-extension.md), so a trade expired early.
 - [Sides and coordinator showed different ends](../bugs/1201-aborted-at-the-sides-and-expired-at-the-coordinator.md). The simulator had found that.
 
 ## What held on a real cluster
