@@ -20,6 +20,7 @@ use tonic::{Status, Streaming};
 
 use crate::call_ages::CallAges;
 use crate::metrics::refused;
+use crate::places::Purpose;
 use crate::service::{Caller, Service, admit_outcome};
 
 /// Admission control is told the wait of one call of a stream this often.
@@ -109,11 +110,21 @@ impl Calls {
         }
         let (claims, account) = (opener.claims.clone(), opener.account.clone());
         let unsent = Unsent::new(account.clone());
-        let caller =
-            match service.give_place(claims, account, unsent.clone(), || request.encoded_len()) {
-                Ok(caller) => caller,
-                Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
-            };
+        let purpose = match request.call {
+            Some(
+                Call::AmendInstruction(_)
+                | Call::CancelInstruction(_)
+                | Call::AmendOffer(_)
+                | Call::CancelOffer(_),
+            ) => Purpose::Retraction,
+            _ => Purpose::Ordinary,
+        };
+        let caller = match service
+            .give_place(claims, account, unsent.clone(), purpose, || request.encoded_len())
+        {
+            Ok(caller) => caller,
+            Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
+        };
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
         let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {

@@ -3,6 +3,9 @@
 //! A call can keep its place for as long as it likes, so one party could take them all. Once the
 //! common ones are gone, each caller therefore has a few of its own. Tokens that allow the same are
 //! one caller, or a party could make itself many by signing in again.
+//!
+//! Under overload a caller's batch is held, and takes its spare places too. So it has as many again for
+//! the calls that cancel, hold or revoke.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
@@ -18,23 +21,30 @@ const SPARE_PLACES_EACH: usize = 256;
 /// How many callers can be using their spare places at once.
 const MAX_CALLERS_ON_SPARES: usize = 64;
 
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Ordinary,
+    /// The call may cancel, hold or revoke something.
+    Retraction,
+}
+
 pub struct Places {
     common: Arc<Semaphore>,
-    /// By a keyed hash of what the caller's token allows.
-    spare: Mutex<HashMap<u64, Arc<Semaphore>>>,
+    /// By purpose, and then by a keyed hash of what the caller's token allows.
+    spare: [Mutex<HashMap<u64, Arc<Semaphore>>>; 2],
 }
 
 impl Places {
     pub fn new() -> Self {
-        Self { common: Arc::new(Semaphore::new(COMMON_PLACES)), spare: Mutex::default() }
+        Self { common: Arc::new(Semaphore::new(COMMON_PLACES)), spare: Default::default() }
     }
 
-    pub fn take(&self, claims: &Claims) -> Option<OwnedSemaphorePermit> {
-        self.common.clone().try_acquire_owned().ok().or_else(|| self.take_spare(claims))
+    pub fn take(&self, claims: &Claims, purpose: Purpose) -> Option<OwnedSemaphorePermit> {
+        self.common.clone().try_acquire_owned().ok().or_else(|| self.take_spare(claims, purpose))
     }
 
-    fn take_spare(&self, claims: &Claims) -> Option<OwnedSemaphorePermit> {
-        let mut spare = self.spare.lock();
+    fn take_spare(&self, claims: &Claims, purpose: Purpose) -> Option<OwnedSemaphorePermit> {
+        let mut spare = self.spare[purpose as usize].lock();
         let caller = spare.hasher().hash_one((&claims.read, &claims.act));
         if !spare.contains_key(&caller) {
             spare.retain(|_, places| places.available_permits() < SPARE_PLACES_EACH);

@@ -30,7 +30,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::exchange;
 use crate::metrics::refused;
-use crate::places::Places;
+use crate::places::{Places, Purpose};
 use crate::shared::Shared;
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -115,6 +115,11 @@ pub fn admit_outcome(unsent: &Unsent, answer: &impl Message) -> Result<(), Probl
     })
 }
 
+fn as_retraction<T>(mut request: Request<T>) -> Request<T> {
+    request.extensions_mut().insert(Purpose::Retraction);
+    request
+}
+
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { shared, places: Arc::new(Places::new()) }
@@ -126,10 +131,11 @@ impl Service {
         claims: Arc<Claims>,
         account: Account,
         unsent: Unsent,
+        purpose: Purpose,
         request_bytes: impl FnOnce() -> usize,
     ) -> Result<Caller, Problem> {
         account.admit_call(request_bytes)?;
-        let place = self.places.take(&claims).ok_or_else(|| {
+        let place = self.places.take(&claims, purpose).ok_or_else(|| {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;
@@ -140,7 +146,8 @@ impl Service {
         let extensions = request.extensions_mut();
         let identified = extensions.remove().zip(extensions.remove()).zip(extensions.remove());
         let ((claims, account), unsent) = identified.expect("the server has verified the token");
-        let caller = self.give_place(claims, account, unsent, || bytes(request.get_ref()));
+        let purpose = extensions.remove().unwrap_or(Purpose::Ordinary);
+        let caller = self.give_place(claims, account, unsent, purpose, || bytes(request.get_ref()));
         caller.map_err(|problem| to_status(refused(problem)))
     }
 
@@ -220,8 +227,10 @@ impl Ledger for Service {
 
     async fn exchange(
         &self,
-        mut request: Request<Streaming<v1::ExchangeRequest>>,
+        request: Request<Streaming<v1::ExchangeRequest>>,
     ) -> Reply<Self::ExchangeStream> {
+        // The stream may have been opened for a cancellation. Each call on it needs a place of its own.
+        let mut request = as_retraction(request);
         let (caller, calls) = (self.admit(&mut request, |_| 0)?, request.into_inner());
         Ok(Response::new(exchange::serve(self.clone(), caller, calls)))
     }
@@ -289,11 +298,11 @@ impl Ledger for Service {
     }
 
     async fn amend_offer(&self, request: Request<v1::AmendOfferRequest>) -> Reply<v1::Offer> {
-        self.change(request, offers::amend_offer).await
+        self.change(as_retraction(request), offers::amend_offer).await
     }
 
     async fn cancel_offer(&self, request: Request<v1::CancelOfferRequest>) -> Reply<v1::Offer> {
-        self.change(request, offers::cancel_offer).await
+        self.change(as_retraction(request), offers::cancel_offer).await
     }
 
     async fn list_instructions(
@@ -314,14 +323,14 @@ impl Ledger for Service {
         &self,
         request: Request<v1::CancelInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        self.change(request, instructions::cancel_instruction).await
+        self.change(as_retraction(request), instructions::cancel_instruction).await
     }
 
     async fn amend_instruction(
         &self,
         request: Request<v1::AmendInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        self.change(request, instructions::amend_instruction).await
+        self.change(as_retraction(request), instructions::amend_instruction).await
     }
 
     async fn get_calendar(&self, request: Request<v1::GetCalendarRequest>) -> Reply<v1::Calendar> {
@@ -332,7 +341,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::SetMandatesRequest>,
     ) -> Reply<v1::SetMandatesResponse> {
-        self.change(request, mandates::set_mandates).await
+        self.change(as_retraction(request), mandates::set_mandates).await
     }
 
     async fn list_mandates(

@@ -63,10 +63,7 @@ async fn a_stranger_cannot_keep_calls_open_without_end() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour() {
-    let test = market().await;
-    let greedy = Raw::connect(test.profile("pension-fund")).await;
+async fn take_every_place(greedy: &Raw) {
     // Each keeps its place after it is answered, waiting for a side that will never instruct.
     let coordinations = stream::iter(0..40_000).map(|number| {
         let call = Call::Coordinate(v1::CoordinateRequest {
@@ -83,6 +80,27 @@ async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour() {
     assert!(answers.into_iter().any(|it| {
         matches!(it.unwrap().answer, Some(Answer::Problem(problem)) if problem.code == "OVERLOADED")
     }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour_or_its_own_retractions() {
+    let test = market().await;
+    let greedy = Raw::connect(test.profile("pension-fund")).await;
+    take_every_place(&greedy).await;
+
+    let cancel = v1::CancelInstructionRequest {
+        party: "pension-fund".into(),
+        coordinator: "bank-b".into(),
+        trade_id: "never-given".into(),
+        min_offset: 0,
+    };
+    let alone = greedy.stub().cancel_instruction(greedy.request(cancel.clone())).await.unwrap_err();
+    assert_eq!(api::to_problem(&alone).map(|it| it.code), Some(Code::UnknownInstruction));
+    let call = Some(Call::CancelInstruction(cancel));
+    let calls = stream::iter([v1::ExchangeRequest { call, ..Default::default() }]);
+    let mut answers = greedy.stub().exchange(greedy.request(calls)).await.unwrap().into_inner();
+    let answer = in_time(answers.message()).await.unwrap().unwrap().answer;
+    assert!(matches!(answer, Some(Answer::Problem(it)) if it.code == "UNKNOWN_INSTRUCTION"));
 
     let neighbour = test.client("bank-b").await;
     let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-b", "XS0001", 1)]);
