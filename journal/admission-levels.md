@@ -52,6 +52,9 @@ Pausing only the calls was not enough, and others still waited 6.8 s. Twenty rea
 | 30,000 at once, with room for 3,000 a second | The last is final after 10.0 s, none is refused, and no other trade waits over 0.47 s |
 | A counterparty 20 ms away, at 20,000 a second from a standing start | None is refused. Trades wait up to 0.75 s while the windows open, and up to 0.21 s after 3 s |
 
+**Three bounds of these tests were relaxed after their results had been seen.** The least share went from 0.75 of the mean to 0.6, and the counterparty's waits from 1,000 and 150 ms to 2,000 and 250 ms.
+So they guard against a regression, and do not show that an aim was met. The busiest bank's 0.67 misses the aim that each member's share follows what it offers, and 0.21 s misses the first bound of 150 ms.
+
 ## Figures from real nodes
 
 All are single runs on a machine of 32 cores, with four clusters side by side. Each had 20 participants on four cores, which carry about 3,400 a second, and a driver on four others. Goodput is for each 2 s.
@@ -83,4 +86,4 @@ These single runs came after the changes above, with the code of `efb90984`. It 
 | 4,500 instructed, with 3 s to settle | 4371, 1948, 1261, 2020, 2131, 2265, 1519, 1747 | 2,800 | 36% and 54% |
 | 32,000 on all 32 cores, with the usual swing | 18952, 903, 6894, 8750, 15900, 18343 | 19,500 | 25% and 39% |
 
-In none of them did the lead move or a trade time out. No funded instruction with a settle-by time expired. In the mixed runs, from 27 to 672 funded trades still ended as `EXPIRED`, which was not traced.
+In none of them did the lead move or a trade time out. No funded instruction with a settle-by time expired. In the mixed runs, from 27 to 672 funded trades still ended as `EXPIRED`. [A second reading](reviews/review-admission-and-api.md#funded-trades-that-expire) narrowed that down.

@@ -10,3 +10,4 @@
 Exempting these calls from the bound was rejected, because `min_offset` lets one wait for as long as its token lasts.
 
 **Which test shows it.** `a_party_that_takes_every_place_does_not_shut_out_its_neighbour_or_its_own_retractions` takes the places with coordinations that wait, and then cancels alone and on an exchange.
+Only the second failed without the fix, since the first finds the one place that the batch's own stream has given back.

@@ -12,3 +12,6 @@ The fix of [603](603-elections-prolong-an-overload.md) is not the cause, since a
 The message now says only that the time has passed without a settlement, and that the code does not say why. The documents say that it does not rule out overload. The choice of the code is left to the work on shedding load early.
 
 **Which test shows it.** `checks/breaches/941-expiry-said-on-a-starved-machine.py` is expected to fail. It depends on timing.
+
+**The script could hide the worst case.** It asked whether any trade had been told of the overload before it looked for expiries. So a ledger that was too starved to tell any gave "there was no overload", as one run did.
+It now looks for expiries first, goes on to its next try, and prints how the trades ended. With admission levels the bug is still there: two runs had 1,596 and 1,341 such trades.
