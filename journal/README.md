@@ -636,6 +636,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1201: [a trade shows as aborted at some sides, and as expired at its coordinator](bugs/1201-aborted-at-the-sides-and-expired-at-the-coordinator.md)
 - 1220: [sequencers write the whole registry](bugs/1220-sequencers-write-the-whole-registry.md)
 - 1260: [an edited import issued twice](bugs/1260-an-edited-import-issued-twice.md), from [a second reading of width](reviews/review-width.md)
+- [a second reading of admission levels and of the API's threads](reviews/review-admission-and-api.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)
+- 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)
