@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import grpc
@@ -78,6 +79,15 @@ class Api:
 
     def patiently(self, limit):
         return limit * (self.patience if self.calm else 1)
+
+    def tries(self, stopping: threading.Event) -> Iterator[None]:
+        """Goes on through any fault, and for a while after the last."""
+        deadline = time.time() + 60 * self.patience
+        while time.time() < deadline:
+            yield
+            time.sleep(0.2)
+            if not stopping.is_set():
+                deadline = time.time() + 60 * self.patience
 
     def token(self, node, read=(), act=(), algorithm="HS256", **changes):
         """A token made as docs/api.md describes."""

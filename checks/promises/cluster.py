@@ -65,7 +65,7 @@ def health(address):
 
 
 class Cluster:
-    runs_new_build = has_new_format = True  # An upgrade run begins with neither.
+    runs_new_build = has_new_format = has_new_client = True  # An upgrade run begins with neither.
 
     def __init__(self, binary, folder, record):
         self.binary, self.dir, self.record = binary, folder / "cluster", record

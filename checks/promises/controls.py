@@ -3,7 +3,7 @@
 import json
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from datetime import date, timedelta
 from functools import partial
 from random import Random
@@ -26,26 +26,34 @@ PLOTS = {
 }  # fmt: skip
 
 
+def _govern(f: Faults, *words: str) -> None:
+    assert any(f.govern(*words)[0] for _ in range(f.trading.api.patience)), f"`govern {words[0]}` failed"
+
+
+def set_calendar(f: Faults) -> None:
+    first, days = in_seconds(0), []
+    for number in range(DAYS):
+        opens_at, name = first + number * DAY_US, str(date(2031, 1, 1) + timedelta(number))
+        cash_us, day_us = (CASH_US, DAY_US) if number < DAYS - 1 else (10**12, 10**12)
+        ends = {"cash_cut_off": opens_at + cash_us, "closes_at": opens_at + day_us}
+        days.append({"date": name, "opens_at": opens_at, **ends})
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump({"days": days}, file)
+        file.flush()
+        _govern(f, "set-calendar", file.name)
+    f.record.add("calendar", days=days)
+
+
 class Controls:
     def __init__(self, trading: Trading) -> None:
         self.trading, self.api = trading, trading.api
         self.ids: list[str] = []
 
     def open(self, f: Faults) -> None:
-        """Lists the currency and, unless the ledger is of an old format, the calendar."""
-        first, days = in_seconds(0), []
-        for number in range(DAYS if self.api.cluster.has_new_format else 0):
-            opens_at, name = first + number * DAY_US, str(date(2031, 1, 1) + timedelta(number))
-            cash_us, day_us = (CASH_US, DAY_US) if number < DAYS - 1 else (10**12, 10**12)
-            ends = {"cash_cut_off": opens_at + cash_us, "closes_at": opens_at + day_us}
-            days.append({"date": name, "opens_at": opens_at, **ends})
-        with tempfile.NamedTemporaryFile("w") as file:
-            json.dump({"days": days}, file)
-            file.flush()
-            listing = ("add-instrument", DATED, "--kind", "cash", "--issuer", MAKER)
-            for words in [listing, ("set-calendar", file.name)] if days else [listing]:
-                assert any(f.govern(*words)[0] for _ in range(self.api.patience)), f"`govern {words[0]}` failed"
-        self.api.record.add("calendar", days=days)
+        """Lists the currency and the calendar. A ledger of an old format gets its calendar after the upgrade."""
+        _govern(f, "add-instrument", DATED, "--kind", "cash", "--issuer", MAKER)
+        if self.api.cluster.has_new_format:
+            set_calendar(f)
 
     def jobs(self) -> list[Callable[[Random], None]]:
         return [partial(self._play_on, plot) for plot in PLOTS]
@@ -55,19 +63,10 @@ class Controls:
             if self.api.cluster.has_new_format:
                 self.api.record.add("controlled", plot=plot, **getattr(self, plot)(rng))
 
-    def _tries(self) -> Iterator[None]:
-        """Goes on through any fault, and for a while after the last."""
-        deadline = time.time() + 60 * self.api.patience
-        while time.time() < deadline:
-            yield
-            time.sleep(0.2)
-            if not self.trading.stopping.is_set():
-                deadline = time.time() + 60 * self.api.patience
-
     def _call(self, rng: Random, party: str, method: str, trade_id: str, **fields: object) -> bool:
         """Repeats a call at either replica until it has an answer, and returns whether that is a success."""
         fields |= {"coordinator": TAKER, "trade_id": trade_id} | ({} if method == "Coordinate" else {"party": party})
-        for _ in self._tries():
+        for _ in self.api.tries(self.trading.stopping):
             error = self.api.call(rng.choice(REPLICAS[HOST[party]]), party, method, **fields)[1]
             if error in ANSWERS:
                 return not error
@@ -93,7 +92,7 @@ class Controls:
     def _await(self, node: str, trade_id: str, states: tuple[str, ...]) -> dict:
         """Returns how the clerk's instruction stands once it has one of these states, or once patience has run out."""
         seen = {"state": None, "requested_at": None}
-        for _ in self._tries():
+        for _ in self.api.tries(self.trading.stopping):
             name = {"party": CLERK, "coordinator": TAKER, "trade_id": trade_id, "min_offset": self.api.highest}
             reply, error = self.api.call(node, CLERK, "GetInstruction", **name)
             seen["state"] = self.api.standing(reply)["state"] if reply else error

@@ -5,6 +5,7 @@ import re
 import sys
 from collections import Counter
 
+import rules_back_office
 import rules_causes  # noqa: F401 (registers its promises)
 import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
@@ -36,7 +37,7 @@ from promises import (
 )  # fmt: skip
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
-ALL_FORGERIES |= rules_controls.FORGERIES | rules_offers.FORGERIES
+ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
@@ -90,7 +91,9 @@ def summarise(books):
 
 def left_out(books):
     """The promises that this form of the check cannot exercise, by the reason."""
+    has_three = any(entry["count"] == 3 for entry in books.events["sequencers"])
     return {
+        "they need more than three sequencers": {"F20"} if has_three else (),
         "they need an extended run": () if books.extended else EXTENDED_ONLY,
         "an extended run prunes the history that they read": NOT_IN_EXTENDED if books.extended else (),
         "they need a wide run": () if books.wide else WIDE_ONLY,
@@ -114,7 +117,7 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    numbers = sorted(PROMISES, key=lambda number: ("CHRITVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
+    numbers = sorted(PROMISES, key=lambda number: ("CHRIDVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
     for reason, some in left_out(books).items():
         if names := [number for number in numbers if number in some]:
             print(f"left out {' '.join(names)}, as {reason}")

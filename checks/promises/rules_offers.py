@@ -7,6 +7,7 @@ from typing import Any
 from books import Books
 from forgeries import Forger
 from promises import promise
+from world import FINAL_STATES
 
 Entry = dict[str, Any]
 ENDS = {
@@ -42,7 +43,7 @@ def commits(stream: Entry) -> list[Entry]:
     ]
 
 
-@promise("T1", "An offer settles once, against one other, for its quantity and the deliverer's cash", wide=True)
+@promise("D1", "An offer settles once, against one other, for its quantity and the deliverer's cash", wide=True)
 def on_its_terms(books: Books) -> Iterator[tuple]:
     ends = {reference: life[-1] for reference, life in lives(books).items()}
     legs = {}
@@ -67,7 +68,7 @@ def on_its_terms(books: Books) -> Iterator[tuple]:
             yield (totals[0] == whole) == (end["state"] == "SETTLED"), (end, moved)
 
 
-@promise("T2", "No offer settles before its date, on hold, or after its party has cancelled", wide=True)
+@promise("D2", "No offer settles before its date, on hold, or after its party has cancelled", wide=True)
 def within_its_controls(books: Books) -> Iterator[tuple]:
     requested = {it["key"]: it["requested_at"] for stream in streams(books).values() for it in commits(stream)}
     all_lives = lives(books)
@@ -75,13 +76,21 @@ def within_its_controls(books: Books) -> Iterator[tuple]:
         for key in life[-1]["settlements"]:
             then = [change for change in life if change["offset"] < requested[key]][-1]
             yield not then["hold"] and then["settle_from"] <= requested[key], (key, requested[key], then)
+        ended = [change["state"] for change in life if change["state"] in FINAL_STATES]
+        yield not ended or life[-1]["state"] == ended[0], (life[-1], "had ended as", ended[:1])
+    for sent in (offer for plot in books.events["offer_plot"] for offer in plot["offers"]):
+        life = all_lives[sent["reference"]]
+        has_its_date = all(change["settle_from"] == sent["settle_from"] for change in life)
+        yield has_its_date and life[0]["hold"] == sent.get("hold", False), (sent, "was filed as", life[0])
     changes = [call for call in books.events["offer_call"] if call["method"] != "GetOffer" and call["offer"]]
+    for told in (call["offer"] for call in changes if call["method"] == "CancelOffer"):
+        yield told["state"] == "CANCELLED" or told["hold"], (told, "answered a cancellation that succeeded")
     for reference, told in {call["offer"]["reference"]: call["offer"] for call in changes}.items():
         if told["hold"]:
             yield all_lives[reference][-1]["settled_quantity"] == told["settled_quantity"], (told, "settled afterwards")
 
 
-@promise("T3", "Offers that match and are funded settle, and cancelling a matched one takes both sides", wide=True)
+@promise("D3", "Offers that match and are funded settle, and cancelling a matched one takes both sides", wide=True)
 def ends_as_it_must(books: Books) -> Iterator[tuple]:
     all_lives = lives(books)
     for plot in books.events["offer_plot"]:
@@ -92,7 +101,7 @@ def ends_as_it_must(books: Books) -> Iterator[tuple]:
         yield call["error"] in (None, "TOO_LATE"), (call,)
 
 
-@promise("T4", "Every change of an offer is pushed, alike at every replica, and no other party sees its reference", wide=True)
+@promise("D4", "Every change of an offer is pushed, alike at every replica, and no other party sees its reference", wide=True)
 def is_pushed(books: Books) -> Iterator[tuple]:
     all_lives, by_party = lives(books), streams(books)
     for stream in books.events["offer_stream"]:
@@ -109,9 +118,11 @@ def _settled(f: Forger) -> list[Entry]:
 
 
 FORGERIES = {
-    "T1": lambda f: f.set(_settled(f)[-1], settled_cash=1),
-    "T1 twice": lambda f: f.set(_settled(f)[-1], settlements=_settled(f)[-1]["settlements"] * 2),
-    "T2": lambda f: [f.set(change, hold=True) for change in _settled(f)],
-    "T3": lambda f: f.set(_settled(f)[-1], state="PENDING"),
-    "T4": lambda f: f.set(f.first("offer_call", lambda call: call["offer"])["offer"], revision=99),
+    "D1": lambda f: f.set(_settled(f)[-1], settled_cash=1),
+    "D1 twice": lambda f: f.set(_settled(f)[-1], settlements=_settled(f)[-1]["settlements"] * 2),
+    "D2": lambda f: [f.set(change, hold=True) for change in _settled(f)],
+    "D2 cancelled": lambda f: f.set(_settled(f)[0], state="CANCELLED"),
+    "D2 date": lambda f: f.set(_settled(f)[0], settle_from=1),
+    "D3": lambda f: f.set(_settled(f)[-1], state="PENDING"),
+    "D4": lambda f: f.set(f.first("offer_call", lambda call: call["offer"])["offer"], revision=99),
 }

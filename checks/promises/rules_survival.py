@@ -11,6 +11,7 @@ from promises import expected, promise
 
 BY_EPISODES = {
     "F18": "The sequencers survive as many deaths and lost disks as the table for their count says",
+    "F20": "While as many of four or six sequencers are gone as may be, the others restart in turn, on any disk",
     "G14": "A ledger of three sequencers grows to four or six",
     "S21": "An object that the store will not hand over is named and waited for, and never taken for damaged",
     "S22": "A ledger of format 4 opens in this build and is upgraded, and clients of format 4 keep working",

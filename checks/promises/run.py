@@ -50,6 +50,7 @@ class Check:
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
         self.extended, self.short, self.lost, self.large, self.governance, self.harsh = (m in modes for m in FORMS)
+        self.record.add("sequencers", count=len(SEQUENCERS))
         self.upgrade = "upgrade" in modes
         for mode in {*FORMS, "upgrade"} & set(modes):
             self.record.add(mode)

@@ -205,7 +205,9 @@ class Trading:
             if party != odd_one:
                 self.instruct(rng, trade, party, legs)
             elif flaw == "differs":
-                self.instruct(rng, trade, party, [legs[0]._replace(amount=legs[0].amount + 1), *legs[1:]])
+                other_legs = [legs[0]._replace(amount=legs[0].amount + 1), *legs[1:]]
+                self.record.add("differed", key=trade["key"], party=party, legs=other_legs)
+                self.instruct(rng, trade, party, other_legs)
         together(*[lambda: self.settle(rng, trade)] * rng.choice([1, 1, 2]))
 
     def muddled(self, rng):

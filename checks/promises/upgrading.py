@@ -7,6 +7,7 @@ import os
 import time
 from pathlib import Path
 
+import controls
 import faults
 from api import Record
 from cluster import Cluster
@@ -23,7 +24,7 @@ LATE_MEMBER, LATE_TWIN = "gamma", "central-1"
 class OldCluster(Cluster):
     """The sequencers that are still `absent` have ports and relays, but no folder."""
 
-    runs_new_build = has_new_format = False
+    runs_new_build = has_new_format = has_new_client = False
 
     def __init__(self, binary: str, folder: Path, record: Record) -> None:
         self.old_build, self.new_build = str(Path(os.environ["PROMISES_OLD_BUILD"]).resolve()), binary
@@ -112,6 +113,7 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         _the_rest_trade(f, "S22", "with the new build again")
         _upgrade_as_the_leader_dies(f)
         _the_rest_trade(f, "S22", "in the new format")
+        controls.set_calendar(f)
         cluster.has_new_format = True
 
         cluster.binary = cluster.old_build
@@ -119,7 +121,7 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         f.expects("S24", "the late member's old build says why it waits", f.alarmed(LATE_MEMBER, "VERSION_MISMATCH"))
         _the_rest_trade(f, "S22", "with the old build as the client that seals")
         f.halts(4, LATE_MEMBER)
-        cluster.binary = cluster.new_build
+        cluster.binary, cluster.has_new_client = cluster.new_build, True
 
         late = f.rng.sample([LATE_MEMBER, LATE_TWIN], 2)
         f.kill(late[0])

@@ -1,6 +1,8 @@
 """What a wide run adds: deals, receipts, governance, monitoring, foreign tokens, and JSON over HTTP."""
 
 import tokens
+from all_parties import AllParties
+from back_office import BackOffice
 from controls import Controls
 from deadlines import Deadlines
 from deals import Deals
@@ -10,7 +12,7 @@ from offers import Offers
 from receipts import Receipts
 from refusals import Refusals
 from watching import Watching
-from world import PARTICIPANTS
+from world import HOSTED, PARTICIPANTS
 
 DEALING_CLIENTS = 6
 
@@ -26,6 +28,7 @@ class Wide:
         self.governing = Governing(self.api, check.trading)
         self.watching = Watching(self.api, check.trading)
         self.offers = Offers(self.api, check.trading)
+        self.all_parties = AllParties(self.api)
         self.provider = None
 
     def configure(self):
@@ -47,6 +50,10 @@ class Wide:
             jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
+            if not (self.check.extended or self.check.short):
+                office, everybody = BackOffice(self.check.trading), self.all_parties
+                jobs += [office.import_on, office.state_on]
+                everybody.followers = [self.check.client(f"all of {it}", everybody.follow, it) for it in HOSTED]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
 
     def close(self):
@@ -56,3 +63,4 @@ class Wide:
         self.deals.close(rng)
         self.receipts.close(rng)
         self.offers.close()
+        self.all_parties.close(rng)
