@@ -4,6 +4,7 @@ The steps are those of docs/operate/upgrade.md, and of "Adding sequencers" in do
 """
 
 import os
+import threading
 import time
 from pathlib import Path
 
@@ -14,7 +15,6 @@ from cluster import Cluster
 from faults import RECOVERY_S, Faults
 from governing import TURN
 from storage import rotate
-from trading import together
 from world import NODES, SEQUENCERS
 
 FOUNDERS = 3
@@ -81,14 +81,13 @@ def _replace_binaries(f: Faults, binary: str) -> None:
 
 
 def _upgrade_as_the_leader_dies(f: Faults) -> None:
-    leader = f.roles()[0]
-
-    def strike() -> None:
-        time.sleep(f.rng.uniform(0, 0.2))
-        f.kill(leader)
-        f.undo.pop()()
-
-    together(lambda: f.govern("upgrade"), strike)
+    """The calling thread restarts the leader, because Linux kills a node when the thread that has started it ends."""
+    leader, governor = f.roles()[0], threading.Thread(target=f.govern, args=["upgrade"], daemon=True)
+    governor.start()
+    time.sleep(f.rng.uniform(0, 0.2))
+    f.kill(leader)
+    f.undo.pop()()
+    governor.join()
     f.expects("S22", "`govern upgrade` can be repeated", lambda: f.govern("upgrade")[0], RECOVERY_S)
 
 
