@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from books import Books
 from forgeries import Forger
 from promises import promise
+from world import NEVER
 
 # A sound file that is given again has no reason to get one of these.
 BLAMING = ("INVALID_REQUEST", "ID_CONFLICT", "NO_MANDATE", "UNKNOWN_PARTY", "UNKNOWN_INSTRUMENT", "INTERNAL")
@@ -66,6 +67,12 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
     ends = [0] + [day["closes_at"] - 1 for day in days]
     spans = {day["date"]: ends[number : number + 2] for number, day in enumerate(days)}
     differed = {entry["key"]: entry for entry in books.events["differed"]}
+    ended_at = {
+        (batch["party"], change["key"]): change["offset"]
+        for batch in books.events["batch"]
+        for change in batch["changes"]
+        if change["state"] in ("CANCELLED", "EXPIRED")
+    }
     for it in books.events["statement"]:
         party, name, (first, last) = it["party"], (it["party"], it["date"]), spans[it["date"]]
         opening, closing = it["opening_offset"], it["closing_offset"]
@@ -83,9 +90,13 @@ def statements_add_up(books: Books) -> Iterator[tuple]:
         fails = _printed(it["fails"])
         for update in (update for update in updates if update["status"] == "ABORTED"):
             key, versions = update["key"], [update]
+            if ended_at.get((party, key), NEVER) < update["offset"]:
+                continue  # The party's instruction had ended otherwise, so this abort is not its fail.
             if odd := differed.get(key):  # The statement may have the legs as this party instructed them.
                 versions.append(update | {"legs": odd["legs"] if odd["party"] == party else books.trades[key]["terms"][0]})
             is_listed = any(Counter(_entries(party, [version], "ABORTED")) <= fails for version in versions)
+            if not odd and update["code"] == "INSTRUCTION_MISMATCH":  # The update may have other legs than it gave.
+                is_listed |= any(row[:2] == (key, update["offset"]) for row in fails)
             yield is_listed, (name, "lacks the fail", update, "and has", [row for row in fails if row[0] == key])
         settled = {row[0] for row in fails} & {row[0] for row in wanted}
         yield not settled, (name, "lists as fails what settled that day:", settled)
@@ -122,6 +133,7 @@ FORGERIES = {
     "R11 twice, in JSON": lambda f: f.set(_news(f, True), news=_news(f, True)["news"] * 2),
     "R12": lambda f: _drop_first(f, "statement", "movements"),
     "R12 balance": lambda f: _drop_first(f, "statement", "closing"),
+    "R12 fails": lambda f: [f.set(it, fails=[]) for it in f.books.events["statement"]],
     "G15": lambda f: f.set(f.first("csv_added"), shown=f.first("csv_added")["wanted"] | {"orphan": 0}),
     "G16": lambda f: _drop_first(f, "imported", "shown"),
 }
