@@ -244,7 +244,7 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
         ("shared_feeds", include_str!("shared_feeds.sql")),
     ] {
         if !tables.contains(&table) {
-            transaction.batch_execute(script).await?;
+            transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
         }
     }
     match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
@@ -253,6 +253,16 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
             "its tables are of version {other}, and this build writes version {SCHEMA_VERSION}"
         ))),
     }
+}
+
+fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
+    if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
+        return error.into();
+    }
+    FeedError::Refused(format!(
+        "it lacks the table harbourline.{table}, which this role may not create (run the feed once \
+         as the schema's owner, and grant this role the new tables)"
+    ))
 }
 
 /// Adds the movements after an offset to the balances, or with a `sign` of -1 takes them off.

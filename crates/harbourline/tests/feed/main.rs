@@ -477,3 +477,23 @@ async fn one_feed_writes_all_of_a_nodes_parties_once_and_takes_on_those_that_are
     assert!(failure(&mut all(narrow)).1.contains("may no longer read"));
     assert!(failure(&mut office.command("bank-b")).1.contains("both by itself and with --all"));
 }
+
+#[tokio::test]
+async fn a_role_that_may_not_add_a_table_is_told_so_and_the_schemas_owner_needs_no_other_right() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    office.database.query(&format!(
+        "BEGIN; {} CREATE ROLE clerk LOGIN; GRANT USAGE ON SCHEMA harbourline TO clerk;
+         GRANT ALL ON ALL TABLES IN SCHEMA harbourline TO clerk; COMMIT",
+        include_str!("../../../feed/src/schema.sql")
+    ));
+    let as_clerk = || {
+        let mut command = office.command("bank-c");
+        command.env("HARBOURLINE_DATABASE", office.database.address() + " user=clerk");
+        command
+    };
+    let (code, message) = failure(&mut as_clerk());
+    assert!(code == "BAD_DATABASE" && message.contains("harbourline.offer_changes"), "{message}");
+    office.database.query("ALTER SCHEMA harbourline OWNER TO clerk");
+    let _feed = Feed(as_clerk().spawn().unwrap());
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+}
