@@ -263,7 +263,9 @@ impl MatchState {
         let kept_place = self.life.lack.clone().filter(|_| !has_turn);
         let lack = match self.shortfall(db, context, (lacks.into_iter().next(), kept_place), now)? {
             _ if restraints.is_held => None,
-            None if may_release => self.queue(db, context, rank, has_turn, now)?,
+            None if may_release => {
+                self.queue(db, context, rank, has_turn, now)?.map(|it| self.least_need(it))
+            }
             lack => lack,
         };
         let mut release_at = (may_release && lack.is_none()).then(|| self.rested_at());

@@ -12,11 +12,12 @@ use ledger::InstructionState::{
 };
 use ledger::{
     Amendment, Amount, Code, InstructionState, NearMiss, Obstacle, Offer, OfferDirection,
-    OfferFilter, Offset,
+    OfferFilter, Offset, Priority,
 };
-use participant::OfferNotice;
 use participant::state::schema::{OfferId, Stance};
+use participant::{Notice, OfferNotice};
 use seal::Change;
+use stream::DedupKey;
 
 const SALE: &str = "a delivers b 10 BOND for 95 EUR";
 const PURCHASE: &str = "b receives a 10 BOND for 95 EUR";
@@ -484,4 +485,72 @@ fn one_release_of_an_offer_lifts_one_hold() {
     stage.amend_offer("a", "s", Amendment { if_revision: Some(1), ..hold(true) }).unwrap();
     let polled = stage.poll_at(member("a"), &mut call, Duration::ZERO).unwrap();
     assert!(matches!(polled, participant::Poll::Ready(status) if status.controls.is_held));
+}
+
+#[test]
+fn a_part_that_had_to_queue_for_its_priority_or_the_opening_is_still_delivered() {
+    for (priority, is_dated) in [(Priority::Normal, true), (Priority::High, false)] {
+        let mut stage = market("1 BOND", "95 EUR");
+        let [start, opening, close] =
+            [0, 8, 99].map(|it| stage.now().plus(Duration::from_secs(it)));
+        stage.set_calendar(&[[opening, close, close]]).unwrap();
+        for mut offer in [offer("s", SALE), offer("p", PURCHASE)] {
+            offer.controls.priority = priority;
+            offer.controls.settle_from = is_dated.then_some(start);
+            make(&mut stage, [in_parts(2, offer)]);
+        }
+        pass(&mut stage, 3000);
+        stage.amend_offer("b", "p", hold(true)).unwrap();
+        pass(&mut stage, 1000);
+        stage.fund("a", "5 BOND");
+        stage.amend_offer("b", "p", hold(false)).unwrap();
+        pass(&mut stage, 8000);
+        assert_eq!(stage.offer("b", "p").settled_quantity, 6, "{priority}");
+    }
+}
+
+#[test]
+fn a_deliverer_that_alleges_many_offers_under_one_trade_id_ends_neither_of_the_receivers() {
+    let mut stage = market("1 BOND", "500 EUR");
+    let purchase = |reference| held(offer(reference, "b receives mallory 10 JUNK for 95 EUR"));
+    make(&mut stage, [purchase("seen")]);
+    pass(&mut stage, 600);
+    let mut target = target(&mut stage);
+    stage.cancel_offer("b", "seen").unwrap();
+    let mut allege = |stage: &mut Stage, id| {
+        target.advice.id = OfferId([id; 16]);
+        let messages =
+            [stage.hostile().advise(&target, Stance::Firm, 0), stage.hostile().confirm(&target)];
+        stage.send_all(member("mallory"), messages);
+    };
+    (1..=2).for_each(|id| allege(&mut stage, id));
+    make(&mut stage, ["p", "q"].map(purchase));
+    pass(&mut stage, 3000);
+    (3..110).for_each(|id| allege(&mut stage, id));
+    assert_eq!(["p", "q"].map(|it| stage.offer("b", it).state), [Pending, Unmatched]);
+}
+
+#[test]
+fn a_second_offer_under_a_reference_is_not_filed_even_if_the_sequencer_takes_it() {
+    let mut stage = market("20 BOND", "190 EUR");
+    make(&mut stage, [offer("s", SALE), offer("twin", SALE), offer("p", PURCHASE)]);
+    let (b, id) = (member("b"), OfferId([7; 16]));
+    let notice = OfferNotice::Made { offer: offer("p", PURCHASE), id, release: None }.into();
+    let again = Notice::submission([(b, notice)], DedupKey(id.0), Offset::MAX, &stage.keyring(b));
+    stage.send(b, again.unwrap()).unwrap();
+    assert_eq!((stage.balance("b", "BOND", "b"), stage.offer("a", "twin").state), (10, Unmatched));
+}
+
+#[test]
+fn a_high_priority_that_has_had_its_turn_releases_again_after_a_rotation() {
+    let mut stage = market("4 BOND", "1 EUR");
+    let mut sale = offer("s", SALE);
+    sale.controls.priority = Priority::High;
+    make(&mut stage, [sale, offer("p", PURCHASE)].map(|it| in_parts(2, it)));
+    pass(&mut stage, 3000);
+    stage.rotate_keys("b");
+    pass(&mut stage, 1000);
+    stage.fund("b", "94 EUR");
+    pass(&mut stage, 3000);
+    assert_eq!(stage.offer("b", "p").settled_quantity, 4);
 }

@@ -44,6 +44,12 @@ impl MatchState {
         })
     }
 
+    /// A side that may settle in part has its turn in a waitlist as soon as it can pay for that part.
+    pub(super) fn least_need(&self, place: Shortfall) -> Shortfall {
+        let part = self.offer.iter().flat_map(|it| it.part.iter().flatten());
+        needs_of(&self.case.0, part).into_iter().next().unwrap_or(place)
+    }
+
     /// What it waits for, given what it lacks of the whole and the place in a waitlist that it keeps.
     pub(super) fn shortfall(
         &self,
@@ -54,7 +60,7 @@ impl MatchState {
     ) -> Result<Option<Shortfall>, StoreError> {
         let Some(Cow::Owned(part)) = self.least_side() else { return Ok(of_whole.or(kept)) };
         Ok(match kept {
-            Some(_) => needs_of(&part.party, part.legs.iter()).into_iter().next().or(kept),
+            Some(place) => Some(self.least_need(place)),
             None => lacks(db, context, &part, self.life.controls().priority, now)?.pop(),
         })
     }

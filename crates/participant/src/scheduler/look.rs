@@ -159,7 +159,9 @@ impl Look {
         if match_state.needs_expired_party(context) {
             return offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng);
         }
-        let found = match_state.assess(db, context, self.has_turn, now)?;
+        // One that the core has put in no waitlist needs no turn. A recount would not put it there either.
+        let is_let_through = self.has_turn || match_state.life.lack.is_none();
+        let found = match_state.assess(db, context, is_let_through, now)?;
         let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
             filed_at: match_state.life.filed_at,
             needed_members: found.needed_members.to_vec(),
