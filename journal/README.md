@@ -227,7 +227,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Governance | [governors and early verdicts](reviews/attacking-governors-and-early-verdicts.md), [keys](reviews/attacking-keys.md) |
 | Recovery | [where the ways of recovering meet](reviews/attacking-recovery.md), [the quorum rule](reviews/review-the-quorum-rule.md), [the sequencers' recovery](reviews/attacking-the-sequencers-recovery.md), [the last fixes to recovery](reviews/attacking-the-last-fixes-to-recovery.md) |
 | Storage | [the store](reviews/attacking-the-store.md), [backups](reviews/attacking-backups.md), [the archive](reviews/attacking-the-archive.md), [pruning by files](reviews/attacking-pruning-by-files.md) |
-| The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md) |
+| The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md), [offers](reviews/review-offers.md) |
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md) |
@@ -414,6 +414,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1110: [a short extension passed for a repeat](bugs/1110-a-short-extension-passed-for-a-repeat.md)
 - 1240: [one release lifted two holds](bugs/1240-one-release-lifted-two-holds.md)
 - 1241: [an older allegement undid an extension](bugs/1241-an-older-allegement-undid-an-extension.md)
+- 1280: [a funded part waited for the whole quantity](bugs/1280-a-part-waits-for-the-whole.md)
+- 1281: [a high priority filled the log with recounts](bugs/1281-high-priorities-recount-without-end.md)
 - 1140 and 1141: [what was left of changed deadlines](bugs/1140-what-was-left-of-changed-deadlines.md)
 - 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
 

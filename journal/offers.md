@@ -70,6 +70,6 @@ When one side makes 40,000 offers before the other begins, a trade takes 2,904 b
 
 - The exhaustive models do not cover offers. The binding rule rests on the stage's tests of each crossing, and on seeds.
 - A request to cancel that reaches only its own node can cross the counterparty's lifting of its own request. One offer is then cancelled, and the other is unmatched again. Nothing settles.
-- Runs with offers have no key rotations, stolen keys or suspensions.
-- Thirteen rules were switched off, one at a time, and the stage's tests caught eleven. They miss the core's check that a reference is new, and its check that an alleged offer names an unused id. Each has a second guard elsewhere.
+- Runs with offers have no stolen keys.
+- Thirteen rules were switched off, one at a time, and the stage's tests caught eleven. They missed the core's check that a reference is new, and its check that an alleged offer names an unused id. [A second reading](reviews/review-offers.md) added tests of those.
 - The outside check's rules for offers were written together with the feature. Only its short form has been run with them, and runs that prune history leave them out.

@@ -105,6 +105,8 @@ pub const SITE_SEEDS: Range<u64> = 60_000_000_000..61_000_000_000;
 
 /// In these desks also trade by offers. Every fourth run ends in a disaster.
 pub const OFFER_SEEDS: Range<u64> = 64_000_000_000..65_000_000_000;
+/// In these of them, governance rotates keys, suspends or sets a calendar.
+pub const GOVERNED_OFFER_SEEDS: Range<u64> = 64_500_000_000..64_600_000_000;
 
 /// From this seed on, a run has four or six sequencers. It has the scenario of the seed that is so much smaller,
 /// with one replica more.
@@ -380,9 +382,11 @@ impl Scenario {
             return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority();
         }
         if OFFER_SEEDS.contains(&seed) {
-            let first = [0, FIRST_SETTLE_BY_SEED, FIRST_SETTLE_BY_SEED, DISASTER_SEEDS.start]
-                [seed as usize % 4];
-            let storm = Self::draw(seed - OFFER_SEEDS.start + first, dice);
+            let kinds: &[u64] = match GOVERNED_OFFER_SEEDS.contains(&seed) {
+                true => &[COUNCIL_SEEDS.start, FIRST_GOVERNED_SEED, CONTROL_SEEDS.start],
+                false => &[0, FIRST_SETTLE_BY_SEED, FIRST_SETTLE_BY_SEED, DISASTER_SEEDS.start],
+            };
+            let storm = Self::draw(kinds[seed as usize % kinds.len()] + seed % 100_000_000, dice);
             return Self { offer_count: dice.pick(&[6, 20]), grows: false, ..storm };
         }
         if QUOTA_SEEDS.contains(&seed) {

@@ -7,11 +7,11 @@ use harbourline_simulator::{
     CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
     FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
-    FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS, LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS,
-    MOVING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS,
-    PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS,
-    SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS,
-    seeds_of_every_kind, sweep,
+    FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, LONE_LEADER_SEEDS,
+    LONG_OUTAGE_SEEDS, MOVING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS,
+    PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS,
+    SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS,
+    UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -74,6 +74,12 @@ fn offers_keep_their_promises_under_faults_and_against_a_hostile_counterparty() 
             (Group::Recovery, "disasters that lost commits"),
         ],
     );
+}
+
+#[test]
+fn offers_keep_their_promises_across_rotations_suspensions_and_calendars() {
+    let named = ["keys rotated", "suspensions ended", "calendars set"].map(|it| (Group::Calls, it));
+    exercising(GOVERNED_OFFER_SEEDS, 45, &[&named[..], &[(Group::Offers, "settled")]].concat());
 }
 
 #[test]
