@@ -14,6 +14,7 @@ All had four cores of a very busy machine, twins at the cash issuer, and their d
 | `wide`, only the episodes of `quorums.py` | 4 | 12702 | debug, `e53fc256` | 705 | R12 failed once, as below. Nothing else did |
 | `upgrade` | 3, then 6 | 12703 | quick, `b9abfcad` | 10,687 | **V2 broken**, by [bug 1270](../bugs/1270-an-old-verifier-refuses-new-keys.md). R12, F4, S22 and S24 failed through the check, as below |
 | `upgrade`, with the mended episode and few of the later ones | 3, then 6 | 12703 | quick, `0d4bf678` | 2,396 | **V2 broken** again. R12 held once the record was judged by the mended rule. 13 rules were left untested, and the rest held |
+| `short` | 3 | 12704 | quick, `0d4bf678` | 1,939 | All 80 rules held |
 
 No whole `wide` run was made, and no `extended`, `lost`, `large` or `harsh` one. Nor were the scenarios, the scripts, or a run at full size or beyond capacity.
 So admission levels were met only as far as faults cause overload.
