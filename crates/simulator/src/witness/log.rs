@@ -364,6 +364,18 @@ impl TrueLog {
             && self.strays.remove(&replica)
     }
 
+    /// Whether a copy of the replica's disk has brought back an entry that an earlier fault took from that disk, and
+    /// that the log has gone on without. No replica can tell that from the last copy of a commit, so it must be kept.
+    pub fn has_brought_back_an_entry(&self, replica: ProcessId) -> bool {
+        let taken = self.once_synced.iter().filter(|(from, _)| *from == replica);
+        taken.map(|(_, key)| self.proposed[key].stamp.position).any(|position| {
+            !self.contains(position)
+                && position.offset < self.head().offset
+                && position.run != self.head().run
+                && self.disks[replica].0.borrow().has_synced(&position.mac)
+        })
+    }
+
     pub fn has_had_a_disaster(&self) -> bool {
         self.disaster.is_some()
     }
