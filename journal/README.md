@@ -196,7 +196,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The CPU that batching cannot remove](what-batching-cannot-remove.md) | Release builds use thin LTO with one codegen unit, for about 5%, and the profile showed no large item that was left. | current |
 | [What separate machines uncovered](what-machines-uncovered.md) | A participant syncs its store with each backup, and readers fetch archived segments side by side, so nodes return quickly from a loss of power. | current |
 | [The instructed path](the-instructed-path.md) | A coordinator's own delivery skips a round of the log, and cryptography proved a small part of the cost. | current |
-| [Waking with cold caches](waking-with-cold-caches.md) | Most of an ordinary participant's CPU goes to waking up, and huge pages did not help enough to keep. | current |
+| [Waking with cold caches](waking-with-cold-caches.md) | Most of an ordinary participant's CPU goes to waking up, and huge pages did not help enough to keep. [One trial](waking-with-cold-caches.patch) is unfinished. | current |
 
 ### Testing
 
@@ -216,6 +216,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 
 - [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
 - [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
+- [Format 5 against format 4](format-5-against-format-4.md) has every run of the first comparison after the speed work.
 - [A day in an hour](a-day-in-an-hour.md) has two attempts at 72 million trades, which both fell short.
 
 ## Reviews
@@ -642,4 +643,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)
+- 1142: [the simulator forbade what the fix of 628 requires](bugs/1142-the-simulator-forbade-what-628-requires.md)
+- 1270: [an old verifier refuses new keys](bugs/1270-an-old-verifier-refuses-new-keys.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)
