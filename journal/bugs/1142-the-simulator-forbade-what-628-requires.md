@@ -5,6 +5,6 @@
 **What caused it.** A leader synced an entry, and all lost power. An old copy of its disk lacked that entry, so the cold start went on without it. A later fault put back a copy that had it.
 That is the disk which [628](628-an-unmarked-commit-is-overwritten.md#the-last-24-entries) turns away on purpose, as the manual says and a test demands. The simulator allowed that only in its disasters.
 
-**How it was fixed.** It now also allows it if the disk has an entry that an earlier fault took from it, since its replica was last ready, and the log has begun another run without that entry.
+**How it was fixed.** It now also allows that one end, once, if a fault had taken the entry from every file of that disk at a start of all replicas, and the log lacks it.
 The operator then empties the disk, and every guarantee must still hold. The seeds and the faults are unchanged. This is one more exemption, and the alternative was to refill such a disk, which brings 628 back.
-[1192](1192-an-old-copy-of-a-deposed-leader-is-turned-away.md), where a leader had overwritten the entry, is meant to remain a breach.
+A second reading agreed that the old check was wrong, and rejected a first version, which asked only for a new run and so could have hidden [1192](1192-an-old-copy-of-a-deposed-leader.md). The rule above is the one that it proposed.

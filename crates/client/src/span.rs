@@ -47,6 +47,7 @@ mod tests {
             let repeats = Vec::from_iter((0..200_000).filter(|it| is_repeat(first, took, *it)));
             assert_eq!(repeats, [first]);
         }
+        assert!(is_repeat(3_600_000, 29_000, 3_600_000));
     }
 
     #[test]

@@ -289,6 +289,9 @@ fn cancel_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState)
     assert_eq!(told(&stage), TradeState::Refused);
 
     stage.wake("mint");
+    if protocol == Protocol::OLDEST {
+        assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
+    }
     assert_eq!(told(&stage), TradeState::Refused);
     stage.let_through("c");
     pass(&mut stage, 50);
@@ -350,6 +353,9 @@ fn expire_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState)
     ["a", "c"].into_iter().for_each(|name| stage.pause(name));
     stage.let_through("c");
     ["a", "c"].into_iter().for_each(|name| stage.wake(name));
+    if protocol == Protocol::OLDEST {
+        assert_eq!(stage.instruction("mint", "c/t").unwrap().state, issuers_end);
+    }
     assert_eq!(told(&stage), TradeState::Refused);
     stage.let_through("c");
     pass(&mut stage, 50);

@@ -86,6 +86,8 @@ pub struct TrueLog {
     abandoned: BTreeSet<Key>,
     /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
     once_synced: BTreeSet<(ProcessId, Key)>,
+    /// Those of them that were in no file of that disk at a cold start.
+    missed_a_cold_start: BTreeSet<(ProcessId, Key)>,
     /// Replicas that have not been ready since they last started.
     pub starting: BTreeSet<ProcessId>,
     /// Entries that some disk had at a cold start, but no majority. Copies that are made later prove nothing.
@@ -125,6 +127,7 @@ impl TrueLog {
             lost: BTreeSet::new(),
             abandoned: BTreeSet::new(),
             once_synced: BTreeSet::new(),
+            missed_a_cold_start: BTreeSet::new(),
             starting: BTreeSet::new(),
             unproven: BTreeSet::new(),
             disaster: None,
@@ -245,6 +248,7 @@ impl TrueLog {
 
     pub fn started(&mut self, replica: ProcessId) {
         self.starting.insert(replica);
+        self.note_cold_start();
         self.note_unproven();
     }
 
@@ -364,16 +368,24 @@ impl TrueLog {
             && self.strays.remove(&replica)
     }
 
-    /// Whether a copy of the replica's disk has brought back an entry that an earlier fault took from that disk, and
-    /// that the log has gone on without. No replica can tell that from the last copy of a commit, so it must be kept.
-    pub fn has_brought_back_an_entry(&self, replica: ProcessId) -> bool {
-        let taken = self.once_synced.iter().filter(|(from, _)| *from == replica);
-        taken.map(|(_, key)| self.proposed[key].stamp.position).any(|position| {
-            !self.contains(position)
-                && position.offset < self.head().offset
-                && position.run != self.head().run
-                && self.disks[replica].0.borrow().has_synced(&position.mac)
-        })
+    /// A start is cold if no replica has been ready since its own.
+    fn note_cold_start(&mut self) {
+        if self.starting.len() == self.disks.len() {
+            let taken = self.once_synced.iter().filter(|it| !self.is_on_disk(it));
+            self.missed_a_cold_start.extend(Vec::from_iter(taken.copied()));
+        }
+    }
+
+    fn is_on_disk(&self, (replica, entry): &(ProcessId, Key)) -> bool {
+        self.disks[*replica].0.borrow().has_synced(&self.proposed[entry].stamp.position.mac)
+    }
+
+    /// Whether a copy of the replica's disk has brought back an entry that a cold start went on without. No replica
+    /// can tell that from the last copy of a commit, so it may end for it, but only once.
+    pub fn has_brought_back_an_entry(&mut self, replica: ProcessId) -> bool {
+        let own = Vec::from_iter(self.missed_a_cold_start.extract_if(.., |it| it.0 == replica));
+        own.iter()
+            .any(|it| self.is_on_disk(it) && !self.contains(self.proposed[&it.1].stamp.position))
     }
 
     pub fn has_had_a_disaster(&self) -> bool {
@@ -702,6 +714,22 @@ mod tests {
         log.strays.insert(0);
         log.give_up_after(Timestamp(10));
         assert!(!log.turns_away(0));
+    }
+
+    /// Without a cold start, this is an old copy of a deposed leader's disk, which must be refilled.
+    #[test]
+    fn a_tail_that_comes_back_may_end_a_replica_only_if_it_missed_a_cold_start() {
+        use sequencer::Disk;
+        for (started, may_end) in [(2, false), (3, true)] {
+            let mut log = forked();
+            log.once_synced.insert((0, key(at(30, 1))));
+            (0..started).for_each(|replica| log.started(replica));
+            let disk = &mut log.disks[0];
+            disk.append("copy", &at(30, 1).mac).expect("it has room");
+            disk.sync("copy").and_then(|()| disk.sync_directory()).expect("it works");
+            assert_eq!(log.has_brought_back_an_entry(0), may_end);
+            assert!(!log.has_brought_back_an_entry(0));
+        }
     }
 
     #[test]
