@@ -404,12 +404,14 @@ impl Leader {
         match self.in_flight.len() {
             0 => has_work || now >= self.idle_entry_at,
             1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
-            EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => {
-                let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
-                has_work && is_after(ENTRY_SPACING) && weight < MAX_WEIGHT_IN_FLIGHT
-            }
-            _ => false,
+            _ => has_work && is_after(ENTRY_SPACING) && self.has_room_in_flight(),
         }
+    }
+
+    /// No entry is opened without room, or its timestamps would grow old while it waited for some.
+    fn has_room_in_flight(&self) -> bool {
+        self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
+            && self.in_flight.iter().map(|entry| entry.weight).sum::<usize>() < MAX_WEIGHT_IN_FLIGHT
     }
 
     /// Whether it has lately had members turn work away.
@@ -472,6 +474,7 @@ impl Leader {
             && self.backlog < Backlog::Full
             && now >= self.previewed_at + PREVIEW_EVERY.max(self.batching.entry_gap() / 4)
             && self.open.as_ref().is_none_or(is_fresh)
+            && self.has_room_in_flight()
         {
             let mut entry = self.open_entry(now, time, history, connections);
             self.fill(&mut entry, Lane::Completion, now, history, shares);
