@@ -197,9 +197,10 @@ impl Levels {
         levels.chain(ledger).collect()
     }
 
-    /// A ledger that is slow while it has little to do would be no faster with less.
+    /// A ledger that is slow while it has little to do would be no faster with less. One sender's flood
+    /// does not count as work, or it could delay most readers and so have everybody's trades shed.
     fn ledgers_delay(&self) -> Duration {
-        let unread = self.members.values().map(|it| it.reading.unread.min(SHORT_LINE / 2));
+        let unread = self.members.values().map(|it| it.reading.counted.min(SHORT_LINE / 2));
         if unread.sum::<usize>() <= SHORT_LINE {
             return Duration::ZERO;
         }
