@@ -13,7 +13,7 @@
 | Never issue to an account that has ever been used (built, as well). | It covers edited files. The issuer's node already keeps a row for each such account, and `GetBalances` can now list the emptied ones. |
 
 What neither covers is an edited file while a killed run's trades are still on their way. The total limit of the mandate that `--consent` grants stops that, and a wider mandate does not.
-The command now looks for such trades first: see [bug 1260](bugs/1260-an-edited-import-issued-twice.md).
+The ids that hash their rows have since given way to numbered series, which close that gap: see [bug 1260](bugs/1260-an-edited-import-issued-twice.md).
 
 - **My first ids were plain hashes.** Every holder in a trade sees its id, and could have tested guesses at its neighbours' positions. They are keyed with the issuer's sealing key.
 - **An id that expires is used again.** Taking the next would leave a hole, at which a later run would stop looking.

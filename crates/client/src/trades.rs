@@ -260,11 +260,6 @@ impl Client {
         self.status(self.call(request, rpc!(get_trade)).await?)
     }
 
-    /// A secret from which `submitter` can derive trade ids. It is the same for every profile that can seal for it.
-    pub fn key_for_ids(&self, submitter: &Party) -> Result<[u8; 32], Problem> {
-        Ok(seal::key_for_ids(&self.sealing_key_of(submitter)?))
-    }
-
     fn sealing_key_of(&self, submitter: &Party) -> Result<seal::SealingKey, Problem> {
         let keyless =
             || crate::problems::bad_profile("it has no `sealing_key` to seal a trade with");

@@ -42,7 +42,7 @@ pub use parcel::Validity;
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Delta, Details, Directory, Listing, Registry, Summary};
-pub use sealed::{Draft, KeyIds, Sealed, SealingKey, key_for_ids, seal, sealing_key_of};
+pub use sealed::{Draft, KeyIds, Sealed, SealingKey, seal, sealing_key_of};
 pub use section::{Extent, Number, Section, Source};
 pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{

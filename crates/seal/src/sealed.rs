@@ -27,11 +27,6 @@ pub fn sealing_key_of(party: &Party, participants: &SealingKey) -> SealingKey {
     participants.child("harbourline party's sealing key", party.as_str())
 }
 
-/// A party's secret for ids that are hashes of what they stand for.
-pub fn key_for_ids(key: &SealingKey) -> [u8; 32] {
-    blake3::derive_key("harbourline key for ids", &commit::codec::encode(key))
-}
-
 /// Seals a trade that its submitter hands in whole, under mandates.
 pub fn seal(
     trade: &Trade,

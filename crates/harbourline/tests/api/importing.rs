@@ -2,7 +2,8 @@
 
 use std::fmt::Write;
 use std::fs;
-use std::process::Command;
+use std::ops::Range;
+use std::process::{Command, Stdio};
 
 use client::Holdings;
 use serde_json::{Value, json};
@@ -98,6 +99,8 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
     save_with(&rows, share);
     assert_eq!(run("import p.csv --as registrar"), json!([0, 201, 0]));
     save_with(&rows[..1], "");
+    assert_eq!(run("import p.csv --as registrar"), json!([0, 1, 0]));
+    save_with(&["bank-b;B99;;8".into()], "");
     assert!(
         failure(&mut command(&test, "import p.csv --as registrar"))
             .1
@@ -135,6 +138,41 @@ async fn an_edited_file_issues_nothing_that_a_killed_run_has_in_flight() {
     success(&mut import());
     let issued = registrar.balances(&Holdings::issued_by(&issuer)).await.unwrap().value;
     assert_eq!(Vec::from_iter(issued.iter().map(|it| it.amount)), [10, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runs_that_begin_together_on_overlapping_files_issue_each_position_once() {
+    const RUNS: u64 = 6;
+    // Reading this many used accounts keeps each run between its check and its first trade for a while.
+    const USED: u64 = 10_000;
+    const ALL: u64 = USED + 3 * BONDS;
+    let test = TestCluster::start().await;
+    let save = |name: &str, bonds: Range<u64>| {
+        let mut file = "instrument,kind,issuer,owner,units\n".to_owned();
+        bonds.for_each(|n| writeln!(file, "B{n},bond,registrar,registrar,1").unwrap());
+        fs::write(test.dir().join(name), file).unwrap();
+    };
+    save("all.csv", 0..ALL);
+    success(&mut command(&test, "govern add-instruments all.csv"));
+    save("used.csv", 0..USED);
+    success(&mut command(&test, "import used.csv --as registrar"));
+
+    // The issuer's own rows need no mandate, so no limit stands in for the check.
+    for first in (USED..ALL).step_by(BONDS as usize) {
+        (0..RUNS).for_each(|run| save(&format!("{run}.csv"), first + run..first + BONDS));
+        let runs = Vec::from_iter((0..RUNS).map(|run| {
+            let mut import = command(&test, &format!("import {run}.csv --as registrar"));
+            import.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+        }));
+        for ended in runs.into_iter().map(|it| it.wait_with_output().unwrap()) {
+            let said = String::from_utf8_lossy(&ended.stderr);
+            assert!(ended.status.success() || said.contains("CONTENDED"), "{said}");
+        }
+    }
+    success(&mut command(&test, "import all.csv --as registrar"));
+    let issued = Holdings::issued_by(&party("registrar"));
+    let issued = test.client("registrar").await.balances(&issued).await.unwrap().value;
+    assert_eq!((issued.len() as u64, issued.iter().map(|it| it.amount).sum()), (ALL, ALL));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@
 mod consent;
 mod issuing;
 mod positions;
+mod series;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -117,5 +118,6 @@ fn progress(what: &'static str, positions: usize) -> ProgressBar {
 /// For a problem that is met after some positions may have been done.
 fn cut_short(problem: Problem, what: impl std::fmt::Display) -> Failure {
     let message = format!("{what}: {} Run the command again to do the rest.", problem.message);
-    Problem { message, ..problem }.into()
+    let retryable = problem.retryable() || problem.code == Code::Contended;
+    Failure::from(Problem { message, ..problem }).retryable(retryable)
 }
