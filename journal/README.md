@@ -413,6 +413,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 969: [side by side dropped an equal leg, and showed a leak that was none](bugs/969-side-by-side-dropped-a-leg.md)
 - 978: [small wrong answers at the edge](bugs/978-small-wrong-answers-at-the-edge.md)
 - 1110: [a short extension passed for a repeat](bugs/1110-a-short-extension-passed-for-a-repeat.md)
+- 1320: [a hold was lost together with the upgrade](bugs/1320-a-hold-was-lost-with-the-upgrade.md)
 - 1240: [one release lifted two holds](bugs/1240-one-release-lifted-two-holds.md)
 - 1241: [an older allegement undid an extension](bugs/1241-an-older-allegement-undid-an-extension.md)
 - 1280: [a funded part waited for the whole quantity](bugs/1280-a-part-waits-for-the-whole.md)

@@ -12,4 +12,8 @@ Failing with `ID_CONFLICT` whenever the revision has moved would be simpler. But
 
 **The test** is `a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well`, in `simulator/tests/controls.rs`.
 
-**What is left.** A node remembers its last 256 barriers. A call that sleeps through more amendments than that behaves as before, unless it gives `if_revision`.
+**What that left.** A node remembers its last 256 barriers. A call that slept through more amendments than that took its release for lost, and sent it again.
+
+**The second fix** needs no memory. To take effect and be undone takes two revisions, so a call sends nothing once the revision is two past the one that it sent for. If the node still has its barrier,
+it answers as above, and if not with `ID_CONFLICT`. Two amendments that merely cross still both succeed. A longer memory would only have moved the limit, and a nonce in the record is overwritten by the later hold.
+`a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_hold` failed without it, for an instruction and for an offer.

@@ -40,4 +40,4 @@ The tests of bugs 295 and 666 asserted that the issuer's side fails while the co
 
 ## Left alone
 
-By reading, a hold is not made again if a resumed log has lost both it and the upgrade from format 4.
+By reading, a hold is not made again if a resumed log has lost both it and the upgrade from format 4. That was [mended later](../bugs/1320-a-hold-was-lost-with-the-upgrade.md).

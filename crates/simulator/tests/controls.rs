@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use base::version::Protocol;
-use harbourline_simulator::stage::{Stage, key, legs, member, party};
+use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
 use ledger::{Amendment, Code, Controls, Instruction, Obstacle, Offset, Problem, Term, TradeState};
-use participant::{Amend, PendingCommand, Poll};
+use participant::{Amend, ChangeOffer, PendingCommand, Poll};
 use seal::{Change, Listing};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -160,6 +160,43 @@ fn a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well() {
     assert_eq!((states(&stage, "c/t"), is_answered), ([Pending; 3], true));
 }
 
+/// Each release has taken effect, but its call looks again only once the node has forgotten its barrier.
+#[test]
+fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_hold() {
+    let mut stage = Stage::default();
+    let held = Controls { is_held: true, ..NONE };
+    agree(&mut stage, "c/t", PAYMENT, held);
+    agree(&mut stage, "c/other", PAYMENT, held);
+    let sale = offer("s", "a delivers b 1 BOND for 9 EUR");
+    stage.make_offer(ledger::Offer { controls: held, ..sale }).unwrap();
+    let (host, now) = (member("a"), Duration::ZERO);
+    let mut of_trade = PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE), now);
+    let mut of_offer =
+        PendingCommand::new(ChangeOffer::amend(party("a"), "s".parse().unwrap(), RELEASE), now);
+    let mut errors = |stage: &mut Stage| {
+        let problems = [
+            stage.poll_at(host, &mut of_trade, now).err(),
+            stage.poll_at(host, &mut of_offer, now).err(),
+        ];
+        pass(stage, SECOND);
+        problems.map(|it| it.map(|problem| problem.code))
+    };
+    assert_eq!(errors(&mut stage), [None; 2]);
+    let again = Amendment { if_revision: Some(1), ..HOLD };
+    assert!(stage.amend("a", "c/t", again).unwrap());
+    assert!(stage.amend_offer("a", "s", again).unwrap().is_some());
+    for priority in [Low, Normal].repeat(150) {
+        stage.amend("a", "c/other", Amendment { priority: Some(priority), ..SAME }).unwrap();
+    }
+    stage.fund("a", "10 EUR");
+    pass(&mut stage, SECOND);
+    // Each call sends a new barrier before it answers.
+    let errors = [errors(&mut stage), errors(&mut stage)];
+    let is_offer_held = stage.offer("a", "s").controls.is_held;
+    assert_eq!((states(&stage, "c/t"), is_offer_held), ([Pending; 3], true));
+    assert_eq!(errors, [[None; 2], [Some(Code::IdConflict); 2]]);
+}
+
 #[test]
 fn an_amendment_for_another_revision_changes_nothing_and_a_retry_is_safe() {
     let mut stage = Stage::default();
@@ -231,6 +268,24 @@ fn a_hold_and_an_earlier_deadline_that_a_resumed_log_has_lost_are_made_again() {
     stage.fund("a", "20 EUR");
     assert_eq!(obstacles(&stage, "b", "c/held"), [Obstacle::Hold(party("a"))]);
     assert_eq!(states(&stage, "c/shortened"), [Expired; 3]);
+}
+
+#[test]
+fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_is_made_again_as_a_cancellation() {
+    for is_hold in [true, false] {
+        let mut stage = Stage::founded_under(Protocol::OLDEST);
+        agree(&mut stage, "c/t", PAYMENT, NONE);
+        pass(&mut stage, SECOND);
+        let mut abandoned = stage.fork();
+        abandoned.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        let lost = if is_hold { HOLD } else { until(stage.now().plus(SECOND)) };
+        assert!(abandoned.amend("a", "c/t", lost).unwrap());
+        pass(&mut stage, 2 * SECOND);
+        stage.come_back_from(&abandoned, "a");
+        pass(&mut stage, 2 * SECOND);
+        stage.fund("a", "10 EUR");
+        assert_eq!(states(&stage, "c/t")[0], InstructionState::Cancelled);
+    }
 }
 
 #[test]

@@ -36,10 +36,9 @@ impl Amend {
     ) -> Result<Amending, CallError> {
         let barrier = Some(self.barrier.carried_nonce(rng));
         let found = snapshot.amend(&self.party, &self.key, &self.amendment, barrier)?;
-        // It has taken effect and been undone since. To send it again could lift a hold that was confirmed.
-        if matches!(found, Amending::Send(..))
+        if let Amending::Send(_, revision) = found
             && self.amendment.hold != Some(true)
-            && self.barrier.has_carrier_passed(snapshot)?
+            && self.barrier.was_carrier_undone(self.sent.map(|it| it.0), revision, snapshot)?
         {
             let status = snapshot.instruction(&self.party, &self.key, &|_| false)?;
             return Ok(Amending::Done(status.into()));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Offset, Problem, TradeKey};
+use ledger::{Code, Offset, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
@@ -41,8 +41,27 @@ impl ReadBarrier {
     }
 
     /// Whether the log has the very notice that [carried](Self::carried_nonce) the barrier.
-    pub(super) fn has_carrier_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
+    fn has_carrier_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
         self.carried_nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
+    }
+
+    /// Whether an amendment that was `sent_for` one revision, and is not in force at this `revision`, has
+    /// taken effect and been undone. That takes two revisions. After those it is never sent again, since it
+    /// could lift a hold that was confirmed. If its barrier is missing, it may have been forgotten, so this fails.
+    pub(super) fn was_carrier_undone(
+        &self,
+        sent_for: Option<u32>,
+        revision: u32,
+        snapshot: &LedgerSnapshot,
+    ) -> Result<bool, CallError> {
+        if sent_for.is_none_or(|it| revision.saturating_sub(it) < 2) {
+            return Ok(false);
+        } else if self.has_carrier_passed(snapshot)? {
+            return Ok(true);
+        }
+        let message = "Other amendments have overtaken this one, which is not in force. Read the \
+                       status again before you decide.";
+        Err(Problem { message: message.into(), ..Code::IdConflict.into() }.into())
     }
 
     /// Another notice of the call has taken the nonce along.

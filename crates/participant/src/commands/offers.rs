@@ -153,6 +153,7 @@ impl ChangeOffer {
             return Err(Problem { message, ..Code::TooLate.into() }.into());
         }
         let (revision, offset) = (status.controls.revision, snapshot.offset());
+        let sent_for = self.sent.map(|it| it.0);
         check_revision(revision, &self.amendment, change.is_none())?;
         Ok(match change {
             None if stops && status.state == State::InFlight => Changing::Waits,
@@ -160,11 +161,8 @@ impl ChangeOffer {
             Some(_) if self.sent.is_some_and(|it| it.0 == revision && offset < it.1) => {
                 Changing::Waits
             }
-            // It has taken effect and been undone since.
             Some(_)
-                if !stops
-                    && self.sent.is_some_and(|it| it.0 + 1 < revision)
-                    && self.barrier.has_carrier_passed(snapshot)? =>
+                if !stops && self.barrier.was_carrier_undone(sent_for, revision, snapshot)? =>
             {
                 Changing::Done(status.into())
             }

@@ -52,6 +52,7 @@ enum Consent {
     },
     Instruction(TradeKey),
     /// A hold or an earlier deadline. It is repeated even if the lost history went on to undo it.
+    /// If the upgrade that allowed it was lost too, it is repeated as a cancellation.
     Restricted(TradeKey, Amendment),
     /// The same for an offer, and whether it is a request to cancel.
     Offer(Reference, (Amendment, bool)),
@@ -251,6 +252,10 @@ impl Retraction {
         context: &Context,
     ) -> Result<Option<Withdrawal>, CallError> {
         let snapshot = LedgerSnapshot::new(db, context)?;
+        let cancellation = |key| match snapshot.cancel(&self.party, key)? {
+            Cancelling::Send(withdrawal) => Ok(Some(withdrawal)),
+            _ => Ok(None),
+        };
         let (grantee, instruments) = match &self.of {
             Consent::Mandates { grantee, instruments } => (grantee, instruments),
             Consent::Offer(reference, lost) => {
@@ -259,18 +264,16 @@ impl Retraction {
             Consent::Restricted(key, lost) => {
                 let life = INSTRUCTION_RECORDS.get(db, &(self.party.clone(), key.clone()))?;
                 let owed = life.and_then(|it| lost.restriction(it.controls(), it.term.end()));
+                if owed.is_some() && snapshot.check_allows_controls().is_err() {
+                    return cancellation(key);
+                }
                 let amending = owed.map(|it| snapshot.amend(&self.party, key, &it, None));
                 let Some(Amending::Send(withdrawal, _)) = amending.transpose()? else {
                     return Ok(None);
                 };
                 return Ok(Some(withdrawal));
             }
-            Consent::Instruction(key) => {
-                let Cancelling::Send(withdrawal) = snapshot.cancel(&self.party, key)? else {
-                    return Ok(None);
-                };
-                return Ok(Some(withdrawal));
-            }
+            Consent::Instruction(key) => return cancellation(key),
         };
         let listed = instruments.iter().filter(|it| context.directory.issuer(it).is_ok());
         let (instruments, mut is_on_file) = (Vec::from_iter(listed.cloned()), false);
