@@ -225,7 +225,7 @@ impl Client {
         self.instruct_with(instruction, term.into(), Controls::default(), wait).await
     }
 
-    /// The same with a settlement date, a hold or a priority.
+    /// The same with a settlement date, a hold, a priority, net funding or netting.
     pub async fn instruct_with(
         &self,
         instruction: &Instruction,
@@ -245,8 +245,19 @@ impl Client {
         term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let term = term.into();
-        self.send_call(coordinate_call(coordination, term, wait), &coordination.key, term).await
+        self.coordinate_with(coordination, term.into(), false, wait).await
+    }
+
+    /// The same. With `netting`, the trade may settle in a batch if all of its sides allow that too.
+    pub async fn coordinate_with(
+        &self,
+        coordination: &Coordination,
+        term: Term,
+        netting: bool,
+        wait: Wait,
+    ) -> Result<TradeStatus, Problem> {
+        let call = coordinate_call(coordination, term, netting, wait);
+        self.send_call(call, &coordination.key, term).await
     }
 
     pub async fn trade(&self, query: &TradeQuery) -> Result<TradeStatus, Problem> {
@@ -325,7 +336,7 @@ impl Client {
             Order::Instruction(side) => {
                 instruct_call(side, expires_at.into(), Controls::default(), wait)?
             }
-            Order::Coordination(sides) => coordinate_call(sides, expires_at.into(), wait),
+            Order::Coordination(sides) => coordinate_call(sides, expires_at.into(), false, wait),
         };
         self.status(self.hand_in(call, doubt).await?)
     }
@@ -380,6 +391,7 @@ impl Client {
 
 fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
     Call::Submit(v1::SubmitRequest {
+        net_funding: false,
         submitter: trade.key.submitter.to_string(),
         trade_id: trade.key.id.to_string(),
         legs: convert_all(trade.legs.iter().cloned()),
@@ -401,6 +413,8 @@ fn instruct_call(
     Ok(Call::Instruct(v1::InstructRequest {
         settle_from: controls.settle_from.map_or(0, fixed),
         hold: controls.is_held,
+        net_funding: controls.net_funding,
+        netting: controls.netting,
         priority: v1::Priority::from(controls.priority).into(),
         party: instruction.party.to_string(),
         coordinator: instruction.key.submitter.to_string(),
@@ -414,9 +428,10 @@ fn instruct_call(
     }))
 }
 
-fn coordinate_call(coordination: &Coordination, term: Term, wait: Wait) -> Call {
+fn coordinate_call(coordination: &Coordination, term: Term, netting: bool, wait: Wait) -> Call {
     let (expires_at, settle_by) = term_fields(term);
     Call::Coordinate(v1::CoordinateRequest {
+        netting,
         coordinator: coordination.key.submitter.to_string(),
         trade_id: coordination.key.id.to_string(),
         sides: coordination.sides.iter().map(Party::to_string).collect(),

@@ -32,6 +32,9 @@ pub struct Consortium {
     /// How long a trade waits for a silent confirmer before it aborts.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u32,
+    /// The participant that makes batches of the trades that may be netted. Without one, none are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub netting_agent: Option<String>,
     /// For the archived log and backups. Without one, it is the cluster's `objects` folder.
     pub objects: Option<ObjectStoreConfig>,
     /// How often each participant that has anything new backs it up.
@@ -203,6 +206,7 @@ impl Consortium {
     pub(crate) fn empty() -> Self {
         Self {
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
+            netting_agent: None,
             objects: None,
             backup_interval_ms: default_backup_interval_ms(),
             history_seconds: participant_node::Config::default_history_seconds(),

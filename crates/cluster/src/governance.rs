@@ -325,6 +325,7 @@ impl Governance {
                 next.quotas.extend((*quota != next.quota).then(|| (name.clone(), *quota)));
                 next = next.checked()?;
             }
+            Change::SetNettingAgent { name } => next.netting_agent = Some(name.clone()),
             Change::AddParty { party, host } => next.add_parties([(party, host)]),
             Change::Add(rows) => {
                 next.add_parties(rows.parties.iter().map(|it| (&it.name, &it.host)))
@@ -613,6 +614,7 @@ fn outcome_in_words(change: &Change) -> String {
             }
             None => "The calendar is empty, so the ledger is always open".to_owned(),
         },
+        Change::SetNettingAgent { name } => format!("{name} is the netting agent"),
         Change::Add(rows) => additions::outcome_in_words(rows),
         Change::Withdraw { .. } => "Every earlier proposal is void".to_owned(),
         Change::Upgrade(protocol) => format!("Format version {} is in force", protocol.version()),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use base::version::{self, Mismatch, Protocol};
+use base::version::{self, Feature, Mismatch, Protocol};
 use bytes::Bytes;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use stream::{
     Timestamp,
 };
 
-use crate::codec::decode;
+use crate::codec::{decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -69,6 +69,9 @@ pub struct Roster {
     pub certificates: Pins,
     /// It moves on with every change to the registry, also one that is only to the directory.
     pub charter: Charter,
+    /// The one participant that may submit batches. A participant stores it in a row of its own.
+    #[serde(skip)]
+    pub netting_agent: Option<MemberId>,
 }
 
 /// What one edition changed.
@@ -105,6 +108,20 @@ pub struct Body {
     pub directory: Option<Bytes>,
 }
 
+impl Body {
+    /// A new netting agent follows the body, so that a change without one has the form of format 4.
+    pub fn encode_with(&self, new_agent: Option<MemberId>) -> Vec<u8> {
+        new_agent.map_or_else(|| encode(self), |agent| encode(&(self, agent)))
+    }
+
+    fn decode_with_agent(content: &[u8], protocol: Protocol) -> (Self, Option<MemberId>) {
+        match decode(content) {
+            Ok((body, agent)) if protocol.allows(Feature::Netting) => (body, Some(agent)),
+            _ => (decode(content).unwrap_or(Self { roster: None, directory: None }), None),
+        }
+    }
+}
+
 /// What follows from a change that counts.
 pub struct Amended {
     pub roster: Roster,
@@ -128,6 +145,7 @@ impl Default for Roster {
             terms,
             certificates,
             charter,
+            netting_agent: None,
         }
     }
 }
@@ -242,11 +260,11 @@ impl Roster {
     pub fn after(&self, change: &Amendment, at: Timestamp) -> Result<Amended, Mismatch> {
         version::unmarked(&change.body, "the log")?;
         let (basis, content) = change.split_body();
-        let body = decode(content);
-        let Body { roster: delta, directory } =
-            body.unwrap_or(Body { roster: None, directory: None });
         let mut next = self.clone();
         next.charter.follow(change);
+        let (Body { roster: delta, directory }, agent) =
+            Body::decode_with_agent(content, next.protocol());
+        next.netting_agent = agent.or(self.netting_agent);
         if let Some(delta) = delta {
             next.edition += u64::from(!self.members.is_empty());
             next.founded_at = delta.founded_at;

@@ -73,6 +73,7 @@
  * @property {string} settle_by
  * @property {string} priority
  * @property {boolean} hold
+ * @property {boolean} netting
  */
 
 /**

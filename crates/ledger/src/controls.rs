@@ -52,6 +52,10 @@ pub struct Controls {
     pub is_held: bool,
     /// How often the instruction has been amended.
     pub revision: u32,
+    /// The party needs only its debits less its credits in the trade.
+    pub net_funding: bool,
+    /// The trade may settle in one batch with others, which then fund each other.
+    pub netting: bool,
 }
 
 impl Controls {
@@ -62,7 +66,8 @@ impl Controls {
     /// Checks the controls of a new instruction.
     pub fn check(&self, term: Term) -> Result<(), Problem> {
         if !self.is_default() && !term.retries() {
-            let rule = "A settlement date, a hold and a priority each need a settle-by time";
+            let rule =
+                "A settlement date, a hold, a priority and netting each need a settle-by time";
             return Err(Problem::new(Code::InvalidRequest, rule));
         }
         if self.revision != 0 {

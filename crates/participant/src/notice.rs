@@ -94,6 +94,8 @@ pub enum Notice {
     },
     /// Each kind says who sends it to whom.
     Offer(Box<crate::OfferNotice>),
+    /// In place of a coordination that allows netting.
+    NettingCoordination { coordination: Coordination, settle_by: Offset },
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -81,6 +81,10 @@ pub enum Change {
     Withdraw {
         after: Fingerprint,
     },
+    /// Names the participant that submits batches, in place of any other.
+    SetNettingAgent {
+        name: String,
+    },
 }
 
 /// A part of the registry that a change overwrites. Only a hash of it is in the log.
@@ -93,6 +97,7 @@ pub(crate) enum Topic<'a> {
     Sequencer(u8),
     Timeout,
     Calendar,
+    NettingAgent,
 }
 
 impl Topic<'_> {
@@ -197,6 +202,18 @@ impl Change {
                 return Err(refused("A ledger can have a calendar only after `govern upgrade`"));
             }
             Self::SetCalendar(calendar) => directory.calendar = calendar.clone().into(),
+            Self::SetNettingAgent { .. } if !roster.protocol().allows(Feature::Netting) => {
+                return Err(refused(
+                    "A ledger can have a netting agent only after `govern upgrade`",
+                ));
+            }
+            Self::SetNettingAgent { name } => {
+                let agent = named(roster, name)?;
+                if agent < MemberId::FIRST_PARTICIPANT {
+                    return Err(refused("Only a participant can be the netting agent"));
+                }
+                roster.netting_agent = Some(agent);
+            }
             Self::Upgrade(protocol) => {
                 protocol.version().check("The upgrade").map_err(crate::version_problem)?;
                 roster.charter.protocol = roster.protocol().max(*protocol);
@@ -235,6 +252,7 @@ impl Change {
             Self::MoveSequencer { replica, .. } => Topic::Sequencer(*replica),
             Self::DecisionTimeout(_) => Topic::Timeout,
             Self::SetCalendar(_) => Topic::Calendar,
+            Self::SetNettingAgent { .. } => Topic::NettingAgent,
         })
     }
 

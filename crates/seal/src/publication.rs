@@ -83,12 +83,13 @@ impl Publication {
         let council =
             after.charter.council.clone().filter(|it| Some(it) != before.charter.council.as_ref());
         let mut body = Body { roster, directory };
+        let agent = after.netting_agent.filter(|it| before.netting_agent != Some(*it));
         let content =
             match proposal.filter(|_| before.protocol().allows(Feature::ConcurrentProposals)) {
-                None => encode(&body),
+                None => body.encode_with(agent),
                 Some((change, after)) => {
                     body.roster.iter_mut().for_each(|it| it.omit_timeout_of(before));
-                    let content = encode(&body);
+                    let content = body.encode_with(agent);
                     // A new key goes to every member. Whatever else changes the directory meanwhile brings one too.
                     let topic = if has_new_key { Some(Topic::Membership) } else { change.topic() };
                     let key = old_secret.key(None);

@@ -16,8 +16,14 @@ use seal::{Change, Listing};
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PAYMENT: &str = "a pays b 10 EUR";
-const NONE: Controls =
-    Controls { settle_from: None, priority: Unspecified, is_held: false, revision: 0 };
+const NONE: Controls = Controls {
+    settle_from: None,
+    priority: Unspecified,
+    is_held: false,
+    revision: 0,
+    net_funding: false,
+    netting: false,
+};
 const SAME: Amendment =
     Amendment { hold: None, priority: None, settle_by: None, if_revision: None };
 const HOLD: Amendment = Amendment { hold: Some(true), ..SAME };

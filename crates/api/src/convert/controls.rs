@@ -19,7 +19,7 @@ pub fn parse_controls(
 ) -> Result<Controls, Problem> {
     let settle_from = given_offset(settle_from).map(|it| timeline.date("`settle_from`", it));
     let (settle_from, priority) = (settle_from.transpose()?, parse_priority(priority)?);
-    Ok(Controls { settle_from, priority, is_held: hold, revision: 0 })
+    Ok(Controls { settle_from, priority, is_held: hold, ..Controls::default() })
 }
 
 pub fn parse_amendment(

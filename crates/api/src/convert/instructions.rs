@@ -111,6 +111,8 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             hold: status.controls.is_held,
             priority: v1::Priority::from(status.controls.priority).into(),
             revision: status.controls.revision,
+            net_funding: status.controls.net_funding,
+            netting: status.controls.netting,
             failing: status.is_failing,
             filed_at: status.filed_at.unwrap_or_default().0,
             waiting_for: convert_all(status.waiting_for),
@@ -130,6 +132,8 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
             priority: status.priority().into(),
             is_held: status.hold,
             revision: status.revision,
+            net_funding: status.net_funding,
+            netting: status.netting,
         };
         Ok(Self {
             offset: Offset(status.offset),

@@ -70,6 +70,7 @@ impl From<&Offer> for v1::MakeOfferRequest {
             min_partial: offer.min_partial.map_or(0, Amount::get),
             settle_from: controls.settle_from.unwrap_or_default().0,
             hold: controls.is_held,
+            netting: controls.netting,
             priority: v1::Priority::from(controls.priority).into(),
             ..Self::default()
         }
@@ -90,9 +91,6 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
                 return Err(invalid(&what));
             }
         }
-        if request.netting {
-            return Err(invalid("This release does not support `netting`"));
-        }
         Ok(Self {
             reference: request.reference.parse()?,
             terms: terms!(request),
@@ -104,7 +102,8 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
                 settle_from: given_offset(request.settle_from),
                 is_held: request.hold,
                 priority: parse_priority(request.priority)?,
-                revision: 0,
+                netting: request.netting,
+                ..Controls::default()
             },
         })
     }
@@ -135,7 +134,7 @@ impl From<OfferStatus> for v1::Offer {
             counterparty_account: terms.counterparty.to_string(),
             settle_from: controls.settle_from.unwrap_or_default().0,
             hold: controls.is_held,
-            netting: false,
+            netting: controls.netting,
             priority: v1::Priority::from(controls.priority).into(),
             state: state.into(),
             problem,
@@ -171,6 +170,8 @@ impl TryFrom<v1::Offer> for OfferStatus {
                 is_held: offer.hold,
                 priority: parse_priority(offer.priority)?,
                 revision: offer.revision,
+                net_funding: false,
+                netting: offer.netting,
             },
             state: state(offer.state(), offer.problem.as_ref())?,
             is_failing: offer.failing,

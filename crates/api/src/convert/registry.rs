@@ -66,6 +66,7 @@ impl v1::GetRegistryResponse {
                 longest_instrument: directory.instruments.extent().longest,
             }),
             format_version: roster.protocol().version().0,
+            netting_agent: roster.netting_agent.map_or(0, |it| it.0.into()),
             ..Self::default()
         }
     }
@@ -95,6 +96,9 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
             let mut seat = GovernorKeys::default();
             seat.key.0 = key(&signing_key)?;
             council.governors.insert(name, seat);
+        }
+        if answer.netting_agent != 0 {
+            roster.netting_agent = Some(member_id(answer.netting_agent)?);
         }
         for id in answer.suspended_members {
             roster.terms.entry(member_id(id)?).or_default().is_suspended = true;

@@ -31,6 +31,8 @@ pub enum Feature {
     CompactMessages,
     /// Offers are matched on their terms, and settle whole or in parts.
     Offers,
+    /// Trades may be funded net, and settle in batches that a netting agent submits.
+    Netting,
     /// A participant's store has a row for the protocol version.
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
@@ -44,6 +46,7 @@ impl Feature {
             Self::UniquePartNames => Version(5),
             Self::CompactMessages => Version(5),
             Self::Offers => Version(5),
+            Self::Netting => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
             Self::HeldCoordinations => Version(5),

@@ -33,12 +33,15 @@ impl Consortium {
             .and_then(|()| self.retention.check().map_err(|error| error.message))
             .and_then(|()| self.check_names())
             .and_then(|()| self.check_addresses())
-            .and_then(|()| self.check_quotas())
+            .and_then(|()| self.check_members_named())
             .map_err(ClusterError::config)
     }
 
-    fn check_quotas(&self) -> Result<(), String> {
+    fn check_members_named(&self) -> Result<(), String> {
         let is_listed = |name: &String| self.participants.iter().any(|plan| plan.name == *name);
+        if let Some(name) = self.netting_agent.as_ref().filter(|name| !is_listed(name)) {
+            return Err(format!("the netting agent `{name}` is no participant. Name one."));
+        }
         match self.quotas.keys().find(|name| !is_listed(name)) {
             Some(name) => Err(format!("`{name}` has a quota, and is no participant. Name one.")),
             None => Ok(()),

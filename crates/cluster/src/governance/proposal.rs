@@ -458,6 +458,9 @@ fn motion_in_words(
                 format!("From then on a change takes {threshold} of these governors: {names}.");
             removed.chain(added).chain([quorum]).collect()
         }
+        Change::SetNettingAgent { name } => vec![format!(
+            "Make {name} the netting agent. Of the trades that may be netted, it learns the ids, the sides and who is short."
+        )],
         Change::SetCalendar(calendar) => {
             let days = calendar.days().iter().map(|day| {
                 let [opens, cut_off, closes] =

@@ -74,8 +74,9 @@ pub(super) fn all_nodes(
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let founded_at = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-    let roster =
+    let mut roster =
         Roster { founded_at, decision_timeout, members, terms, certificates, ..Roster::default() };
+    roster.netting_agent = consortium.netting_agent.as_ref().and_then(|name| roster.named(name));
 
     let folder = PrivateFolder::create(cluster.dir(), GOVERNANCE_FOLDER)?;
     let sole =

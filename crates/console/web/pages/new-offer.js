@@ -29,7 +29,7 @@ const FREE = "free of payment";
 function blankDraft(party, alleged) {
   return {
     ...{ party, reference: "", tolerance: "", min_partial: "", date: "", last_day: "" },
-    ...{ priority: "PRIORITY_NORMAL", hold: false },
+    ...{ priority: "PRIORITY_NORMAL", hold: false, netting: false },
     direction: alleged?.direction ?? "",
     counterparty: alleged?.counterparty ?? "",
     instrument: alleged?.instrument ?? "",
@@ -84,7 +84,7 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
   const units = { api, instrument: draft.instrument };
   const cash = { api, instrument: isFree ? "" : draft.currency };
   /** @param {{target: HTMLInputElement}} event */
-  const setHold = (event) => onChange({ hold: event.target.checked });
+  const setChecked = (event) => onChange({ [event.target.name]: event.target.checked });
   return html`
     <form onSubmit=${(/** @type {Event} */ event) => (event.preventDefault(), onDone())}>
       <${Card} title="Terms that must match">
@@ -130,8 +130,12 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
             Priority <select ...${field("priority", "onChange")}><${PriorityOptions} /></select>
           </label>
           <label class="choice">
-            <input type="checkbox" name="hold" checked=${draft.hold} onChange=${setHold} />
+            <input type="checkbox" name="hold" checked=${draft.hold} onChange=${setChecked} />
             On hold
+          </label>
+          <label class="choice">
+            <input type="checkbox" name="netting" checked=${draft.netting} onChange=${setChecked} />
+            May be netted
           </label>
         </div>
       <//>

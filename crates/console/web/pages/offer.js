@@ -47,6 +47,7 @@ export function Terms({ offer }) {
     ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
     ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
     ["On hold", offer.hold ? "Yes" : "No"],
+    ["May be netted", offer.netting ? "Yes" : "No"],
   ];
   return html`<${Pairs} rows=${rows} titles=${["Term", "Value"]} />`;
 }

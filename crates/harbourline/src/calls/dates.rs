@@ -94,6 +94,9 @@ pub struct ControlArgs {
     /// Which of your waiting instructions get your funds first: high, normal or low
     #[arg(long)]
     priority: Option<Priority>,
+    /// It may settle in one batch with other trades, which then fund each other. All parties must give it
+    #[arg(long)]
+    netting: bool,
 }
 
 impl ControlArgs {
@@ -103,7 +106,13 @@ impl ControlArgs {
             None => None,
         };
         let priority = self.priority.unwrap_or_default();
-        Ok(Controls { settle_from, priority, is_held: self.hold, revision: 0 })
+        Ok(Controls {
+            settle_from,
+            priority,
+            is_held: self.hold,
+            netting: self.netting,
+            ..Controls::default()
+        })
     }
 }
 

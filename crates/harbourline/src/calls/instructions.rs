@@ -43,6 +43,7 @@ pub async fn status_text(status: &InstructionStatus, client: &client::Client) ->
         lines.extend(
             (priority != Priority::Unspecified).then(|| format!("Its priority is {priority}.")),
         );
+        lines.extend(status.controls.netting.then(|| "It may be netted.".into()));
         lines.extend((revision > 0).then(|| format!("Its revision is {revision}.")));
     }
     if !status.legs.is_empty() {
@@ -139,6 +140,8 @@ pub fn status_json(status: &InstructionStatus) -> Value {
         "hold": status.controls.is_held,
         "priority": status.controls.priority.to_string(),
         "revision": status.controls.revision,
+        "net_funding": status.controls.net_funding,
+        "netting": status.controls.netting,
         "failing": status.is_failing,
         "waiting_for": Value::from_iter(status.waiting_for.iter().map(obstacle_json)),
         "allegements": Value::from_iter(status.allegements.iter().map(allegement_json)),

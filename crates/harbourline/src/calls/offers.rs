@@ -72,6 +72,7 @@ pub async fn status_text(status: &OfferStatus, client: &Client) -> String {
             date(status.settle_by),
             parts.unwrap_or_default()
         ));
+        lines.extend(controls.netting.then(|| "It may be netted.".into()));
         if controls.revision > 0 || controls.priority != Priority::Normal {
             lines.push(format!(
                 "Its priority is {}, at revision {}.",

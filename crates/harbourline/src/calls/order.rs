@@ -65,7 +65,9 @@ impl Instructing {
                 client.instruct_with(side, Term::SettleBy(settle_by), controls, Wait::No).await
             }
             Order::Coordination(sides) => {
-                client.coordinate(sides, Term::SettleBy(settle_by), Wait::No).await
+                client
+                    .coordinate_with(sides, Term::SettleBy(settle_by), controls.netting, Wait::No)
+                    .await
             }
             Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
         };

@@ -22,7 +22,7 @@ fn payment() -> v1::Leg {
 
 fn submit(legs: Vec<v1::Leg>) -> v1::SubmitRequest {
     let (submitter, trade_id) = ("bank-a".into(), "t1".into());
-    v1::SubmitRequest { submitter, trade_id, legs, expires_at: 0, wait: true }
+    v1::SubmitRequest { submitter, trade_id, legs, wait: true, ..Default::default() }
 }
 
 #[tokio::test]

@@ -35,6 +35,7 @@ impl Exchange {
 /// It waits for an instruction that never comes, and expires in the far future.
 fn endless(coordinator: &str) -> Call {
     Call::Coordinate(v1::CoordinateRequest {
+        netting: false,
         settle_by: 0,
         coordinator: coordinator.into(),
         trade_id: "endless".into(),
@@ -46,6 +47,7 @@ fn endless(coordinator: &str) -> Call {
 
 fn payment() -> Call {
     Call::Submit(v1::SubmitRequest {
+        net_funding: false,
         submitter: "bank-a".into(),
         trade_id: "t1".into(),
         legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],

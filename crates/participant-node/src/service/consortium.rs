@@ -59,7 +59,7 @@ fn answer_with(
     let (context, roster) = (snapshot.context(), snapshot.context().keyring.roster());
     let (edition, decision_timeout) = (roster.edition, roster.decision_timeout);
     let mut bare = Roster { edition, decision_timeout, ..Roster::default() };
-    bare.charter.protocol = roster.protocol();
+    (bare.charter.protocol, bare.netting_agent) = (roster.protocol(), roster.netting_agent);
     let roster = if without_members { &bare } else { roster };
     v1::GetRegistryResponse {
         resumptions: context.abandoned.len() as u32,

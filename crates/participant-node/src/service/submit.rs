@@ -43,6 +43,7 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
         (0, false, 0) => Controls::default(),
         (from, hold, priority) => api::parse_controls(from, hold, priority, shared.timeline()?)?,
     };
+    let controls = Controls { net_funding: body.net_funding, netting: body.netting, ..controls };
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
     shared.glance(|context| admission::of_instruction(&instruction, term, context)).await?;
@@ -58,7 +59,7 @@ pub async fn coordinate(
     body: v1::CoordinateRequest,
 ) -> Taken {
     caller.acting_for(&body.coordinator)?;
-    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
+    let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
     shared.glance(|context| admission::of_coordination(&coordination, term, context)).await?;
@@ -72,7 +73,8 @@ pub async fn coordinate(
         }
         entry = Some(own);
     }
-    let trade_command = shared.ask(|snapshot| snapshot.coordinate(coordination, term))?;
+    let trade_command =
+        shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
     run(shared, caller, trade_command, waits, given == (0, 0), entry).await
 }
 

@@ -84,7 +84,13 @@ impl Step<'_> {
                 Notice::Coordination { coordination, settle_by }
                     if is_own(&coordination.key.submitter) =>
                 {
-                    self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
+                    self.file_coordination(coordination, *settle_by, false, now)?;
+                }
+                Notice::NettingCoordination { coordination, settle_by }
+                    if is_own(&coordination.key.submitter)
+                        && self.context.protocol().allows(Feature::Netting) =>
+                {
+                    self.file_coordination(coordination, *settle_by, true, now)?;
                 }
                 Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
                     self.on_coordination_held(key, *until, delivery.timestamp)?;

@@ -72,6 +72,7 @@ const EPOCHS_KEY: u8 = b'e';
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 /// See [`read_roster`].
 const ROSTER: Table<(), Roster> = Table::new(b'R');
+const NETTING_AGENT: Table<(), MemberId> = Table::new(0x1e);
 /// What each roster changed, so that old receipts can be verified. None is ever pruned.
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 /// Whether the keys of each of this member's rotations were claimed, or are void.

@@ -270,6 +270,7 @@ fn describe(change: &Change) -> &'static str {
         Change::WaiveLegs { .. } => "waivers of legs",
         Change::Upgrade(_) => "upgrades",
         Change::SetCalendar(_) => "calendars set",
+        Change::SetNettingAgent { .. } => "netting agents named",
         Change::Suspend { is_suspended: false, .. } => "suspensions ended",
         Change::Suspend { subject: Subject::Member(_), .. } => "members suspended",
         Change::Suspend { subject: Subject::Party(_), .. } => "parties suspended",

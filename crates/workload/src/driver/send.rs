@@ -64,6 +64,8 @@ impl Sending<'_> {
                 None => ledger::Priority::Unspecified,
                 Some(Priority::Low) => ledger::Priority::Low,
             },
+            net_funding: trade.controls.net_funding,
+            netting: trade.controls.netting,
             ..Controls::default()
         };
         // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
@@ -91,7 +93,8 @@ impl Sending<'_> {
         let is_distant = |it: f64| it - trade.at_ms > TRADE_LIFETIME.as_secs_f64() * 1e3;
         let wait =
             if trade.settle_by_ms.is_some_and(is_distant) { Wait::No } else { Wait::ForOutcome };
-        let send = || client(trade.submitter).coordinate(&coordination, term, wait);
+        let send =
+            || client(trade.submitter).coordinate_with(&coordination, term, controls.netting, wait);
         let coordination = || self.until_answered(trade.submitter, Request::Submit, wait, send);
         let coordination = self.context.acts_for(trade.submitter).then(coordination);
         join(instructions, OptionFuture::from(coordination)).await.1

@@ -48,7 +48,8 @@ pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, Replay
         };
         InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
     });
-    Ok(Consortium::local(sequencers, participants, instruments)?)
+    let netting_agent = world.netting_agent.map(|it| world[it].name.clone());
+    Ok(Consortium { netting_agent, ..Consortium::local(sequencers, participants, instruments)? })
 }
 
 pub struct Testbed {

@@ -32,6 +32,7 @@ Examples:
   harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
   harbourline govern set-timeout 5s
   harbourline govern set-calendar calendar.json
+  harbourline govern set-netting-agent registrar
   harbourline govern set-quota bank-a --bytes-per-s 1000000 --burst-bytes 1000000000
   harbourline govern release-archive bank-c
   harbourline govern suspend --instrument USD
@@ -176,6 +177,13 @@ enum Action {
     SetCalendar {
         /// The days, as `harbourline calendar --json` prints them
         file: PathBuf,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Name the participant that makes batches of the trades that may be netted. It is shown no leg
+    SetNettingAgent {
+        /// A participant, by its name or as an alarm names it
+        member: String,
         #[command(flatten)]
         governed: Governed,
     },
@@ -402,6 +410,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let calendar = calendar_file::read(&file)?;
             governed.change(output, |_| Ok(Change::SetCalendar(calendar).into()))
         }
+        Action::SetNettingAgent { member, governed } => governed
+            .change(output, |it| Ok(Change::SetNettingAgent { name: it.name_of(&member)? }.into())),
         Action::SetQuota { member, bytes_per_s, burst_bytes, governed } => {
             governed.change(output, |it| it.set_quota(&member, bytes_per_s, burst_bytes))
         }

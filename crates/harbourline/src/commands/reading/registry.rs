@@ -74,9 +74,12 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             Vec::from_iter(governors.iter().map(|(name, _)| name.as_str())).join(", ")
         );
         text.extend(suspended.iter().map(|(kind, name)| format!("\nThe {kind} {name} is suspended.")));
+        let agent = roster.netting_agent.and_then(|it| roster.members.get(&it)).map(|it| &it.name);
+        text.extend(agent.map(|name| format!("\nThe netting agent is {name}.")));
         let json = json!({
             "governors": Vec::from_iter(governors.iter().map(|(name, seat)| json!({ "name": name, "key": seat.key }))),
             "threshold": threshold,
+            "netting_agent": agent,
             "suspended": Vec::from_iter(suspended.iter().map(|(kind, name)| json!({ "kind": kind, "name": name }))),
             "decision_timeout_ms": timeout.as_millis(),
             "members": Vec::from_iter(roster.members.values()),

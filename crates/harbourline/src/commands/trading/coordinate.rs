@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The id that the sides' instructions name
     #[arg(long)]
     id: TradeId,
+    /// It may settle in one batch with other trades, if every side gives this too
+    #[arg(long)]
+    netting: bool,
     #[command(flatten)]
     sending: Instructing,
     #[command(flatten)]
@@ -29,10 +32,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { sides, id, sending, caller } = arguments;
+    let Arguments { sides, id, netting, sending, caller } = arguments;
     caller.call(async |connection| {
         let key = TradeKey { submitter: connection.party()?.clone(), id };
         let coordination = Coordination { key, sides: sides.into_iter().collect() };
-        sending.send(coordination.into(), Controls::default(), &connection, output).await
+        let controls = Controls { netting, ..Controls::default() };
+        sending.send(coordination.into(), controls, &connection, output).await
     })
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use ledger::{Instruction, Party, Sides, SidesSecret, TradeId, TradeKey};
+use ledger::{Controls, Instruction, Party, Sides, SidesSecret, TradeId, TradeKey};
 
 use crate::calls::Caller;
 use crate::calls::dates::ControlArgs;
@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Text that all sides give alike, so that the coordinator cannot confirm a guess at their names
     #[arg(long, value_name = "TEXT", requires = "sides")]
     sides_secret: Option<SidesSecret>,
+    /// You need only what you send less what you receive of each instrument in this trade
+    #[arg(long)]
+    net_funding: bool,
     #[command(flatten)]
     sending: Instructing,
     #[command(flatten)]
@@ -48,14 +51,23 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { legs, coordinator, id, sides, sides_secret, sending, controls, caller } =
-        arguments;
+    let Arguments {
+        legs,
+        coordinator,
+        id,
+        sides,
+        sides_secret,
+        net_funding,
+        sending,
+        controls,
+        caller,
+    } = arguments;
     let (legs, key) = (legs.read()?, TradeKey { submitter: coordinator, id });
     let secret = sides_secret.unwrap_or_default();
     let sides = (!sides.is_empty()).then(|| Sides { parties: sides.into_iter().collect(), secret });
     caller.call(async |connection| {
         let instruction = Instruction { party: connection.party()?.clone(), key, legs, sides };
-        let controls = controls.resolve(&connection.client).await?;
+        let controls = Controls { net_funding, ..controls.resolve(&connection.client).await? };
         sending.send(instruction.into(), controls, &connection, output).await
     })
 }

@@ -78,6 +78,7 @@ impl Step<'_> {
         &mut self,
         Coordination { key, sides }: &Coordination,
         settle_by: Offset,
+        netting: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
         let (case, term) = ((key.submitter.clone(), key.clone()), Term::SettleBy(settle_by));
@@ -88,6 +89,9 @@ impl Step<'_> {
             return Ok(());
         };
         life.coordinates = Some(sides.iter().cloned().collect());
+        if netting {
+            life.control.get_or_insert_default().coordinates_netting = true;
+        }
         life.must_recall = self.shares_expiry()
             || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
         self.adopt_contributions(key, &life)?;

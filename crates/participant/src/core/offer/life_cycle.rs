@@ -317,7 +317,8 @@ impl Step<'_> {
             return Ok(());
         }
         let sides = [terms.party.clone(), terms.counterparty.clone()].into();
-        self.file_coordination(&Coordination { key: instruction.key, sides }, *settle_by, now)
+        let coordination = Coordination { key: instruction.key, sides };
+        self.file_coordination(&coordination, *settle_by, controls.netting, now)
     }
 
     pub(super) fn update_link(

@@ -54,7 +54,8 @@ impl Prefetch<'_> {
                 self.case(&instruction.party, &instruction.key)
             }
             Notice::Turn { party, key, .. } => self.case(party, key),
-            Notice::Coordination { coordination, .. } => {
+            Notice::Coordination { coordination, .. }
+            | Notice::NettingCoordination { coordination, .. } => {
                 let key = &coordination.key;
                 self.fetch(REFUSALS, &((key.submitter.clone(), key.clone()), Role::Submitter))?;
                 self.contributions(key, &coordination.sides)?;

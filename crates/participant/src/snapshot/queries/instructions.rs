@@ -136,7 +136,8 @@ impl LedgerSnapshot<'_> {
             None => self.obstacles(&match_state, is_silent)?,
         };
         status.filed_at = Some(match_state.life.filed_at);
-        status.controls = match_state.life.controls();
+        status.controls =
+            Controls { netting: match_state.life.allows_netting(), ..match_state.life.controls() };
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         let MatchState { life, side, .. } = match_state;

@@ -76,7 +76,8 @@ impl LedgerSnapshot<'_> {
         if self.context.protocol().allows(base::version::Feature::Controls) {
             return Ok(());
         }
-        let what = "Dates, holds, priorities and amendments work only after `govern upgrade`";
+        let what =
+            "Dates, holds, priorities, netting and amendments work only after `govern upgrade`";
         Err(Problem::new(Code::InvalidRequest, what))
     }
 

@@ -109,17 +109,24 @@ impl LedgerSnapshot<'_> {
     }
 
     /// Of one that waits.
-    pub(crate) fn standing_of_coordination(&self, it: &Coordination) -> Answer<DedupStatus> {
+    pub(crate) fn standing_of_coordination(
+        &self,
+        it: &Coordination,
+        netting: bool,
+    ) -> Answer<DedupStatus> {
         let case = (it.key.submitter.clone(), it.key.clone());
         match INSTRUCTION_RECORDS.get(self.db, &case)? {
             Some(life) if !life.term.retries() => {
                 Err(self.claimed(&it.key, &life, conflict).into())
             }
-            Some(life) => self.standing(
-                &case,
-                &life,
-                life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides)),
-            ),
+            Some(life) => {
+                let is_same = life.coordinates.as_ref().map(|filed| filed.iter().eq(&it.sides));
+                let nets = life.control.as_ref().is_some_and(|it| it.coordinates_netting);
+                if is_same == Some(true) && nets != netting {
+                    return Err(self.claimed(&it.key, &life, other_controls).into());
+                }
+                self.standing(&case, &life, is_same)
+            }
             None if self.conclusion(&case)?.is_some() => Err(used_the_other_way(&it.key).into()),
             None => Ok(DedupStatus::Absent),
         }
@@ -243,8 +250,9 @@ fn conflict(key: &TradeKey) -> Problem {
 
 fn other_controls(TradeKey { submitter, id }: &TradeKey) -> Problem {
     let message = format!(
-        "The instruction {id} of {submitter} was given with another `settle_from`, `hold` or \
-         `priority`, and this call has changed nothing. To change a hold or a priority, amend it."
+        "The instruction {id} of {submitter} was given with another `settle_from`, `hold`, \
+         `priority`, `net_funding` or `netting`, and this call has changed nothing. To change a hold \
+         or a priority, amend it."
     );
     Problem { message, ..Code::IdConflict.into() }
 }

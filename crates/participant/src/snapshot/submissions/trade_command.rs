@@ -47,8 +47,8 @@ enum Task {
     },
     Instruct(Instruction, Term, Controls),
     /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
-    /// at once saves that message, and the trade command makes its one attempt.
-    Coordinate(Coordination, Term),
+    /// at once saves that message, and the trade command makes its one attempt. The flag allows netting.
+    Coordinate(Coordination, Term, bool),
 }
 
 pub struct Progress {
@@ -75,7 +75,7 @@ impl TradeCommand {
 
     /// Whether what it sends is a notice, and not a request.
     pub(crate) fn sends_notice(&self) -> bool {
-        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
+        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_), _))
     }
 
     /// Who hands it in, under which id, and as what.
@@ -93,7 +93,7 @@ impl TradeCommand {
             Task::Instruct(side, ..) => {
                 side.counterparties().into_iter().chain([&self.key.submitter]).collect()
             }
-            Task::Coordinate(it, _) => it.sides.iter().collect(),
+            Task::Coordinate(it, ..) => it.sides.iter().collect(),
             Task::Submit { .. } => Vec::new(),
         }
     }
@@ -120,10 +120,10 @@ impl TradeCommand {
     pub(crate) fn work(&self) -> Work {
         match self.task {
             Task::Submit { .. } => Work::New,
-            Task::Instruct(_, term, _) | Task::Coordinate(_, term @ Term::SettleBy(_)) => {
+            Task::Instruct(_, term, _) | Task::Coordinate(_, term @ Term::SettleBy(_), _) => {
                 admission::work_of_notice(&self.key, term)
             }
-            Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
+            Task::Coordinate(_, Term::Once(_), _) => Work::Prepared,
         }
     }
 
@@ -213,16 +213,28 @@ impl LedgerSnapshot<'_> {
         coordination: Coordination,
         term: impl Into<Term>,
     ) -> Answer<TradeCommand> {
+        self.coordinate_with(coordination, term.into(), false)
+    }
+
+    pub fn coordinate_with(
+        &self,
+        coordination: Coordination,
+        term: Term,
+        netting: bool,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&coordination.key.submitter)?;
         coordination.check()?;
+        if netting {
+            Controls { netting, ..Controls::default() }.check(term)?;
+            self.check_allows_controls()?;
+        }
         for side in &coordination.sides {
             self.context.directory.host(side)?;
         }
-        let term = term.into();
         Ok(TradeCommand::new(
             &coordination.key.clone(),
             term.end(),
-            Task::Coordinate(coordination, term),
+            Task::Coordinate(coordination, term, netting),
         ))
     }
 
@@ -237,17 +249,19 @@ impl LedgerSnapshot<'_> {
             Task::Submit { terms, .. } => {
                 self.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
-            Task::Coordinate(it, Term::Once(_)) => self.standing_of_request(
+            Task::Coordinate(it, Term::Once(_), _) => self.standing_of_request(
                 &it.key,
                 seal::coordination_terms(it),
                 Authority::Instructions,
             )?,
-            Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
+            Task::Coordinate(it, Term::SettleBy(_), netting) => {
+                self.standing_of_coordination(it, *netting)?
+            }
             Task::Instruct(it, term, controls) => {
                 self.standing_of_instruction(it, *term, *controls)?
             }
         };
-        let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_)));
+        let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_), _));
         let standing = match standing {
             DedupStatus::Absent => self.standing_by_refusals(&trade_command.role(), waits)?,
             found => found,
@@ -272,7 +286,7 @@ impl LedgerSnapshot<'_> {
             DedupStatus::Barred(_) | DedupStatus::Absent => {}
         }
         let held = match &trade_command.task {
-            Task::Coordinate(it, Term::Once(_)) if self.logs_held_coordinations() => {
+            Task::Coordinate(it, Term::Once(_), _) if self.logs_held_coordinations() => {
                 HELD_COORDINATIONS.get(self.db, &it.key)?
             }
             _ => None,
@@ -306,12 +320,15 @@ impl LedgerSnapshot<'_> {
             Task::Instruct(it, term, controls) => {
                 Some(self.instruction_notice(it, *term, *controls, rng)?)
             }
-            &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
+            &Task::Coordinate(ref it, Term::SettleBy(settle_by), netting) => {
                 self.check_backlog(settle_by, rng)?;
-                let notice = Notice::Coordination { coordination: it.clone(), settle_by };
+                let notice = match netting {
+                    true => Notice::NettingCoordination { coordination: it.clone(), settle_by },
+                    false => Notice::Coordination { coordination: it.clone(), settle_by },
+                };
                 Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
             }
-            Task::Coordinate(it, term) => {
+            Task::Coordinate(it, term, _) => {
                 let awaited = self.awaited_hosts(it)?;
                 if !awaited.is_empty() {
                     let until = term.end();

@@ -27,6 +27,8 @@ pub struct ControlRecord {
     pub rank: Rank,
     /// What it adds to [`HIGH_NEEDS`](crate::state::schema::HIGH_NEEDS), in the window of its rank.
     pub high_needs: Vec<Shortfall>,
+    /// The party's coordination was given with `netting`.
+    pub coordinates_netting: bool,
 }
 
 /// What an allegement says of its sender's controls. A priority is never told.

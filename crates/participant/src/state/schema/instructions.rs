@@ -146,6 +146,14 @@ impl InstructionRecord {
         self.control.as_ref().map(|it| it.controls).unwrap_or_default()
     }
 
+    /// Whether the party has opted in to netting in each role that it has.
+    pub fn allows_netting(&self) -> bool {
+        self.control.as_ref().is_some_and(|it| {
+            (self.side.is_none() || it.controls.netting)
+                && (self.coordinates.is_none() || it.coordinates_netting)
+        })
+    }
+
     /// Its place in a waitlist, if it has one.
     pub fn place(&self, key: &TradeKey) -> Option<(Resource, WaitKey)> {
         let (resource, need) = self.lack.clone()?;

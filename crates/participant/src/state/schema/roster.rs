@@ -4,13 +4,14 @@ use base::version::{Feature, Protocol};
 use commit::Roster;
 use store::{Read, StoreError, Transaction};
 
-use crate::state::schema::{PROTOCOL, RECENT_CHANGES, ROSTER, VERSION};
+use crate::state::schema::{NETTING_AGENT, PROTOCOL, RECENT_CHANGES, ROSTER, VERSION};
 
 pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
     let Some(mut roster) = ROSTER.get(db, &())? else { return Ok(None) };
     roster.charter.protocol = PROTOCOL.get(db, &())?.unwrap_or(Protocol::OLDEST);
     let only_the_last = [(roster.charter.last, [0; 8])];
     roster.charter.recent = RECENT_CHANGES.get(db, &())?.unwrap_or(only_the_last.into());
+    roster.netting_agent = NETTING_AGENT.get(db, &())?;
     Ok(Some(roster))
 }
 
@@ -18,6 +19,9 @@ pub fn read_roster(db: &dyn Read) -> Result<Option<Roster>, StoreError> {
 /// either wholly from before the upgrade, or refused by the builds that lack it.
 pub fn write_roster(db: &mut Transaction, roster: &Roster) {
     ROSTER.put(db, &(), roster);
+    if let Some(agent) = &roster.netting_agent {
+        NETTING_AGENT.put(db, &(), agent);
+    }
     if roster.protocol().allows(Feature::StoredProtocol) {
         PROTOCOL.put(db, &(), &roster.protocol());
         RECENT_CHANGES.put(db, &(), &roster.charter.recent);
