@@ -648,4 +648,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1143: [an open entry grew old](bugs/1143-an-open-entry-grew-old.md)
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
 - 1270: [an old verifier refuses new keys](bugs/1270-an-old-verifier-refuses-new-keys.md)
+- 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)

@@ -157,7 +157,7 @@ mod tests {
     }
 
     fn exchange(call: Call) -> ExchangeRequest {
-        ExchangeRequest { number: 7, call: Some(call), brief: true, sent_us: 0 }
+        ExchangeRequest { number: 7, call: Some(call), brief: true, ..Default::default() }
     }
 
     fn calls(legs: usize, sides: usize) -> [Call; 3] {

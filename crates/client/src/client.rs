@@ -26,6 +26,8 @@ use crate::{Profile, problems, selection};
 
 /// Longer than a trade with the default expiry can stay undecided.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node holds a patient call for up to 20 s, so only a call with a longer timeout is marked so.
+const PATIENT_FROM: Duration = Duration::from_secs(25);
 /// How long a node may stay silent, if there is another to turn to.
 const PATIENCE_WITH_A_STANDBY: Duration = Duration::from_secs(1);
 /// And if there is none, in which case giving up early would gain nothing.
@@ -180,8 +182,13 @@ impl Client {
         doubt: &Doubt,
     ) -> Result<A, Problem> {
         let lane = Lane::of(&call, self.highest_offset());
-        let request =
-            v1::ExchangeRequest { number: 0, call: Some(call), brief: self.brief, sent_us: 0 };
+        let request = v1::ExchangeRequest {
+            number: 0,
+            call: Some(call),
+            brief: self.brief,
+            sent_us: 0,
+            patient: self.timeout >= PATIENT_FROM,
+        };
         self.within_bounds(request.encoded_len() + NUMBER_BYTES, doubt, |connection| {
             let (exchange, request) = (connection.exchange(lane, || self.authorized(())), &request);
             async move { exchange.call(request).await }

@@ -173,7 +173,7 @@ impl Drop for Unanswered<'_> {
         let (number, call) = (self.number, Some(Call::Cancel(Cancel {})));
         let was_waiting = self.state.lock().waiting.remove(&number).is_some();
         if was_waiting && let Some(room) = self.room.take() {
-            room.send(ExchangeRequest { number, call, brief: false, sent_us: 0 });
+            room.send(ExchangeRequest { number, call, brief: false, ..Default::default() });
         }
     }
 }

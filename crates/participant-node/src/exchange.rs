@@ -99,7 +99,7 @@ impl Calls {
         opener: &Caller,
         request: ExchangeRequest,
     ) -> Result<Option<ExchangeResponse>, Status> {
-        let ExchangeRequest { number, brief, sent_us, .. } = request;
+        let ExchangeRequest { number, brief, sent_us, patient, .. } = request;
         if let Some(Call::Cancel(_)) = request.call {
             self.unanswered.remove(&number).inspect(|task| task.abort());
             return Ok(None);
@@ -119,12 +119,13 @@ impl Calls {
             ) => Purpose::Retraction,
             _ => Purpose::Ordinary,
         };
-        let caller = match service
+        let mut caller = match service
             .give_place(claims, account, unsent.clone(), purpose, || request.encoded_len())
         {
             Ok(caller) => caller,
             Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
         };
+        caller.is_patient = patient;
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
         let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {

@@ -20,6 +20,7 @@ mod calls;
 mod certificates;
 mod coordinations;
 mod cursors;
+mod deferred_calls;
 mod exchange;
 mod feed;
 mod fetcher;

@@ -48,6 +48,8 @@ pub struct Caller {
     pub claims: Arc<Claims>,
     pub account: Account,
     pub unsent: Unsent,
+    /// The client has agreed that work which can wait is held for long.
+    pub is_patient: bool,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -61,6 +63,10 @@ impl Caller {
     fn acting_for(&self, name: &str) -> Result<Party, Problem> {
         let party = name.parse()?;
         self.claims.may_act(&party).map(|()| party)
+    }
+
+    fn terms(&self) -> (&Claims, bool) {
+        (&self.claims, self.is_patient)
     }
 
     /// Holds a read back while the caller is beyond its `read_bytes_per_s`.
@@ -139,7 +145,7 @@ impl Service {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;
-        Ok(Caller { claims, account, unsent, _place: Arc::new(place) })
+        Ok(Caller { claims, account, unsent, is_patient: false, _place: Arc::new(place) })
     }
 
     fn admit<T>(&self, request: &mut Request<T>, bytes: fn(&T) -> usize) -> Result<Caller, Status> {

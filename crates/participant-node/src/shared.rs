@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use api::token::Claims;
 use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::snapshot::submissions::admission;
 use participant::{CallError, Context, LedgerSnapshot, State, SubmitCommand};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::coordinations::OpenCoordinations;
 use crate::cursors::Cursors;
+use crate::deferred_calls::{Deferred, DeferredCalls, Subject};
 use crate::flusher::Flusher;
 use crate::metrics::{METRICS, count_stop};
 use crate::mirror::Mirror;
@@ -46,6 +47,7 @@ pub struct Shared {
     pub signals: Arc<Signals>,
     pub workers: Workers,
     pub cursors: Cursors,
+    pub deferred_calls: DeferredCalls,
     pub coordinations: OpenCoordinations,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
@@ -108,6 +110,7 @@ impl Shared {
             signals,
             workers: Workers::new(),
             cursors: Cursors::default(),
+            deferred_calls: DeferredCalls::default(),
             coordinations: OpenCoordinations::default(),
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
@@ -257,28 +260,16 @@ impl Shared {
 
     /// The one place where a call is admitted, before any work is done on it. It refuses the call, or
     /// returns once the call may go on. A call that has no outline is about to fail for another reason.
+    /// The call must keep what this returns until it ends.
     pub async fn glance(
         &self,
+        (claims, is_patient): (&Claims, bool),
+        subject: impl Fn() -> Option<Subject>,
         outline: impl FnOnce(&Context) -> Option<stream::AdmissionRequest>,
-    ) -> Result<(), Problem> {
-        let Some(mut call) = outline(&self.serving()?.state.context()) else { return Ok(()) };
-        let began = self.uptime();
-        while let Some(wait) = self.hold(&mut call, self.uptime() - began)? {
-            tokio::time::sleep(wait).await;
-        }
-        Ok(())
-    }
-
-    /// How long a call of this `age` must wait before it asks again, unless it may go on now.
-    pub fn hold(
-        &self,
-        call: &mut stream::AdmissionRequest,
-        age: Duration,
-    ) -> Result<Option<Duration>, Problem> {
-        let Err(shut) = self.serving()?.link.glance(call) else { return Ok(None) };
-        count_stop(&shut);
-        let rng = &mut rand::rng();
-        shut.hold_for(age, rng).map(Some).ok_or_else(|| admission::refusal(shut, rng))
+    ) -> Result<Option<Arc<Deferred>>, Problem> {
+        let Some(mut call) = outline(&self.serving()?.state.context()) else { return Ok(None) };
+        let ask = || Ok(self.serving()?.link.glance(&mut call).inspect_err(count_stop).err());
+        self.deferred_calls.hold(is_patient, subject, ask, || claims.check_live()).await
     }
 
     /// Tells admission control how long a call has waited, which was made at this [uptime](Self::uptime).

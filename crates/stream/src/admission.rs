@@ -40,11 +40,11 @@ const LONGEST_AFTER_OVERLOAD: Duration = Duration::from_secs(16);
 const LONGEST_CARRIED_OVER: Duration = Duration::from_secs(2);
 /// While the time to retry is no longer than this, the node waits it out and its client is not told.
 const BRIEF: Duration = Duration::from_millis(600);
-/// But no call is held past this age.
+/// But no call is held past this age, unless its client has said that it is patient.
 const LONGEST_HOLD: Duration = Duration::from_millis(1500);
 /// An instruction with at least this much time left can wait, and so is delayed and not refused.
 pub const TIME_TO_SPARE: Duration = Duration::from_secs(10);
-/// Its call is held until this age at most, which is well within a client's or a proxy's usual patience.
+/// A patient call for it is held until this age at most.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(20);
 /// Governance may raise a quota at any time, so nobody is sent away for longer.
 const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
@@ -417,8 +417,22 @@ impl AdmissionError {
     /// How long the node should hold a call of this `age` before it asks admission control again, or `None`
     /// if the client should be told. Asking again costs the node much less than a client's retry does.
     pub fn hold_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
+        self.hold_within(LONGEST_HOLD, age, rng)
+    }
+
+    /// As [`Self::hold_for`], for a call whose client would rather wait than be refused.
+    pub fn hold_patient_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
+        self.hold_within(LONGEST_DEFERRAL, age, rng)
+    }
+
+    fn hold_within(
+        self,
+        longest_deferral: Duration,
+        age: Duration,
+        rng: &mut impl rand::RngExt,
+    ) -> Option<Duration> {
         if let Self::Deferred(wait) = self {
-            return (age < LONGEST_DEFERRAL).then(|| wait.min(LONGEST_DEFERRAL - age));
+            return (age < longest_deferral).then(|| wait.min(longest_deferral - age));
         }
         let wait = self.is_brief().then(|| self.retry_after(rng));
         wait.filter(|wait| age + *wait <= LONGEST_HOLD)

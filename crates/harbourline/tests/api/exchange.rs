@@ -22,7 +22,12 @@ impl Exchange {
 
     fn send(&self, number: u64, call: Call) {
         self.0
-            .unbounded_send(ExchangeRequest { number, call: Some(call), brief: false, sent_us: 0 })
+            .unbounded_send(ExchangeRequest {
+                number,
+                call: Some(call),
+                brief: false,
+                ..Default::default()
+            })
             .unwrap();
     }
 

@@ -73,7 +73,7 @@ async fn take_every_place(greedy: &Raw) {
             expires_at: u64::MAX,
             ..Default::default()
         });
-        v1::ExchangeRequest { number, call: Some(call), brief: true, sent_us: 0 }
+        v1::ExchangeRequest { number, call: Some(call), brief: true, ..Default::default() }
     });
     let answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap();
     let answers = in_time(answers.into_inner().collect::<Vec<_>>()).await;
@@ -180,7 +180,7 @@ async fn a_node_whose_clients_keep_it_busy_votes_from_another_thread() {
         number,
         call: Some(call.clone()),
         brief: true,
-        sent_us: 0,
+        ..Default::default()
     });
     let answers = greedy.stub().exchange(greedy.request(calls)).await.unwrap().into_inner();
     let hammering = tokio::spawn(answers.count());
@@ -217,7 +217,7 @@ async fn one_request_takes_little_more_memory_than_its_own_size() {
         number: 1,
         call: Some(call),
         brief: true,
-        sent_us: 0,
+        ..Default::default()
     }]);
     let mut answers = raw.stub().exchange(raw.request(calls)).await.unwrap().into_inner();
     let answer = answers.message().await.unwrap().unwrap().answer;

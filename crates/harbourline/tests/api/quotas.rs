@@ -52,7 +52,7 @@ async fn calls_beyond_a_tokens_quota_are_refused_for_as_long_as_the_answer_says(
         number,
         call: Some(call.clone()),
         brief: true,
-        sent_us: 0,
+        ..Default::default()
     });
     let calls = Vec::from_iter(calls);
     let open =

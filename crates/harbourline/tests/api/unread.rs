@@ -183,7 +183,7 @@ async fn a_token_cannot_multiply_its_budgets_by_opening_connections() {
     let counter = sent.clone();
     let request = move |number| {
         counter.fetch_add(1, Relaxed);
-        v1::ExchangeRequest { number, call: call.clone(), brief: true, sent_us: 0 }
+        v1::ExchangeRequest { number, call: call.clone(), brief: true, ..Default::default() }
     };
     let (before, mut unread) = (resident_mib(&test), Vec::new());
     for _ in 0..8 {
@@ -239,8 +239,12 @@ async fn what_open_requests_keep_counts_against_their_token() {
     let mut open = Vec::new();
     let refusal = loop {
         assert!(open.len() < 10, "the node keeps the buffer of every exchange");
-        let calls =
-            [v1::ExchangeRequest { number: 1, call: call.clone(), brief: true, sent_us: 0 }];
+        let calls = [v1::ExchangeRequest {
+            number: 1,
+            call: call.clone(),
+            brief: true,
+            ..Default::default()
+        }];
         let calls = raw.request(stream::iter(calls).chain(stream::pending()));
         let mut answers = raw.stub().exchange(calls).await.unwrap().into_inner();
         match in_time(answers.message()).await {

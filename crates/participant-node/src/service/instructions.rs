@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{InstructionState, InstructionStatus, Problem, TradeKey};
-use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot};
+use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
+use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Topic};
 
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
@@ -61,6 +61,7 @@ pub async fn cancel_instruction(
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
+    let_in(shared, &party, &key).await;
     let status = shared.run(&caller.account, Cancellation::new(party, key)).await?;
     shared.keep_retractions().await.map(|()| status)
 }
@@ -75,6 +76,13 @@ pub async fn amend_instruction(
     let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
     let amendment =
         api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
+    let_in(shared, &party, &key).await;
     let status = shared.run(&caller.account, Amend::new(party, key, amendment)).await?;
     shared.keep_retractions().await.map(|()| status)
+}
+
+/// Waits for the instruction, if a deferred call has yet to hand it in.
+async fn let_in(shared: &Shared, party: &Party, key: &TradeKey) {
+    let is_known = || shared.ask(|it| it.instruction(party, key, &|_| false)).is_ok();
+    shared.deferred_calls.let_in(&(party.clone(), Topic::Trade(key.clone())), is_known).await;
 }

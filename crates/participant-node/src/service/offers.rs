@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{Offer, OfferStatus, Problem};
-use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, admission};
+use ledger::{Offer, OfferStatus, Party, Problem, Reference};
+use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Topic, admission};
 
+use crate::deferred_calls::Subject;
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -21,7 +22,9 @@ pub async fn make_offer(
     let (waits, offer, timeline) = (body.wait, Offer::try_from(body)?, shared.timeline()?);
     timeline.deadline("`settle_by`", offer.settle_by)?;
     offer.controls.settle_from.map(|it| timeline.date("`settle_from`", it)).transpose()?;
-    shared.glance(|context| admission::of_offer(&offer, context)).await?;
+    let subject = || Some(subject(&offer.terms.party, &offer.reference));
+    let outline = |context: &_| admission::of_offer(&offer, context);
+    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
     report(shared, status).await
 }
@@ -68,7 +71,9 @@ pub async fn cancel_offer(
     caller: Caller,
     body: v1::CancelOfferRequest,
 ) -> Result<OfferStatus, Problem> {
-    let command = ChangeOffer::cancel(caller.acting_for(&body.party)?, body.reference.parse()?);
+    let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
+    let_in(shared, &party, &reference).await;
+    let command = ChangeOffer::cancel(party, reference);
     reach(shared, &caller, body.min_offset).await?;
     report(shared, shared.run(&caller.account, command).await?).await
 }
@@ -81,7 +86,9 @@ pub async fn amend_offer(
     let (party, timeline) = (caller.acting_for(&body.party)?, shared.timeline()?);
     let amendment =
         api::parse_amendment(body.hold, body.priority, body.settle_by, body.if_revision, timeline)?;
-    let command = ChangeOffer::amend(party, body.reference.parse()?, amendment);
+    let reference = body.reference.parse()?;
+    let_in(shared, &party, &reference).await;
+    let command = ChangeOffer::amend(party, reference, amendment);
     reach(shared, &caller, body.min_offset).await?;
     report(shared, shared.run(&caller.account, command).await?).await
 }
@@ -92,4 +99,14 @@ async fn report(shared: &Shared, status: OfferStatus) -> Result<OfferStatus, Pro
         shared.keep_retractions().await?;
     }
     Ok(status)
+}
+
+fn subject(party: &Party, reference: &Reference) -> Subject {
+    (party.clone(), Topic::Offer(party.clone(), reference.clone()))
+}
+
+/// Waits for the offer, if a deferred call has yet to make it.
+async fn let_in(shared: &Shared, party: &Party, reference: &Reference) {
+    let is_known = || shared.ask(|it| it.offer(party, reference, &|_| false)).is_ok();
+    shared.deferred_calls.let_in(&subject(party, reference), is_known).await;
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use api::v1;
 use ledger::{Code, Controls, Coordination, Deadline, Instruction, Offset, Problem, Term, Trade};
 use participant::snapshot::submissions::admission;
-use participant::{PendingCommand, SubmitCommand, TradeCommand};
+use participant::{PendingCommand, SubmitCommand, Topic, TradeCommand};
 use seal::Sealed;
 
 use crate::coordinations::OpenCoordination;
@@ -17,7 +17,7 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     caller.acting_for(&body.submitter)?;
     let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
-    shared.glance(|context| admission::of_trade(&trade, context)).await?;
+    shared.glance(caller.terms(), || None, |context| admission::of_trade(&trade, context)).await?;
     let expires_at = expiry(given, shared)?;
     let trade_command =
         shared.ask(|snapshot| snapshot.submit(&trade, expires_at, &mut rand::rng()))?;
@@ -31,7 +31,7 @@ pub async fn submit_sealed(
 ) -> Taken {
     let submitter = caller.acting_for(&body.submitter)?;
     let sealed = Sealed::decode(&body.sealed)?;
-    shared.glance(|_| admission::of_sealed(&sealed)).await?;
+    shared.glance(caller.terms(), || None, |_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
     run(shared, caller, trade_command, body.wait, false, None).await
 }
@@ -46,7 +46,9 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     let controls = Controls { net_funding: body.net_funding, netting: body.netting, ..controls };
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
-    shared.glance(|context| admission::of_instruction(&instruction, term, context)).await?;
+    let subject = || Some((instruction.party.clone(), Topic::Trade(instruction.key.clone())));
+    let outline = |context: &_| admission::of_instruction(&instruction, term, context);
+    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
     let trade_command =
         shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
@@ -62,7 +64,10 @@ pub async fn coordinate(
     let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
-    shared.glance(|context| admission::of_coordination(&coordination, term, context)).await?;
+    let key = &coordination.key;
+    let subject = || Some((key.submitter.clone(), Topic::Trade(key.clone())));
+    let outline = |context: &_| admission::of_coordination(&coordination, term, context);
+    let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
     let mut entry = None;
     if let Term::Once(at) = term {

@@ -141,7 +141,7 @@ impl Market {
             return self.send(node, notice);
         };
         let rng = &mut self.world.rng;
-        let held = shut.hold_for(Duration::from_millis(self.now_ms - call.called_ms), rng);
+        let held = shut.hold_patient_for(Duration::from_millis(self.now_ms - call.called_ms), rng);
         let wait = held.unwrap_or_else(|| shut.retry_after(rng));
         let again_ms = self.now_ms + (wait.as_millis() as u64).max(1);
         if held.is_none() {

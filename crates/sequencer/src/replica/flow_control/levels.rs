@@ -120,8 +120,13 @@ impl Member {
         self.own_waits().at_node.min(LONGEST_DELAY)
     }
 
+    /// No more than a short line of the heaviest other sender's envelopes counts here.
     fn whole_wait(&self) -> Duration {
-        self.wait_in_stream() + self.own_wait() + self.own_waits().at_clients.min(LONGEST_DELAY)
+        let Reading { unread, counted, .. } = self.reading;
+        let share = ((counted + SHORT_LINE) as f64 / unread.max(1) as f64).min(1.0);
+        self.wait_in_stream().mul_f64(share)
+            + self.own_wait()
+            + self.own_waits().at_clients.min(LONGEST_DELAY)
     }
 
     /// The lag is the wait of the oldest envelope, which shows a change only once that has been read. The
@@ -208,5 +213,28 @@ impl Levels {
         let middle = (delays.len() - 1) / 2;
         // Where all queue, so do their answers to clients, which nothing measures.
         *delays.select_nth_unstable(middle).1 * 3 / 2 + self.commit.latest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the ledger gets a level once twenty members are 300 ms behind, each with such a line.
+    fn sheds_for_all(unread: usize, counted: usize) -> bool {
+        let mut levels = Levels::default();
+        (0..60).any(|step| {
+            let (now, lag) = (step * AIM / 2, step.min(1) * Duration::from_millis(300));
+            let reading = Reading { lag, to_read: lag, unread, counted, per_s: 1000.0 };
+            (2..22).for_each(|member| levels.note_reading(now, MemberId(member), reading));
+            levels.steer(now).iter().any(Level::is_for_all)
+        })
+    }
+
+    #[test]
+    fn one_senders_flood_sheds_nobodys_trades_but_the_same_lines_from_many_do() {
+        let (alone, among_honest_work) = (sheds_for_all(512, 0), sheds_for_all(512, 12));
+        assert_eq!((alone, among_honest_work), (false, false));
+        assert!(sheds_for_all(512, 400) && sheds_for_all(12, 6));
     }
 }
