@@ -27,3 +27,37 @@ An idle participant now takes about 3.4 ms a second on a busy machine: 2.2 in it
 
 - A third of the main thread's wake-ups are the leader's statuses. To read those only with the next batch would make admission levels and silences up to 150 ms late. That was argued, and left.
 - A node with nothing new could check its backup less often. But each check renews its promise to the sequencer, and finds damage. That was left too.
+
+## A second profile, by thread
+
+This is `e3e5b222` in the profile `quick`, on a quiet machine of 32 cores, with `bench --seconds 10 --contracts 1000000`. The figures are for each trade, from `/proc/PID/task/*/schedstat`, in one typical run of five.
+
+| threads | CPU, µs | of which in the kernel | waiting for a processor, µs | wake-ups |
+| --- | --- | --- | --- | --- |
+| main threads of the 140 quietest participants | 1,350 | 305 | 1,000 | 6.0 |
+| their backups, blocking reads, flushers and polling of files | 75 | 12 | 115 | 0.7 |
+| the next nine participants | 400 | 85 | 215 | 1.7 |
+| the busiest | 95 | 20 | 40 | 0.4 |
+| the leader's loop; its other threads | 212; 142 | 107; 91 | 2; 84 | 0.5; 1.5 |
+| both followers | 325 | 200 | 150 | 2.6 |
+| both mediators | 115 | 24 | 52 | 0.7 |
+| the driver | 410 | 120 | 265 | 2.3 |
+
+**Where the tenth went.** The quiet nodes' main threads are no dearer than when the whole took 2.6 ms, and they wake no more often. The one new item is the directory's rows, at 3 to 4% of such a thread.
+Runs of one build range from 2.76 to 3.05 ms with what the host withholds, so much of the loss was probably the difference between two machines.
+
+**A quiet node's thread** spends 32% in the core, 10% going to sleep, 9% in `writev`, 5% in `recv`, 5% in calls, 4% in streams of updates, and 3% agreeing on keys, which a longer run would not.
+`strace` shows three system calls for most wake-ups: the wait, one read and one write. An answer and its update already leave together. So the kernel is under a quarter of a wake-up, and the rest is our code running cold.
+
+**The p99 is the top of the swing.** Second by second, the median goes from 8 to 17 ms with the rate, and the p99 from 15 to about 40. The leader's loop is 85% busy on average, while the machine is 60% idle.
+
+| trial, one run each | p50, p99 in ms | CPU, ms |
+| --- | --- | --- |
+| none, under the profiler, twice | 12.1, 34; 12.2, 31 | 2.76; 2.86 |
+| Every file is in memory, so no sync costs anything. | 9.1, 29 | 2.84 |
+| Flushers, mergers and backups run as `SCHED_IDLE`. | 11.8, 30 | 2.78 |
+| Participants run as `SCHED_BATCH`, and so preempt nobody. The host withheld 3%. | 17.9, 41 | 2.83 |
+| Each participant is pinned to one of 24 processors. | 14.8, 36 | 2.87 |
+| The allocator has one arena and returns no memory. Quiet main threads then take 70% fewer page faults. | 12.1, 28 | 2.90 |
+
+So we were wrong to suspect syncs, backups and merges of the p99. Syncs cost 3 ms of every wait, and little of the tail.
