@@ -21,4 +21,25 @@ for another reason, which aborts the attempt without ending the id. The mediator
 
 **The test** is `a_taken_label_is_no_outcome_at_the_sides_once_the_coordination_has_expired`, in `simulator/tests/waiting.rs`. The seed no longer met the race, even before the fix.
 
-**What is left.** A ledger of format 4 behaves as before. So does a hundredth attempt whose coordination ends while it is on its way to the log.
+## The hundredth attempt
+
+That fix left the other abort that was final. `a_hundredth_attempt_is_no_outcome_at_the_sides_once_the_coordination_has_expired` showed it: both sides
+had failed with `TIMED_OUT`, and the coordination had expired.
+
+The tally cannot help here, since a timeout has no verdict. So **from format 5 on, no count of attempts gives an id an outcome.** An instruction whose hundredth attempt has aborted
+runs out, as if its time were over, and the shared expiry tells any party that has counted fewer. A taken label is now the only abort that ends a waiting trade.
+
+| other option | why not |
+| --- | --- |
+| The coordination cannot end once its last attempt is ready. | It keeps `ABORTED`, but a cancellation, a shorter time and a shared expiry would each need a delay, for as long as a silent member holds the attempt up. |
+| The sides wait for the coordinator's word that the abort is final. | It is a new message for a case that takes 45 minutes of aborts, and a hostile coordinator need not send it. |
+| The instruction fails, with no update. | In the race the parties would still show different ends. |
+
+The price is that a caller is told `REFUSED` with `EXPIRED` after 100 attempts, and no longer `ABORTED`. The attempts and their reasons stay in `GetInstruction`.
+A gain came with it: a hostile coordinator can no longer end an id at the issuer by sending it 100 attempts alone.
+
+## Format 4
+
+There the mismatch is the released build's own rule. Its log must replay to the same outcomes, and its binary may be put back, so the rule stays until `govern upgrade`.
+`an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused` shows the two ends under format 4.
+`an_upgrade_gives_the_same_end_to_the_parties_of_instructions_that_were_open_before_it` runs the same race with an upgrade in the middle, and the side then expires too.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::trade::check_legs;
 use crate::{Code, Controls, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, TradeKey};
 
-/// After this many aborted attempts, an instruction with a settle-by time has failed.
+/// After this many aborted attempts, an instruction with a settle-by time has expired. In format 4 it has failed.
 pub const MAX_ATTEMPTS: u8 = 100;
 /// A sender and a receiver for each leg.
 pub const MAX_SIDES: usize = 2 * MAX_LEGS;

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use base::version::Protocol;
 use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
-use ledger::{Code, Coordination, Instruction, InstructionState, Term, TradeState};
+use ledger::{Code, Coordination, Instruction, InstructionState, MAX_ATTEMPTS, Term, TradeState};
 use participant::{CallError, LedgerSnapshot, Participant};
+use seal::Change;
 use stream::{AdmissionError, Batch, Congestion, MemberId, Position};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -317,16 +318,65 @@ fn a_cancellation_does_not_pass_the_instruction_that_its_node_keeps_back_for_a_s
 /// at that time that its core comes to this one only after the abort.
 #[test]
 fn an_attempt_that_comes_after_the_coordinators_time_gives_it_no_outcome_after_refused() {
-    expire_ahead_of_an_attempt(Protocol::OLDEST, InstructionState::Failed(Code::LotLabelTaken));
+    let stage = Stage::founded_under(Protocol::OLDEST);
+    expire_ahead_of_an_attempt(
+        stage,
+        Protocol::OLDEST,
+        InstructionState::Failed(Code::LotLabelTaken),
+    );
 }
 
 #[test]
 fn a_taken_label_is_no_outcome_at_the_sides_once_the_coordination_has_expired() {
-    expire_ahead_of_an_attempt(Protocol::default(), InstructionState::Expired);
+    expire_ahead_of_an_attempt(Stage::default(), Protocol::default(), InstructionState::Expired);
 }
 
-fn expire_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState) {
-    let (mut stage, life) = (Stage::founded_under(protocol), Some(HOUR));
+#[test]
+fn an_upgrade_gives_the_same_end_to_the_parties_of_instructions_that_were_open_before_it() {
+    let stage = Stage::founded_under(Protocol::OLDEST);
+    expire_ahead_of_an_attempt(stage, Protocol::default(), InstructionState::Expired);
+}
+
+/// The coordinator shortens its own time while its last attempt is on its way.
+#[test]
+fn a_hundredth_attempt_is_no_outcome_at_the_sides_once_the_coordination_has_expired() {
+    let (mut stage, life) = (Stage::default(), Some(24 * HOUR));
+    stage.fund("a", "10 EUR");
+    let before = stage.now();
+    stage.pause("mediator");
+    stage.coordinate_within(life, "c/t", &["a", "b"]).unwrap();
+    for side in ["a", "b"] {
+        stage.instruct_within(life, side, trade("c/t", "a pays b 10 EUR")).unwrap();
+    }
+    let attempts = |stage: &Stage| stage.instruction("a", "c/t").unwrap().attempts.len();
+    while attempts(&stage) < usize::from(MAX_ATTEMPTS - 1) {
+        stage.pass_to(stage.now().plus(PERIOD * 50));
+    }
+    stage.keep_back("c", "mediator");
+    pass(&mut stage, 450);
+    let end = stage.now().plus(PERIOD);
+    let own = Instruction {
+        party: party("c"),
+        key: key("c/t"),
+        legs: legs("b pays c 1 EUR"),
+        sides: None,
+    };
+    stage.instruct_until(own, Term::SettleBy(end)).unwrap();
+    stage.delay("c");
+    pass(&mut stage, 2);
+    assert_eq!(stage.instruction("c", "c/t").unwrap().state, InstructionState::Expired);
+
+    stage.let_through("c");
+    pass(&mut stage, 200);
+    assert_eq!(attempts(&stage), usize::from(MAX_ATTEMPTS));
+    let ends = ["a", "b", "c"].map(|it| stage.instruction(it, "c/t").unwrap().state);
+    assert_eq!(ends, [InstructionState::Expired; 3]);
+    assert!(["a", "b", "c", "mint"].iter().all(|it| stage.updates(it, before).is_empty()));
+}
+
+/// `protocol` is in force from when the first side has instructed.
+fn expire_ahead_of_an_attempt(mut stage: Stage, protocol: Protocol, issuers_end: InstructionState) {
+    let life = Some(HOUR);
     let issue = || trade("c/t", "mint issues a 1 EUR as L1");
     stage.fund("a", "5 EUR as L1");
     let (before, end) = (stage.now(), stage.now().plus(PERIOD * 3));
@@ -339,6 +389,9 @@ fn expire_ahead_of_an_attempt(protocol: Protocol, issuers_end: InstructionState)
     }
     stage.coordinate_within(life, "c/t", &["a", "mint"]).unwrap();
     stage.instruct_within(life, "a", issue()).unwrap();
+    if stage.keyring(member("c")).protocol() != protocol {
+        stage.govern(&Change::Upgrade(protocol)).unwrap();
+    }
     stage.keep_back("c", "mediator");
     stage.instruct_within(life, "mint", issue()).unwrap();
     pass(&mut stage, 1);

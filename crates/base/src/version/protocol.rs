@@ -21,7 +21,7 @@ pub enum Feature {
     DirectoryRows,
     /// A proposal outlasts the changes that do not conflict with it.
     ConcurrentProposals,
-    /// An instruction expires as soon as that of a party which it needs has.
+    /// An instruction expires as soon as that of a party which it needs has, or its last attempt has aborted.
     SharedExpiry,
     /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
     HeldCoordinations,

@@ -110,7 +110,7 @@ impl Plan {
             InstructionState::Cancelled => self.may_be_cancelled,
             _ if self.mixed_until.is_some() => true,
             InstructionState::Expired | InstructionState::OVERLOADED => {
-                self.settle_by <= status.offset
+                self.settle_by <= status.offset || status.attempts.len() >= MAX_ATTEMPTS as usize
             }
             InstructionState::Failed(code) => {
                 code == Code::LotLabelTaken || status.attempts.len() >= MAX_ATTEMPTS as usize

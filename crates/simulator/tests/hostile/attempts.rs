@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use base::version::Protocol;
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{member, trade};
+use harbourline_simulator::stage::{Stage, member, trade};
 use ledger::{Code, Instruction, InstructionState, MAX_ATTEMPTS, Offset, Outcome, Trade};
 use seal::{Contribution, Release};
 
@@ -121,10 +122,16 @@ fn other_terms_under_the_id_do_not_pass_for_a_settlement() {
 
 #[test]
 fn attempts_that_keep_aborting_slow_down_and_end() {
-    let mut scene = instructed(Scene::new(), Some(DAY));
+    let code = Code::TimedOut;
+    keep_aborting(Protocol::OLDEST, InstructionState::Failed(code), Some(Outcome::Aborted(code)));
+    keep_aborting(Protocol::default(), InstructionState::Expired, None);
+}
+
+fn keep_aborting(protocol: Protocol, end: InstructionState, outcome: Option<Outcome>) {
+    let mut scene = instructed(Scene::on(Stage::founded_under(protocol)), Some(DAY));
     scene.stage.pause("mediator");
     let (began, mut attempts) = (scene.stage.now(), 0);
-    while state(&scene, "a") != InstructionState::Failed(Code::TimedOut) {
+    while state(&scene, "a") != end {
         let sides = contributions(&scene, "mallory/t1").split_off(2 * usize::from(attempts));
         if sides.len() == 2 {
             assert_eq!(scene.stage.outcome("mint", "mallory/t1"), None);
@@ -134,7 +141,7 @@ fn attempts_that_keep_aborting_slow_down_and_end() {
         scene.stage.pass_to(scene.stage.now().plus(Duration::from_secs(11)));
     }
     assert_eq!(attempts, MAX_ATTEMPTS);
-    assert_eq!(scene.stage.outcome("mint", "mallory/t1"), Some(Outcome::Aborted(Code::TimedOut)));
+    assert_eq!(scene.stage.outcome("mint", "mallory/t1"), outcome);
     assert!(scene.stage.now().since(began) > Duration::from_secs(30 * 90));
 
     let sent = |scene: &Scene| scene.stage.log.iter().filter(|it| it.sender == member("a")).count();
@@ -147,10 +154,13 @@ fn attempts_that_keep_aborting_slow_down_and_end() {
 #[test]
 fn an_issuer_that_was_sent_attempts_alone_shows_no_abort_of_an_id_that_settles() {
     let (committed, postponed) = (Outcome::Committed, Outcome::Aborted(Code::Postponed));
-    for (alone, outcome, balance) in
-        [(MAX_ATTEMPTS - 1, committed, 90), (MAX_ATTEMPTS, postponed, 100)]
-    {
-        let mut scene = instructed(Scene::new(), Some(DAY));
+    for (protocol, alone, outcome, balance) in [
+        (Protocol::OLDEST, MAX_ATTEMPTS - 1, committed, 90),
+        (Protocol::OLDEST, MAX_ATTEMPTS, postponed, 100),
+        (Protocol::default(), MAX_ATTEMPTS - 1, committed, 90),
+        (Protocol::default(), MAX_ATTEMPTS, committed, 90),
+    ] {
+        let mut scene = instructed(Scene::on(Stage::founded_under(protocol)), Some(DAY));
         let Trade { key, legs } = trade("mallory/t1", "mallory pays mallory 1 EUR");
         let own = Instruction { party: key.submitter.clone(), key, legs, sides: None };
         let (keyring, stage) = (scene.stage.keyring(member("mallory")), &mut scene.stage);

@@ -278,7 +278,7 @@ impl Step<'_> {
         self.run_out(case, life, now)
     }
 
-    /// The party's own time is over, or that of a party which it needs.
+    /// The party's own time or attempts are over, or those of a party which it needs.
     fn run_out(
         &mut self,
         case: &InstructionKey,
@@ -372,12 +372,13 @@ impl Step<'_> {
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             self.scheduler.waitlists.on_outcome(&case, requested_at, now);
+            let is_used_up = life.attempts.len() >= MAX_ATTEMPTS.into() && self.shares_expiry();
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
                 Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
                 Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
-                Outcome::Aborted(_) if life.term.end() < now => {
+                Outcome::Aborted(_) if life.term.end() < now || is_used_up => {
                     self.run_out(&case, life, now)?;
                     continue;
                 }

@@ -156,7 +156,10 @@ impl Step<'_> {
         at: Offset,
     ) -> Result<(), StoreError> {
         let outcome = Outcome::Aborted(code);
-        let is_last = trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken;
+        // Only the coordinator's node knows whether the coordination outlasted an attempt's way to the log.
+        // So a count can end each party's own instruction, but it cannot give them all one outcome.
+        let is_used_up = trade.attempt >= MAX_ATTEMPTS && !self.shares_expiry();
+        let is_last = is_used_up || code == Code::LotLabelTaken;
         if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
             let omits_legs = !self.may_keep_legs(trade, local_verdict, at)?;
             let details = Details { omits_legs, ..Details::default() };
