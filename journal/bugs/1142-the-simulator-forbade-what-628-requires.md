@@ -8,3 +8,7 @@ That is the disk which [628](628-an-unmarked-commit-is-overwritten.md#the-last-2
 **How it was fixed.** It now also allows that one end, once, if a fault had taken the entry from every file of that disk at a start of all replicas, and the log lacks it.
 The operator then empties the disk, and every guarantee must still hold. The seeds and the faults are unchanged. This is one more exemption, and the alternative was to refill such a disk, which brings 628 back.
 A second reading agreed that the old check was wrong, and rejected a first version, which asked only for a new run and so could have hidden [1192](1192-an-old-copy-of-a-deposed-leader.md). The rule above is the one that it proposed.
+
+**The rule as it was written has since had a reading of its own,** which found it sound. It needs the error of 628, an entry that was uncommitted when a fault took it from this very disk, a start at which no replica had been ready,
+that entry back on the disk, and a log without it. So it cannot excuse a lost commit, whose check is elsewhere, nor an end after an ordinary election. It is a little wider than the product in one way, since it does not ask that the entry holds a submission.
+It is narrower in two, which can only fail a sound run: a cold start of most replicas but not all, and an entry that its replica had once been ready without.

@@ -339,10 +339,11 @@ impl Simulation<'_> {
         narrate!(self.env, "disaster: {victims:?} lose {losses:?}");
         let wreck = self.wreck(&victims);
         let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
+        let are_most_wiped = 2 * wiped > count;
         let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
         let log = &mut self.env.witness.log;
         let noted = log.position_before(TIME_TO_NOTE);
-        log.expect_loss(victims.clone(), may_pass_unseen && 2 * wiped < count, noted);
+        log.expect_loss(victims.clone(), may_pass_unseen && !are_most_wiped, noted);
         self.clients.write_off();
         for (victim, loss) in victims.iter().zip(losses) {
             self.nodes.crash(&mut self.env, *victim, loss);
@@ -360,7 +361,7 @@ impl Simulation<'_> {
         }
         let returning = (0..self.env.schedule.process_count()).filter(|it| Some(*it) != straggler);
         self.start_within(millis(500), returning)?;
-        if 2 * wiped > count {
+        if are_most_wiped {
             self.require_a_loud_stop()?;
             self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
         }
