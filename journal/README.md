@@ -362,6 +362,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 242: [a follower that was put back by a moment stayed behind](bugs/242-a-follower-put-back-by-a-moment.md)
 - 243: [old disks that bring a retirement back end sound replicas](bugs/243-a-retirement-that-comes-back-ends-replicas.md)
 - 1230: [the old process of a moved replica ended a sound one](bugs/1230-a-moved-replicas-old-process-ended-a-sound-one.md)
+- 1330: [a snapshot misled an empty disk](bugs/1330-a-snapshot-misled-an-empty-disk.md)
 - 244: [a fork with a slow clock leaves a segment that stops the archive](bugs/244-a-fork-leaves-a-foreign-segment.md), and [what else the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md)
 - 250: [a claim of keys was given up, and its replica never made it again](bugs/250-a-claim-of-keys-was-given-up.md)
 - 260: [a change of mandates that was made again started a total afresh twice](bugs/260-a-total-started-afresh-twice.md)
@@ -590,6 +591,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 502: [the simulator excused failures, and its default left most kinds of run out](bugs/502-the-simulator-excused-failures.md)
 - 503: [the simulator never drew the faults that mattered](bugs/503-faults-that-were-never-drawn.md)
 - 504: [the simulator failed sound runs in four ways](bugs/504-the-simulator-failed-sound-runs.md)
+- 1331: [the simulator took half of the disks for most](bugs/1331-half-of-the-disks-taken-for-most.md)
 - 1130: [the simulator forgot what a swapped disk had acknowledged](bugs/1130-the-simulator-forgot-a-swapped-disk.md)
 - 505: [the outside check excused too much](bugs/505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](bugs/506-tests-that-fail-by-chance.md)

@@ -70,7 +70,7 @@ A machine that was really put back sees *every* peer step, so it now takes two.
 - A message between replicas is about eight bytes longer.
 - A start with a replica away takes 0.3 s more, as each round first waits for all.
 - Before, a wiped replica waited for everybody, so it could not be misled by a machine that ran on from a snapshot unseen. Now those two faults together can lose a commit, if the replicas that have it are away as well.
-  No rule can avoid that: its inputs are those of a lost site and one empty disk. The manual has always excluded a snapshot while another replica is refilled.
+  This entry first said that no rule can avoid that. That is true only if no clock within reach shows it: see [bug 1330](bugs/1330-a-snapshot-misled-an-empty-disk.md).
 - Nothing could be deleted for it. The rules about replicas that are out of touch are what protects three and five from a snapshot.
 
 ## The stage that was not taken in

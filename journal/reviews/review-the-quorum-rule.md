@@ -20,13 +20,14 @@ Five storms of snapshots, survivors and lasting faults passed from 30 new seeds 
 | --- | --- | --- |
 | 150000081232 | A sound replica ended with `SEQUENCER_REPLACED` | It is [bug 1230](../bugs/1230-a-moved-replicas-old-process-ended-a-sound-one.md), and is fixed |
 | 2000081231, 150000812322, 50000101251, 172000101245 | A trade met a silent node long after the last fault | The first was the pause after reconnections, which has been narrowed since. The others were not run again |
-| 158000101247 | A replica committed a deposed leader's tail, which lacked a later commit | **It is open.** Two disks of four were wiped and a third was old, so the deposed leader's was the only whole one. The run ends there, so it does not show whether the audit would have halted the log. By reading, the check may be wrong for even counts: it lets an old disk hide a loss only if fewer than half are wiped, but the replicas rightly go on with exactly half. The check was left as it is |
+| 158000101247 | A replica committed a deposed leader's tail, which lacked a later commit | It has since proved to be [the check's fault](../bugs/1331-half-of-the-disks-taken-for-most.md). Two disks of four were wiped and a third was old, so the deposed leader's was the only whole one. The run ends there, so it does not show whether the audit would have halted the log. By reading, the check may be wrong for even counts: it lets an old disk hide a loss only if fewer than half are wiped, but the replicas rightly go on with exactly half. The check was left as it is |
 
 ## What the rule costs
 
 **One pair of faults can now lose a commit where the ledger used to wait.** A machine runs on from a snapshot that no clock shows, another starts on an empty disk, and all other holders are away.
 The page on recovery excluded that pair in one late sentence, while the limits and promise F19 said that four or six survive any one snapshot. All now state it.
 `a_snapshot_misleads_an_empty_disk_only_if_no_clock_shows_it` shows the loss with four and six, and that a visible pause prevents it. A second new test shows that a restart on a whole disk loses nothing.
+[Bug 1330](../bugs/1330-a-snapshot-misled-an-empty-disk.md) has since narrowed it.
 
 ## The changed tests
 

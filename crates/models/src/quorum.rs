@@ -6,11 +6,15 @@
 //! 3. After its first round, the replica takes an *incarnation* above any that it has heard of for its seat.
 //! 4. Every message lists the latest incarnation that its sender knows of each seat. Whoever learns of a later one
 //!    stops counting what that seat has said: its vote, its acknowledgement, its grant of a lease, and that it was confirmed.
+//! 5. A machine that some clock shows to have run on from a snapshot is unconfirmed, until it has had a part in a decision.
 //!
 //! Each leader makes one entry, asks for one lease, or reads the head once. The first replica leads the first term.
 //! A reply arrives at once or never. That loses no history, since a late one is counted only if an early one would still be.
-//! Fewer than a majority of the disks are wiped at once, and none knows that it is. Pre-votes, snapshots
+//! Fewer than a majority of the disks are wiped at once, and none knows that it is. Pre-votes, Raft's snapshots
 //! and a second process in one seat are left out.
+//!
+//! One machine may be put back to the very beginning. That outlasts a campaign, and a leader hears a majority afresh before
+//! it counts that machine again.
 
 use stateright::{Model, Property};
 
@@ -18,6 +22,9 @@ pub const ONE_LEADER: &str = "a term has at most one leader";
 pub const NOTHING_LOST: &str = "every later leader has each commit";
 pub const LEASES_ARE_KNOWN: &str = "every later leader knows of each lease";
 pub const HEADS_ARE_FRESH: &str = "no leader confirms a head that it read after it was deposed";
+/// Where this breaks, a rule that goes on after a lost site and an empty disk must lose a commit, whatever the rule is.
+pub const LOSS_CAN_BE_TOLD: &str =
+    "no majority that lacks a commit is just as it would be after one start on an empty disk";
 
 const SEATS: usize = 6;
 const MAX_TERMS: usize = 4;
@@ -51,6 +58,13 @@ pub enum Weakening {
     OwnLeases,
 }
 
+/// Whether any clock within reach shows that a machine has run on from a snapshot of its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Snapshot {
+    Shown,
+    Unseen,
+}
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Quorum {
     #[arg(long, default_value_t = 4)]
@@ -69,6 +83,8 @@ pub struct Quorum {
     pub terms: u8,
     #[arg(long, default_value = "entry")]
     pub subject: Subject,
+    #[arg(long)]
+    pub snapshot: Option<Snapshot>,
     #[arg(long)]
     pub weakening: Option<Weakening>,
 }
@@ -106,6 +122,7 @@ struct Replica {
     floor: Terms,
     leases: Terms,
     is_wiped: bool,
+    has_lost_time: bool,
     peers: [Peer; SEATS],
 }
 
@@ -118,6 +135,7 @@ pub struct State {
     decided: Terms,
     starts: u8,
     campaigns: u8,
+    has_been_put_back: bool,
     has_two_leaders: bool,
     has_stale_head: bool,
 }
@@ -133,9 +151,14 @@ pub enum Action {
     Answer { peer: usize, asker: usize },
     EndRound(usize),
     AskAgain(usize),
+    PutBack(usize),
 }
 
 impl Replica {
+    fn at_the_beginning() -> Self {
+        Self { term: 1, ..Self::default() }
+    }
+
     fn is_asking(&self) -> bool {
         matches!(self.role, Role::FirstRound | Role::SecondRound)
     }
@@ -188,7 +211,17 @@ impl Quorum {
 
     fn is_confirmed(&self, replica: &Replica) -> bool {
         !replica.is_asking()
+            && !replica.has_lost_time
             && (replica.log >= replica.floor || self.lacks(Weakening::ConfirmedBelowFloor))
+    }
+
+    fn can_tell_a_loss(&self, state: &State) -> bool {
+        let wiped = Replica { role: Role::FirstRound, is_wiped: true, ..Replica::default() };
+        let untouched = state.replicas.iter().filter(|it| **it == Replica::at_the_beginning());
+        self.subject != Subject::Entry
+            || state.decided == 0
+            || !state.replicas.contains(&wiped)
+            || !self.is_majority(untouched.count() + 1)
     }
 
     fn is_round_complete(&self, asker: &Replica) -> bool {
@@ -251,6 +284,12 @@ impl Quorum {
         if self.give_word(state, follower, leader) {
             state.decided |= 1 << term;
             state.has_stale_head |= role == Role::StaleReader;
+            let peers = state.replicas[leader].peers;
+            state
+                .replicas
+                .iter_mut()
+                .zip(peers)
+                .for_each(|(it, peer)| it.has_lost_time &= !peer.counts);
         }
     }
 
@@ -278,7 +317,7 @@ impl Model for Quorum {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.replicas[..self.replicas].fill(Replica { term: 1, ..Replica::default() });
+        state.replicas[..self.replicas].fill(Replica::at_the_beginning());
         (state.replicas[0].role, state.inherited[1]) = (Role::Leader, Some(0));
         vec![state]
     }
@@ -293,6 +332,8 @@ impl Model for Quorum {
                 let disks = [false, true].into_iter().filter(may_be);
                 actions.extend(disks.map(|is_wiped| Action::Start { replica: seat, is_wiped }));
             }
+            let may_be_put_back = self.snapshot.is_some() && !state.has_been_put_back;
+            actions.extend(may_be_put_back.then_some(Action::PutBack(seat)));
             let is_deposed =
                 state.inherited[usize::from(own.term) + 1..].iter().any(Option::is_some);
             let is_reading = own.role == Role::Leader && self.subject == Subject::Head;
@@ -349,6 +390,18 @@ impl Model for Quorum {
                 state.replicas[seat].peers[seat].incarnation += 1;
             }
             Action::EndRound(seat) => state.replicas[seat].take_role(Role::Follower),
+            Action::PutBack(seat) => {
+                for own in state.replicas.iter_mut().filter(|it| !it.is_asking()) {
+                    own.take_role(if own.role == Role::Candidate {
+                        Role::Follower
+                    } else {
+                        own.role
+                    });
+                }
+                let has_lost_time = self.snapshot == Some(Snapshot::Shown);
+                state.replicas[seat] = Replica { has_lost_time, ..Replica::at_the_beginning() };
+                state.has_been_put_back = true;
+            }
             Action::AskAgain(seat) => {
                 state.replicas[seat].take_role(Role::SecondRound);
                 state.replicas[seat].floor = 0;
@@ -378,6 +431,7 @@ impl Model for Quorum {
                     Property::always(HEADS_ARE_FRESH, |_, it: &State| !it.has_stale_head)
                 }
             },
+            Property::always(LOSS_CAN_BE_TOLD, |model: &Self, state| model.can_tell_a_loss(state)),
             Property::sometimes(
                 "a wiped replica rejoins with as few answers as the rule allows",
                 |model: &Self, state: &State| {

@@ -3,7 +3,8 @@
 //! Two weakenings need five replicas and two starts, which takes a minute. The example `explore` shows those.
 
 use models::quorum::{
-    HEADS_ARE_FRESH, LEASES_ARE_KNOWN, NOTHING_LOST, ONE_LEADER, Quorum, Subject, Weakening,
+    HEADS_ARE_FRESH, LEASES_ARE_KNOWN, LOSS_CAN_BE_TOLD, NOTHING_LOST, ONE_LEADER, Quorum,
+    Snapshot, Subject, Weakening,
 };
 use models::{check, refute};
 
@@ -14,6 +15,7 @@ const ONE_START: Quorum = Quorum {
     campaigns: 1,
     terms: 2,
     subject: Subject::Entry,
+    snapshot: None,
     weakening: None,
 };
 const SUBJECTS: [(Subject, &str); 3] = [
@@ -66,4 +68,17 @@ fn a_replica_that_rejoins_must_learn_the_terms_and_the_leases() {
 fn a_replica_that_has_yet_to_catch_up_must_not_vouch() {
     let two_starts = Quorum { replicas: 4, starts: 2, ..ONE_START };
     breaks(NOTHING_LOST, Weakening::ConfirmedBelowFloor, two_starts);
+}
+
+#[test]
+fn a_snapshot_that_any_clock_shows_misleads_no_empty_disk() {
+    holds(Quorum { replicas: 4, campaigns: 2, snapshot: Some(Snapshot::Shown), ..ONE_START });
+}
+
+#[test]
+fn no_rule_can_tell_a_snapshot_that_no_clock_shows_from_a_lost_site_and_an_empty_disk() {
+    for promise in [LOSS_CAN_BE_TOLD, NOTHING_LOST] {
+        let model = Quorum { replicas: 4, snapshot: Some(Snapshot::Unseen), ..ONE_START };
+        assert!(refute(model, promise).counter_example.is_some());
+    }
 }

@@ -13,7 +13,7 @@ use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
 use crate::consensus::rollback::marks::Marks;
-use crate::consensus::rollback::quorum::CrashVector;
+use crate::consensus::rollback::quorum::{ClockLeads, CrashVector};
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
 use crate::consensus::rollback::survey::{Loss, Report};
@@ -100,9 +100,9 @@ impl PeerMessage {
     }
 
     /// Adds the log's time to an answer that vouches. Any other sender may have stood still, or be a copy.
-    pub(crate) fn vouch_for_time(&mut self, time: Option<Timestamp>) {
+    pub(crate) fn vouch_for_time(&mut self, time: Option<Timestamp>, usual_leads: ClockLeads) {
         if let Body::Answer { report, .. } = &mut self.body {
-            report.time = report.vouches_as.and(time);
+            (report.time, report.usual_leads) = (report.vouches_as.and(time), usual_leads);
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use base::NodeError;
 
 use super::cannot_start_thread;
-use crate::replica::LEAST_PAUSE;
+use crate::consensus::rollback::contact::LAPSES_AFTER;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -41,7 +41,7 @@ impl Watchdog {
 
 fn extend(ran_at: &AtomicU64, now: Duration) {
     let known = Duration::from_micros(ran_at.load(Relaxed));
-    if now < known + LEAST_PAUSE {
+    if now < known + LAPSES_AFTER {
         ran_at.fetch_max(now.as_micros() as u64, Relaxed);
     }
 }

@@ -134,6 +134,39 @@ fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
 }
 
 #[test]
+fn a_survivor_that_starts_with_its_clock_further_ahead_waits_only_until_that_is_set() {
+    for (count, usual_error_s) in [(4, 0), (6, 0), (6, 600)] {
+        let mut survivors = Survivors::of(count, true);
+        let victim = survivors.seats()[1];
+        survivors.world.machines[victim].clock_error_s = usual_error_s;
+        survivors.world.run_ms(3000);
+        survivors.suffer(victim, Mishap::EmptyDisk);
+        survivors.suffer(victim, Mishap::ClockStep);
+        let world = &mut survivors.world;
+        assert!(!commits_within(world, Duration::from_secs(3)));
+        let reason = world.health(victim).waiting_for.unwrap();
+        assert!(reason.contains(&format!("the clock of sequencer-{victim} has")), "{reason}");
+        world.machines[victim].clock_error_s = usual_error_s;
+        assert!(commits_within(world, Duration::from_secs(2)));
+    }
+}
+
+#[test]
+fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_an_empty_disk_despite_a_partition() {
+    for count in [4, 6] {
+        let (mut world, member) = running(count, Retention::default());
+        admit(&mut world, member, Policy::default());
+        world.store_is_away = true;
+        (0..count / 2).for_each(|replica| world.lose_power(replica));
+        world.machines[count - 1].is_cut_off = true;
+        world.run_ms(5000);
+        world.machines[count - 1].is_cut_off = false;
+        world.restart(0, |disk, _| *disk = FakeDisk::default());
+        assert!(commits_within(&mut world, Duration::from_secs(3)));
+    }
+}
+
+#[test]
 fn the_replicas_can_be_patched_in_turn_while_one_is_dead() {
     for count in 4..=6 {
         let (mut world, member) = running(count, Retention::default());

@@ -25,16 +25,17 @@ fn with_snapshots(count: usize) -> (World, World, usize) {
 /// The largest minority misses "paid". One follower then forgets it, and as many of the others go down as can be
 /// spared. Returns whether the log has it once it goes on, for which those come back if they must.
 fn is_paid_kept(count: usize, span_ms: u64, wakes: Wakes, store: Store) -> bool {
-    is_paid_kept_despite(count, span_ms, wakes, store, |_, _| {})
+    is_paid_kept_despite(count, span_ms, wakes, store, |_, _, _| {})
 }
 
 /// Just after the snapshot is put back, `mishap` befalls the next replica. Of an even count, that one has the last copy within reach.
+/// The mishap is given that replica's disk as it was at the time of the snapshot.
 fn is_paid_kept_despite(
     count: usize,
     span_ms: u64,
     wakes: Wakes,
     store: Store,
-    mishap: fn(&mut World, usize),
+    mishap: impl Fn(&mut World, usize, FakeDisk),
 ) -> bool {
     let (mut world, mut earlier, member) = with_snapshots(count);
     let (leader, taken_at, minority) = (world.leader(), world.now, (count - 1) / 2);
@@ -58,7 +59,8 @@ fn is_paid_kept_despite(
         (world.machines[replica].is_frozen, world.machines[replica].is_cut_off) = (false, false);
     }
     dead.iter().for_each(|it| world.close_connections_of(*it));
-    mishap(&mut world, seats[minority + 1]);
+    let holder = seats[minority + 1];
+    mishap(&mut world, holder, earlier.machines[holder].disk.copy());
     let latecomer = world.join_from_the_beginning(3, victim);
     world.send(latecomer, submission(Class::NewWork, "later", &[2, 3]));
     world.run_ms(5000);
@@ -92,7 +94,7 @@ fn a_snapshot_that_no_clock_shows_loses_no_commit() {
 
 #[test]
 fn an_unseen_snapshot_loses_no_commit_when_the_last_holder_restarts_on_its_own_disk() {
-    let restart = |world: &mut World, holder| world.restart(holder, |_, _| {});
+    let restart = |world: &mut World, holder, _| world.restart(holder, |_, _| {});
     for count in [4, 6] {
         for (span_ms, wakes, store) in [
             (800, Wakes::AsFromAPause, Store::MissesTheCommit),
@@ -103,14 +105,99 @@ fn an_unseen_snapshot_loses_no_commit_when_the_last_holder_restarts_on_its_own_d
     }
 }
 
-/// The second case is a limit, since every input is then that of a lost site and one empty disk.
+/// The holder starts on an empty or an old disk, with a clock that is right.
+fn is_paid_kept_with_a_bad_disk(span_ms: u64, wakes: Wakes) -> [[bool; 2]; 2] {
+    [true, false].map(|is_empty| {
+        let start = |world: &mut World, holder, old| {
+            let bad = if is_empty { FakeDisk::default() } else { old };
+            world.restart(holder, |disk, _| *disk = bad);
+        };
+        [4, 6].map(|count| is_paid_kept_despite(count, span_ms, wakes, Store::GoesAway, start))
+    })
+}
+
+#[test]
+fn a_snapshot_that_looks_like_a_stall_misleads_no_old_or_empty_disk() {
+    for span_ms in [600, 800, 5000] {
+        assert_eq!(is_paid_kept_with_a_bad_disk(span_ms, Wakes::AsFromAPause), [[true; 2]; 2]);
+    }
+}
+
+#[test]
+fn a_snapshot_that_only_the_starters_clock_shows_misleads_no_old_or_empty_disk() {
+    for span_ms in [600, 5000] {
+        assert_eq!(is_paid_kept_with_a_bad_disk(span_ms, Wakes::WithClocksBehind), [[true; 2]; 2]);
+    }
+}
+
+/// The starter's clock is as far behind as those of the machine that was put back.
+fn wipe_with_a_slow_clock(world: &mut World, holder: usize) {
+    let victim = (holder + world.machines.len() - 1) % world.machines.len();
+    world.machines[holder].clock_error_s = world.machines[victim].clock_error_s;
+    world.restart(holder, |disk, _| *disk = FakeDisk::default());
+}
+
+#[test]
+fn a_snapshot_misleads_no_empty_disk_if_a_clock_shows_it_that_only_the_starter_hears() {
+    let mishap = |world: &mut World, holder, _| {
+        wipe_with_a_slow_clock(world, holder);
+        let behind = (holder + 1) % world.machines.len();
+        // That replica has only been cut off, so it has seen neither a step nor a pause.
+        let machine = &mut world.machines[behind];
+        (machine.clock_error_s, machine.stood_still_for) = Default::default();
+        world.tell_of_running(behind);
+        let count = world.machines.len();
+        let others = (0..count).filter(|it| *it != holder && *it != behind && world.is_up(*it));
+        world.cuts = others.flat_map(|it| [(it, behind), (behind, it)]).collect();
+        world.run_ms(1000);
+        world.cuts.clear();
+    };
+    for count in [4, 6] {
+        assert!(is_paid_kept_despite(
+            count,
+            5000,
+            Wakes::WithClocksBehind,
+            Store::GoesAway,
+            mishap
+        ));
+    }
+}
+
+/// This is a limit. Every input is that of one replica which starts on an empty disk just as a site is lost.
 #[test]
 fn a_snapshot_misleads_an_empty_disk_only_if_no_clock_shows_it() {
-    let wipe =
-        |world: &mut World, holder| world.restart(holder, |disk, _| *disk = FakeDisk::default());
-    for (wakes, is_kept) in [(Wakes::AsFromAPause, true), (Wakes::WithClocksBehind, false)] {
-        let kept = [4, 6].map(|it| is_paid_kept_despite(it, 5000, wakes, Store::GoesAway, wipe));
-        assert_eq!(kept, [is_kept; 2]);
+    let wipe = |world: &mut World, holder, _| wipe_with_a_slow_clock(world, holder);
+    let wakes = Wakes::WithClocksBehind;
+    let kept = [4, 6].map(|it| is_paid_kept_despite(it, 5000, wakes, Store::GoesAway, wipe));
+    assert_eq!(kept, [false; 2]);
+}
+
+/// This is the same limit. An old process that has been cut off since it was replaced is just like such a snapshot.
+#[test]
+fn a_replaced_process_misleads_an_empty_disk_only_if_all_that_it_reaches_have_missed_the_successor()
+{
+    for (count, is_successor_known) in [(4, true), (6, true), (4, false), (6, false)] {
+        let (mut world, _, member) = with_snapshots(count);
+        let (wiped, moved, mut old) = (count / 2 - 1, count / 2, Default::default());
+        let cut_off_the_rest = |world: &mut World, is_cut_off| {
+            world.machines[moved + 1..].iter_mut().for_each(|it| it.is_cut_off = is_cut_off);
+        };
+        world.store_is_away = true;
+        cut_off_the_rest(&mut world, !is_successor_known);
+        world.swap_machine(moved, &mut old);
+        world.start(moved);
+        world.until("the successor is ready", |world| world.health(moved).ready);
+        cut_off_the_rest(&mut world, true);
+        world.say(member, "paid");
+        world.members[member].is_frozen = true;
+        (0..wiped).for_each(|replica| world.lose_power(replica));
+        world.swap_machine(moved, &mut old);
+        world.machines[moved].may_end = true;
+        world.tell_of_running(moved);
+        cut_off_the_rest(&mut world, false);
+        world.restart(wiped, |disk, _| *disk = FakeDisk::default());
+        world.run_ms(5000);
+        assert_eq!(world.is_waiting_for(wiped, "sequencer-"), is_successor_known, "{count}");
     }
 }
 

@@ -26,8 +26,10 @@ use crate::consensus::message::{Body, Call, PeerMessage};
 use crate::entry::{Entry, LogId, Stamp};
 use crate::{Now, lineage};
 
-/// Longer than a failover.
-const LAPSES_AFTER: Duration = Duration::from_millis(600);
+/// It is longer than a failover, and shorter than it takes to put a machine back to a snapshot.
+pub const LAPSES_AFTER: Duration = Duration::from_millis(600);
+/// An election takes a process that has not run for this long for one that may have been put back. A busy machine causes shorter gaps.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// No leader has it.
 const FOUNDING_TERM: u64 = 1;
 
@@ -66,6 +68,8 @@ pub struct Contact {
     complete_at: Option<Duration>,
     /// It has been paused, or its monotonic clock has missed some time, since it last had every commit.
     has_lost_time: bool,
+    /// Its process has not run for [`LAPSES_AFTER`], at some time since it last had every commit.
+    pub has_stalled: bool,
     /// By replica, whether that one's clock has shown this. It is its own after a pause.
     shown_by: [bool; MAX_REPLICAS],
     /// When it found that out as the leader, until every follower has agreed with its log since.
@@ -90,7 +94,7 @@ impl Contact {
     pub fn note_complete(&mut self, at: Duration) {
         if self.unconfirmed_since.is_none() {
             (self.complete_at, self.has_lost_time) = (Some(at), false);
-            self.shown_by = Default::default();
+            (self.shown_by, self.has_stalled) = Default::default();
         }
     }
 
@@ -256,11 +260,19 @@ impl Consensus {
         }
     }
 
-    /// Its process has not run for longer than [`LAPSES_AFTER`], as it seems to a machine that is put back with clocks that
+    /// Its process has not run for `gap`, as it seems to a machine that is put back with clocks that
     /// have gone on. All that it has timed has lapsed by itself.
-    pub fn note_pause(&mut self) {
-        self.contact.has_lost_time = true;
-        self.contact.shown_by[usize::from(self.seat.replica)] = true;
+    pub fn note_gap(&mut self, gap: Duration) {
+        self.contact.has_stalled |= gap >= LAPSES_AFTER;
+        if gap >= LEAST_PAUSE {
+            self.contact.has_lost_time = true;
+            self.contact.shown_by[usize::from(self.seat.replica)] = true;
+        }
+    }
+
+    /// The last time at which it is known to have had every commit, unless a clock has stepped since.
+    pub fn complete_at(&self) -> Option<Duration> {
+        self.contact.complete_at
     }
 
     /// Whether the time that it has lost may be its own. To a machine that was put back, every peer's clock seems to step.

@@ -10,6 +10,12 @@
 //!
 //! A replica takes its incarnation between its two rounds, above any that the first has shown. The numbers are kept in memory
 //! alone. Each replica that starts learns them from the answers, and once most have forgotten them, all must answer.
+//!
+//! In a *bare* quorum, a single replica may be all that vouches for a decision, and its machine may have run on from a snapshot.
+//! That takes [`LAPSES_AFTER`] at least, so its process seems to have stalled for as long, or else its clock has fallen behind.
+//! **A bare quorum counts only while no clock in the round shows either, since each replica last had every commit.**
+
+use std::time::Duration;
 
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
@@ -17,10 +23,15 @@ use stream::Timestamp;
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::message::Body;
+use crate::consensus::rollback::contact::LAPSES_AFTER;
+use crate::consensus::rollback::survey::{Report, Survey};
 use crate::consensus::{Consensus, PeerMessage, raft_id};
 
 /// The latest incarnation that is known of each replica, in their order.
 pub type Incarnations = [u64; MAX_REPLICAS];
+
+/// By how much each replica's wall clock is ahead of this one's, in their order, unless it has never been heard.
+pub type ClockLeads = [Option<Duration>; MAX_REPLICAS];
 
 /// What every message says of incarnations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +42,46 @@ pub struct CrashVector {
     pub known: Incarnations,
     /// The sender joined without the receiver's answer, so the receiver may still hear an earlier run.
     pub has_skipped_receiver: bool,
+}
+
+impl Survey {
+    /// Whether the asker may do without the absent replicas. Any sign of a disaster needs the answers of all.
+    pub fn has_quorum(&self, known: &Incarnations) -> bool {
+        self.are_enough(self.vouchers(known).count())
+            && self.sign_of_a_snapshot(known).is_none()
+            && !self.must_halt()
+            && !self.has_chosen()
+    }
+
+    fn vouchers(&self, known: &Incarnations) -> impl Iterator<Item = (usize, &Report)> {
+        self.0.iter().enumerate().filter(|(replica, it)| it.vouches_as == Some(known[*replica]))
+    }
+
+    fn are_enough(&self, vouchers: usize) -> bool {
+        2 * vouchers >= self.0.len()
+    }
+
+    /// Why a bare quorum does not count, in words for an operator.
+    pub fn sign_of_a_snapshot(&self, known: &Incarnations) -> Option<String> {
+        let count = self.vouchers(known).count();
+        if !self.are_enough(count) || self.are_enough(count - 1) {
+            return None;
+        }
+        self.vouchers(known).find_map(|(voucher, report)| {
+            if report.has_stalled {
+                return Some(format!("sequencer-{voucher} was paused, as after a snapshot"));
+            }
+            let has_gained = |(other, usual): (&Report, Option<Duration>)| {
+                let lead = other.clock_origin.since(report.clock_origin);
+                !other.is_absent && usual.is_some_and(|it| lead.saturating_sub(it) >= LAPSES_AFTER)
+            };
+            let other = self.0.iter().zip(report.usual_leads).position(has_gained)?;
+            Some(format!(
+                "the clock of sequencer-{other} has jumped ahead of sequencer-{voucher}'s, \
+                 so set it if it is wrong"
+            ))
+        })
+    }
 }
 
 impl Consensus {

@@ -37,7 +37,7 @@ const ANSWER_LASTS: Duration = Duration::from_millis(300);
 const LEAST_TERMS_SKIPPED: u64 = 64;
 
 impl Consensus {
-    fn report(&self, now: Duration) -> Report {
+    fn report(&self, now: Now) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
         // The entry that resumes the log may take the place of one that is synced, and is not yet itself.
         let unsynced = self.chosen().filter(|entry| self.synced < *entry);
@@ -55,10 +55,13 @@ impl Consensus {
             is_confirmed: self.doubt.is_confirmed(),
             vouches_as: self.vouches_as(),
             time: None,
+            has_stalled: self.contact.has_stalled,
+            usual_leads: Default::default(),
+            clock_origin: now.wall.minus(now.monotonic),
             marks: self.marks,
             is_restarting,
             loss: self.loss,
-            lease: self.lease.latest(now),
+            lease: self.lease.latest(now.monotonic),
             is_settled: self.is_settled(),
             is_absent: false,
             is_chosen: self.chosen().is_some_and(|entry| self.synced >= entry),
@@ -208,14 +211,14 @@ impl Consensus {
             self.forget_progress(from);
         }
         // It must not begin to commit between its answer and the election of a log that it knows nothing of.
-        if resumed_at > self.resumed_at().max(self.report(now.monotonic).end.offset)
+        if resumed_at > self.resumed_at().max(self.report(now).end.offset)
             && self.restart.waiting_for().is_none()
         {
             self.restart.suspend();
             self.step_down();
         }
         let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
-        let report = Report { missed, ..self.report(now.monotonic) }.into();
+        let report = Report { missed, ..self.report(now) }.into();
         self.send(now, from, Body::Answer { nonce, report });
     }
 
@@ -236,7 +239,7 @@ impl Consensus {
     pub(crate) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
         self.marks.merge(report.marks);
         self.inherit_lease(now.monotonic, report.lease);
-        match self.restart.answer(now.monotonic, from, nonce, report, self.report(now.monotonic)) {
+        match self.restart.answer(now.monotonic, from, nonce, report, self.report(now)) {
             Some(Answered::GoOn { adopt }) => {
                 if let Some(term) = adopt {
                     self.check_not_abandoned();

@@ -407,6 +407,11 @@ impl Restart {
         Some(&round.unanswered)
     }
 
+    /// Why the open round cannot make do with the bare quorum that it has.
+    pub fn sign_of_a_snapshot(&self) -> Option<String> {
+        self.round.as_ref()?.survey.sign_of_a_snapshot(&self.known)
+    }
+
     /// Whether Raft is waiting for the round with this nonce.
     pub fn is_waiting_for_round(&self, nonce: u64) -> bool {
         self.waiting_for().and(self.round.as_ref()).is_some_and(|round| round.nonce == nonce)

@@ -15,7 +15,7 @@ use stream::{Position, Timestamp};
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::Marks;
-use crate::consensus::rollback::quorum::Incarnations;
+use crate::consensus::rollback::quorum::ClockLeads;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -77,6 +77,12 @@ pub struct Report {
     pub vouches_as: Option<u64>,
     /// The log's time as it counts it, if it vouches. The replica fills it in.
     pub time: Option<Timestamp>,
+    /// Its process has stood still for long enough to be put back, since it last had every commit.
+    pub has_stalled: bool,
+    /// How the clocks stood when it last had every commit. The replica fills it in.
+    pub usual_leads: ClockLeads,
+    /// Its wall clock, less the asker's monotonic clock when the answer came. The asker fills it in.
+    pub clock_origin: Timestamp,
     pub marks: Marks,
     pub loss: Option<Loss>,
     /// The latest [lease](crate::consensus::lease) that it knows of.
@@ -268,13 +274,6 @@ impl Survey {
         self.loss().is_some()
             || self.stray().is_some()
             || (self.is_majority_suspect() && !self.has_chosen())
-    }
-
-    /// Whether [the quorum rule](crate::consensus::rollback::quorum) lets the asker do without the absent replicas.
-    /// Any sign of a disaster needs the answers of all.
-    pub fn has_quorum(&self, known: &Incarnations) -> bool {
-        let others = self.0.iter().zip(known).filter(|(it, known)| it.vouches_as != Some(**known));
-        2 * others.count() <= self.0.len() && !self.must_halt() && !self.has_chosen()
     }
 
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.

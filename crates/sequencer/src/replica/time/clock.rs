@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use stream::Timestamp;
 
+use crate::consensus::rollback::quorum::ClockLeads;
 use crate::{Now, Seat};
 
 const STEERING_DIVISOR: u32 = 100;
@@ -66,13 +67,27 @@ pub struct Clock {
     promptest: Vec<Option<Reading>>,
     /// By peer, a much earlier time than its reading, and how many messages in a row have kept to that.
     set_back: Vec<Option<(Reading, u32)>>,
+    /// How the clocks stood when this replica last had every commit, which was at `complete_at`.
+    pub usual_leads: ClockLeads,
+    complete_at: Option<Duration>,
 }
 
 impl Clock {
     pub fn new(seat: Seat) -> Self {
         let count = seat.replica_count.into();
         let (peers, promptest) = (vec![None; count], vec![None; count]);
-        Self { log: None, own: None, peers, promptest, set_back: vec![None; count] }
+        let (log, own, usual_leads, complete_at) = Default::default();
+        Self { log, own, peers, promptest, set_back: vec![None; count], usual_leads, complete_at }
+    }
+
+    /// Takes the peers' clocks for usual, if this replica has had every commit since the last call.
+    pub fn note_leads(&mut self, now: Now, complete_at: Option<Duration>) {
+        if complete_at > self.complete_at {
+            self.complete_at = complete_at;
+            for (lead, peer) in self.usual_leads.iter_mut().zip(&self.peers) {
+                *lead = peer.map(|it| it.projected(now).since(now.wall));
+            }
+        }
     }
 
     /// Whether its own wall clock has stepped ahead since the last call, as it does once it is set in a
