@@ -1,0 +1,113 @@
+package harbourline;
+
+import com.google.protobuf.Message;
+import harbourline.v1.LedgerOuterClass.Deadline;
+import harbourline.v1.LedgerOuterClass.Problem;
+import harbourline.v1.LedgerOuterClass.Status;
+import harbourline.v1.LedgerOuterClass.TradeStatus;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * One call that changes something, with the deadline that the client chooses if the caller gave
+ * none.
+ */
+final class Change<Q extends Message, A extends Message> {
+  static final Duration LIFETIME = Duration.ofSeconds(30);
+
+  /** A client's reckoning of the ledger's time is taken to run ahead by this much at most. */
+  private static final long CLOCK_TOLERANCE_MICROS = 1_000_000;
+
+  private final Calls calls;
+  private final MethodDescriptor<Q, A> method;
+  private final Doubt doubt = new Doubt();
+  private Q request;
+
+  Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
+    this.calls = calls;
+    this.method = method;
+    this.request = calls.complete(request);
+  }
+
+  A make() {
+    return explained(() -> Fields.lacksDeadline(request) ? sendWithDefaultExpiry() : send());
+  }
+
+  /** Gives it a settle-by time that is this span from now. A repeat keeps the first call's time. */
+  A makeWithin(Duration span) {
+    return explained(
+        () -> sendBy("settle_by", mark(calls.timeAfter(span), span), it -> mayHaveSpan(it, span)));
+  }
+
+  private A explained(Supplier<A> sending) {
+    try {
+      return sending.get();
+    } catch (RuntimeException last) {
+      throw doubt.explain(last, request);
+    }
+  }
+
+  /**
+   * A refusal is final only if no earlier send of the id had a later expiry, and a clock that was
+   * behind gives one that is too early. So a refusal at an expiry of this client's choosing is
+   * passed on only once the clock, read afresh, agrees that the whole lifetime has passed.
+   */
+  private A sendWithDefaultExpiry() {
+    long expiresAt = calls.timeAfter(LIFETIME);
+    long began = System.nanoTime();
+    while (true) {
+      A answer = sendBy("expires_at", expiresAt, standing -> true);
+      // A refusal before the expiry is of an instruction that has ended for good.
+      if (!(answer instanceof TradeStatus trade)
+          || trade.getStatus() != Status.STATUS_REFUSED
+          || trade.getOffset() < expiresAt) {
+        return answer;
+      }
+      long due =
+          calls.timeAfter(LIFETIME) - TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - began);
+      if (due <= trade.getOffset()) {
+        return answer;
+      }
+      expiresAt = due;
+    }
+  }
+
+  /**
+   * Sends a deadline of this client's choosing, which gives way to that of an earlier such call.
+   */
+  private A sendBy(String field, long deadline, Predicate<Deadline> isOfSuchCall) {
+    request = Fields.with(request, field, deadline);
+    try {
+      return send();
+    } catch (ProblemException failure) {
+      Problem problem = failure.problem();
+      if (!problem.hasStandingDeadline() || !isOfSuchCall.test(problem.getStandingDeadline())) {
+        throw failure;
+      }
+      request = Fields.with(request, field, problem.getStandingDeadline().getAt());
+      return send();
+    }
+  }
+
+  private A send() {
+    return calls.persist(method, request, doubt);
+  }
+
+  /** Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust. */
+  private static long mark(long deadline, Duration span) {
+    return deadline - Math.floorMod(deadline - 2 * span.toMillis() - 1, 64_000);
+  }
+
+  /**
+   * Says whether a call reckoned it as this span ahead, and reached the log within its lifetime.
+   */
+  static boolean mayHaveSpan(Deadline deadline, Duration span) {
+    long took = TimeUnit.MICROSECONDS.convert(span) - (deadline.getAt() - deadline.getGivenAt());
+    boolean isNear =
+        -CLOCK_TOLERANCE_MICROS <= took && took <= TimeUnit.MICROSECONDS.convert(LIFETIME);
+    return isNear && mark(deadline.getAt(), span) == deadline.getAt();
+  }
+}

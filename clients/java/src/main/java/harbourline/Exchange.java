@@ -1,0 +1,145 @@
+package harbourline;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import harbourline.v1.LedgerGrpc;
+import harbourline.v1.LedgerOuterClass.ExchangeRequest;
+import harbourline.v1.LedgerOuterClass.ExchangeResponse;
+import harbourline.v1.LedgerOuterClass.Problem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Many changes on one stream. Those that a retry can help go again, on another, until all are done.
+ */
+final class Exchange {
+  /** At most this many calls are unanswered at a time. */
+  private static final int WINDOW = 256;
+
+  private record Call(ExchangeRequest request, Message change, Doubt doubt) {}
+
+  private final Calls calls;
+  private final Deque<Call> unsent = new ArrayDeque<>();
+  private final Map<Long, Call> unanswered = new LinkedHashMap<>();
+  private final List<Call> toRetry = new ArrayList<>();
+
+  /** This holds the latest word on each call, by its number. */
+  private final ExchangeResponse[] answers;
+
+  private ProblemException lastFailure;
+
+  Exchange(Calls calls, List<ExchangeRequest> requests) {
+    this.calls = calls;
+    answers = new ExchangeResponse[requests.size()];
+    for (ExchangeRequest request : requests) {
+      FieldDescriptor field =
+          ExchangeRequest.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
+      if (field == null
+          || request.hasCancel()
+          || Fields.lacksDeadline((Message) request.getField(field))) {
+        throw ProblemException.of(
+            "INVALID_REQUEST",
+            "Nothing was sent, since call "
+                + unsent.size()
+                + " is no change, or has neither an expiry nor a settle-by time.");
+      }
+      Message change = calls.complete((Message) request.getField(field));
+      ExchangeRequest numbered =
+          request.toBuilder().setField(field, change).setNumber(unsent.size()).build();
+      unsent.add(new Call(numbered, change, new Doubt()));
+    }
+  }
+
+  List<ExchangeResponse> run() {
+    Retries retries = calls.retries();
+    try {
+      while (!unsent.isEmpty()) {
+        useOneStream(retries);
+        unsent.addAll(toRetry);
+        toRetry.clear();
+        if (!unsent.isEmpty() && !retries.pauseAfter(lastFailure)) {
+          break;
+        }
+      }
+    } catch (RuntimeException error) {
+      // The supplier of tokens has failed, or the thread was interrupted. The answers so far stand.
+      unanswered.values().forEach(call -> call.doubt().raise());
+      Stream.of(unanswered.values(), unsent, toRetry)
+          .flatMap(Collection::stream)
+          .forEach(call -> answer(call, error));
+    }
+    return List.of(answers);
+  }
+
+  private void useOneStream(Retries retries) {
+    Try<ExchangeRequest, ExchangeResponse> stream =
+        calls.transport().begin(LedgerGrpc.getExchangeMethod());
+    try (stream) {
+      while (!unsent.isEmpty() || !unanswered.isEmpty()) {
+        while (!unsent.isEmpty() && unanswered.size() < WINDOW) {
+          Call call = unsent.remove();
+          unanswered.put(call.request().getNumber(), call);
+          stream.send(
+              call.request().toBuilder()
+                  .setSentUs(TimeUnit.NANOSECONDS.toMicros(System.nanoTime()))
+                  .build());
+        }
+        take(stream, stream.receive(retries.silence()));
+      }
+    } catch (ProblemException failure) {
+      for (Call call : unanswered.values()) {
+        if (stream.isOpen()) {
+          call.doubt().raise();
+        } else if (stream.isDialled()) {
+          call.doubt().note(failure);
+        }
+      }
+      ProblemException judged = retries.judge(stream, failure);
+      Stream.concat(unanswered.values().stream(), unsent.stream())
+          .forEach(call -> fail(call, judged));
+      unanswered.clear();
+      unsent.clear();
+    }
+  }
+
+  private void take(Try<?, ?> stream, ExchangeResponse response) {
+    Call call = unanswered.remove(response.getNumber());
+    if (response.hasProblem()) {
+      ProblemException failure = stream.heed(new ProblemException(response.getProblem(), null));
+      call.doubt().note(failure);
+      fail(call, failure);
+      return;
+    }
+    FieldDescriptor field =
+        ExchangeResponse.getDescriptor().findFieldByNumber(response.getAnswerCase().getNumber());
+    call.doubt().raise();
+    try {
+      calls.accept(call.change(), (Message) response.getField(field));
+      answers[(int) response.getNumber()] = response;
+    } catch (ProblemException undecided) {
+      fail(call, undecided);
+    }
+  }
+
+  private void fail(Call call, ProblemException failure) {
+    answer(call, failure);
+    if (failure.problem().getRetryable()) {
+      toRetry.add(call);
+      lastFailure = failure;
+    }
+  }
+
+  private void answer(Call call, RuntimeException failure) {
+    long number = call.request().getNumber();
+    Problem problem = call.doubt().explainAsProblem(failure, call.change());
+    answers[(int) number] =
+        ExchangeResponse.newBuilder().setNumber(number).setProblem(problem).build();
+  }
+}

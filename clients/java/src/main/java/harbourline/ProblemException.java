@@ -1,0 +1,39 @@
+package harbourline;
+
+import harbourline.v1.LedgerOuterClass.Problem;
+
+/** A call has failed. A trade that aborts is no such failure, but an outcome. */
+public final class ProblemException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final Problem problem;
+
+  ProblemException(Problem problem, Throwable cause) {
+    super(problem.getCode() + ": " + problem.getMessage(), cause);
+    this.problem = problem;
+  }
+
+  static ProblemException of(String code, String message) {
+    return new ProblemException(
+        Problem.newBuilder().setCode(code).setMessage(message).build(), null);
+  }
+
+  static ProblemException unavailable(String message) {
+    Problem.Builder problem = Problem.newBuilder().setCode("UNAVAILABLE").setRetryable(true);
+    return new ProblemException(problem.setMessage(message).build(), null);
+  }
+
+  static ProblemException badProfile(String why) {
+    return of("INVALID_PROFILE", "The profile is not usable: " + why);
+  }
+
+  /** Returns the stable code, which docs/integrate/errors.md explains. */
+  public String code() {
+    return problem.getCode();
+  }
+
+  /** Returns all that is known of the failure, such as whether a retry can help. */
+  public Problem problem() {
+    return problem;
+  }
+}

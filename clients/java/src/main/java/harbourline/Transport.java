@@ -1,0 +1,125 @@
+package harbourline;
+
+import harbourline.v1.LedgerGrpc;
+import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
+import io.grpc.ClientInterceptor;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
+import io.grpc.stub.MetadataUtils;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
+import org.apache.commons.io.IOUtils;
+
+/** The connections to the replicas of one participant. */
+final class Transport implements AutoCloseable {
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final Pattern TOKEN = Pattern.compile("\\p{Print}{0,262144}");
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final List<ManagedChannel> channels;
+  private final Supplier<String> token;
+  private final Selection selection;
+
+  /** Probes use this, so that the supplier is never called from their thread. */
+  private volatile String lastToken = "";
+
+  Transport(Profile profile, ClientInterceptor... interceptors) {
+    if (profile.endpoints().isEmpty()) {
+      throw ProblemException.badProfile("it names no endpoint");
+    }
+    try {
+      var authority =
+          IOUtils.toInputStream(Profile.readText(profile.authority()), StandardCharsets.UTF_8);
+      // The default provider refuses Ed25519, which a certificate has after a rotation of keys.
+      var tls =
+          GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
+              .trustManager(authority)
+              .build();
+      List<URI> addresses = profile.endpoints().stream().map(Transport::address).toList();
+      channels =
+          addresses.stream()
+              .map(
+                  it ->
+                      NettyChannelBuilder.forAddress(it.getHost(), it.getPort())
+                          .sslContext(tls)
+                          .overrideAuthority(profile.serverName())
+                          .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+                          .intercept(interceptors)
+                          .disableRetry()
+                          .directExecutor()
+                          .build())
+              .toList();
+    } catch (SSLException | IllegalArgumentException error) {
+      throw ProblemException.badProfile(error.getMessage());
+    }
+    token = profile.token();
+    selection = new Selection(channels.size(), this::probe);
+  }
+
+  private static URI address(String endpoint) {
+    URI address = URI.create(endpoint.startsWith("https://") ? endpoint : "https://" + endpoint);
+    if (address.getPort() < 0) {
+      throw ProblemException.badProfile("`" + endpoint + "` is not HOST:PORT");
+    }
+    return address;
+  }
+
+  int replicaCount() {
+    return channels.size();
+  }
+
+  /** Begins one try at the current replica. */
+  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method) {
+    long turn = selection.turn();
+    ManagedChannel channel = channels.get(selection.replicaOf(turn));
+    if (channel.isShutdown()) {
+      throw new IllegalStateException("The client is closed.");
+    }
+    String fresh = token.get().strip();
+    // gRPC would write any other text to its log.
+    if (!TOKEN.matcher(fresh).matches()) {
+      throw ProblemException.badProfile("a token is one line of at most 256 KiB");
+    }
+    lastToken = fresh;
+    return new Try<>(channel, method, headers(fresh), selection, turn);
+  }
+
+  private static Metadata headers(String token) {
+    Metadata headers = new Metadata();
+    headers.put(AUTHORIZATION, "Bearer " + token);
+    return headers;
+  }
+
+  /** Returns the time that the replica takes to answer, plus how far it is behind the log. */
+  private Duration probe(int replica) {
+    var stub =
+        LedgerGrpc.newBlockingStub(channels.get(replica))
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers(lastToken)))
+            .withDeadlineAfter(Selection.SLOWEST);
+    long began = System.nanoTime();
+    try {
+      int lagMs = stub.getOffset(GetOffsetRequest.getDefaultInstance()).getLagMs();
+      return Duration.ofNanos(System.nanoTime() - began).plusMillis(Integer.toUnsignedLong(lagMs));
+    } catch (StatusRuntimeException error) {
+      channels.get(replica).resetConnectBackoff();
+      return Selection.SLOWEST;
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+}

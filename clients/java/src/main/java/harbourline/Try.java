@@ -1,0 +1,203 @@
+package harbourline;
+
+import harbourline.v1.LedgerOuterClass.Problem;
+import io.grpc.Attributes;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** One try of a call or a stream, at one replica. If that cannot serve, the client moves on. */
+final class Try<Q, A> implements AutoCloseable {
+  private static final Metadata.Key<Problem> PROBLEM =
+      Metadata.Key.of(
+          "harbourline-problem-bin", ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
+
+  /**
+   * A twin would say the same of a silent node or a stale registry, and is no way round a quota.
+   */
+  private static final Set<String> SAME_AT_A_TWIN =
+      Set.of("NODE_SILENT", "STALE_REGISTRY", "QUOTA_EXCEEDED");
+
+  /** A try that waits looks this often at whether the client has found a quicker replica. */
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private record Event<A>(A answer, Status end, Metadata trailers) {}
+
+  /** It holds one answer at most, and the end, since each answer is asked for singly. */
+  private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
+
+  private final ManagedChannel channel;
+  private final ClientCall<Q, A> call;
+  private final Selection selection;
+  private final long turn;
+  private final boolean isUnary;
+  private volatile boolean isDialled;
+  private volatile boolean isOpen;
+  private volatile boolean isOver;
+  private volatile boolean hasHungUp;
+  private boolean isDistrusted;
+  private boolean hasTimedOut;
+
+  Try(
+      ManagedChannel channel,
+      MethodDescriptor<Q, A> method,
+      Metadata headers,
+      Selection selection,
+      long turn) {
+    this.channel = channel;
+    this.selection = selection;
+    this.turn = turn;
+    isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;
+    call = channel.newCall(method, CallOptions.DEFAULT.withStreamTracerFactory(new Dialling()));
+    call.start(new Listener(), headers);
+    call.request(1);
+  }
+
+  void send(Q request) {
+    call.sendMessage(request);
+  }
+
+  void sendLast(Q request) {
+    send(request);
+    call.halfClose();
+  }
+
+  /** Returns the next answer, or throws why there is none within this time. */
+  A receive(Duration within) {
+    long began = System.nanoTime();
+    while (true) {
+      selection.noteUse();
+      if (selection.hasFoundQuicker(turn)) {
+        throw ProblemException.unavailable("The node is much slower than its twin.");
+      }
+      Event<A> event = poll();
+      if (hasHungUp) {
+        throw new CancellationException("The stream was closed.");
+      } else if (event != null && event.end() != null) {
+        throw heed(explain(event.end(), event.trailers()));
+      } else if (event != null) {
+        if (isUnary) {
+          isOver = true;
+        } else {
+          call.request(1);
+        }
+        return event.answer();
+      } else if (System.nanoTime() - began >= within.toNanos()) {
+        hasTimedOut = true;
+        // The connection may be dead without having been closed, so the next try dials afresh.
+        channel.enterIdle();
+        throw heed(ProblemException.unavailable("The node did not answer in time."));
+      }
+    }
+  }
+
+  private Event<A> poll() {
+    try {
+      return events.poll(POLL.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException error) {
+      throw Retries.interrupted();
+    }
+  }
+
+  /** Moves the client on if another replica might do better, and returns the failure. */
+  ProblemException heed(ProblemException failure) {
+    if (failure.problem().getRetryable() && !SAME_AT_A_TWIN.contains(failure.code())) {
+      selection.moveOver(turn);
+    }
+    return failure;
+  }
+
+  private ProblemException explain(Status end, Metadata trailers) {
+    if (trailers.containsKey(PROBLEM)) {
+      return new ProblemException(trailers.get(PROBLEM), null);
+    }
+    // Left to itself, a channel waits up to two minutes before it dials again.
+    channel.resetConnectBackoff();
+    String why = Objects.requireNonNullElse(end.getDescription(), "it ended the stream");
+    for (Throwable cause = end.getCause(); cause != null; cause = cause.getCause()) {
+      isDistrusted |= cause instanceof CertificateException;
+      why = Objects.requireNonNullElse(cause.getMessage(), why);
+    }
+    return switch (end.getCode()) {
+      case UNIMPLEMENTED -> ProblemException.badProfile("its endpoint does not serve this API");
+      default -> ProblemException.unavailable("The node did not answer (" + why + ").");
+    };
+  }
+
+  int replica() {
+    return selection.replicaOf(turn);
+  }
+
+  /** Says whether a node may have seen a request. Only after {@link #close} is a no for good. */
+  boolean isDialled() {
+    return isDialled;
+  }
+
+  /** Says whether the node has accepted the token, and begun to answer. */
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Says whether the replica's certificate was refused. */
+  boolean isDistrusted() {
+    return isDistrusted;
+  }
+
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  @Override
+  public void close() {
+    if (!isOver) {
+      hasHungUp = true;
+      // A dial that is under way could still succeed, and send, before the cancellation reaches it.
+      isDialled = true;
+      call.cancel("The client has hung up.", null);
+    }
+  }
+
+  private final class Listener extends ClientCall.Listener<A> {
+    @Override
+    public void onHeaders(Metadata headers) {
+      isOpen = true;
+    }
+
+    @Override
+    public void onMessage(A answer) {
+      events.add(new Event<>(answer, null, null));
+    }
+
+    @Override
+    public void onClose(Status end, Metadata trailers) {
+      isOver = true;
+      events.add(new Event<>(null, end, trailers));
+    }
+  }
+
+  private final class Dialling extends ClientStreamTracer.Factory {
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void streamCreated(Attributes connection, Metadata headers) {
+          isDialled = true;
+        }
+      };
+    }
+  }
+}
