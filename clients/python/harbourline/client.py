@@ -5,21 +5,26 @@ import random
 import time
 import tomllib
 import uuid
+from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from datetime import timedelta
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from .dates import When, span_of
 from .messages import (
+    Access,
+    AllUpdatesBatch,
     Balance,
     BusinessDay,
     Comparison,
     Contract,
     Deadline,
     Direction,
+    FoundTrade,
+    InstructionState,
     InstructionStatus,
     Json,
     Leg,
@@ -30,15 +35,20 @@ from .messages import (
     ReconciliationReport,
     Right,
     T,
+    TradeInFlight,
     TradeStatus,
     UpdateBatch,
+    UpdatePage,
     parse,
 )
+from .registry import Registry
 from .transport import SILENCE_SECONDS, NotDialled, Transport, read_text, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
 # The most by which a client's reckoning of the ledger's time is taken to run ahead.
 CLOCK_TOLERANCE = timedelta(seconds=1)
+# A stream that has moved to a twin, which has pruned what it needs, tries for this long to get back.
+FIND_HISTORY_SECONDS = 30
 # The calls that change something.
 CHANGES = {
     "/v1/submit",
@@ -62,6 +72,7 @@ ABOUT_EVERY_TRY = {
     "UNKNOWN_OFFER",
     "EXPIRED",
 }
+Batch = TypeVar("Batch", UpdateBatch, AllUpdatesBatch)
 
 
 class Client:
@@ -118,7 +129,9 @@ class Client:
         answer = self.call("/v1/offset")
         return int(answer["now" if after else "offset"]) + after // timedelta(microseconds=1)
 
-    def submit(self, trade_id: str, legs: Sequence[Leg], *, expires_at: int = 0) -> TradeStatus:
+    def submit(
+        self, trade_id: str, legs: Sequence[Leg], *, expires_at: int = 0, net_funding: bool = False
+    ) -> TradeStatus:
         """Hands in a whole trade under the others' mandates, and returns its outcome.
 
         The node sees every leg, so it takes only legs that concern a party that it hosts.
@@ -127,8 +140,15 @@ class Client:
             "submitter": self.party,
             "trade_id": trade_id,
             "legs": [leg.to_json() for leg in legs],
+            **_given(net_funding=net_funding),
         }
         return self._hand_in("/v1/submit", request, expires_at, waits=True)
+
+    def submit_sealed(self, sealed: bytes) -> TradeStatus:
+        """Hands in a trade that the Rust library has sealed, and returns its outcome."""
+        request = {"submitter": self.party, "sealed": b64encode(sealed).decode(), "wait": True}
+        answer = self._persist("/v1/submit-sealed", request, lambda it: parse(TradeStatus, it).is_final)
+        return parse(TradeStatus, answer)
 
     def instruct(
         self,
@@ -143,6 +163,8 @@ class Client:
         settle_from: When = 0,
         hold: bool = False,
         priority: Priority | None = None,
+        netting: bool = False,
+        net_funding: bool = False,
     ) -> TradeStatus:
         """Gives this party's side of a trade, and returns once that is in the log.
 
@@ -160,6 +182,7 @@ class Client:
             "sides": list(sides),
             "sides_secret": sides_secret,
             **self._controls(settle_from, hold, priority),
+            **_given(netting=netting, net_funding=net_funding),
         }
         return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
@@ -170,12 +193,14 @@ class Client:
         *,
         expires_at: int = 0,
         settle_by: int | timedelta = 0,
+        netting: bool = False,
     ) -> TradeStatus:
         """Submits a trade once all `sides` have instructed, and returns its outcome.
 
         With `settle_by` it returns at once, and the node sees it through. Follow the updates.
         """
         request: Json = {"coordinator": self.party, "trade_id": trade_id, "sides": list(sides)}
+        request |= _given(netting=netting)
         return self._hand_in("/v1/coordinate", request, expires_at, settle_by, waits=settle_by == 0)
 
     def cancel(self, coordinator: str, trade_id: str) -> InstructionStatus:
@@ -230,6 +255,7 @@ class Client:
         settle_from: When = 0,
         hold: bool = False,
         priority: Priority = "normal",
+        netting: bool = False,
         wait: bool = False,
     ) -> Offer:
         """Offers to deliver or receive securities, and returns once that is in the log.
@@ -250,6 +276,7 @@ class Client:
             "min_partial": min_partial,
             "wait": wait,
             **self._controls(settle_from, hold, priority),
+            **_given(netting=netting),
         }
 
         def send(settle_by: int) -> Offer:
@@ -280,10 +307,22 @@ class Client:
         return parse(Offer, self._ask("/v1/offer", at_least, reference=reference))
 
     def offers(
-        self, *, include_finished: bool = False, counterparty: str = "", at_least: int = 0
+        self,
+        *,
+        include_finished: bool = False,
+        counterparty: str = "",
+        state: InstructionState | None = None,
+        due_from: When = 0,
+        due_before: When = 0,
+        at_least: int = 0,
     ) -> Iterator[Offer]:
         """This party's offers, and those of others that await it, newest first."""
         request = {"include_finished": include_finished, "counterparty": counterparty}
+        request |= _given(
+            state=state and f"STATE_{state.upper()}",
+            due_from=span_of(due_from, self.calendar)[0],
+            due_before=span_of(due_before, self.calendar)[0],
+        )
         for page in self._pages("/v1/offers", request | {"min_offset": max(at_least, self._seen)}):
             yield from parse(list[Offer], page["offers"])
 
@@ -291,21 +330,78 @@ class Client:
         """The business days that governance has listed. Without any, the ledger is always open."""
         return parse(list[BusinessDay], self.call("/v1/calendar")["days"])
 
-    def trade(self, submitter: str, trade_id: str, *, at_least: int = 0) -> TradeStatus:
-        answer = self._ask("/v1/trade", at_least, submitter=submitter, trade_id=trade_id)
-        return parse(TradeStatus, answer)
+    def trade(
+        self, submitter: str, trade_id: str, *, at_least: int = 0, expires_at: int = 0
+    ) -> TradeStatus:
+        request = {"submitter": submitter, "trade_id": trade_id, "expires_at": str(expires_at)}
+        return parse(TradeStatus, self._ask("/v1/trade", at_least, **request))
+
+    def trades_by_id(self, trade_id: str) -> list[FoundTrade]:
+        """Under which submitters this party has a trade or an instruction with this id."""
+        answer = self._read_fresh("/v1/trades-by-id", trade_id=trade_id)
+        return parse(list[FoundTrade], answer["trades"])
+
+    def trades_in_flight(self) -> list[TradeInFlight]:
+        """The oldest 50 of this party's trades that are sequenced and undecided."""
+        return parse(list[TradeInFlight], self._read_fresh("/v1/trades-in-flight")["trades"])
+
+    def update_pages(self) -> Iterator[UpdatePage]:
+        """This party's outcomes, newest first. To go on from them, follow after a page's offset."""
+        first = self._read_fresh("/v1/updates")
+        yield parse(UpdatePage, first)
+        if token := first["next_page_token"]:
+            for page in self._pages("/v1/updates", {}, token):
+                yield parse(UpdatePage, page)
 
     def receipt(self, submitter: str, trade_id: str, *, at_least: int = 0) -> Json:
         """Proof that this party's legs committed. Save it as JSON, for `harbourline verify`."""
         return self._ask("/v1/receipt", at_least, submitter=submitter, trade_id=trade_id)
 
-    def balances(self, *, at_least: int = 0) -> list[Balance]:
-        answer = self.call("/v1/balances", party=self.party, at=self._moment(at_least))
+    def public_keys(self) -> Json:
+        """All that it takes to verify a receipt. Save it as JSON, for `harbourline verify`."""
+        return self.call("/v1/public-keys")
+
+    def registry(
+        self,
+        *,
+        parties: Sequence[str] | None = None,
+        instruments: Sequence[str] | None = None,
+        isins: Sequence[str] | None = None,
+        bics: Sequence[str] | None = None,
+    ) -> Registry:
+        """The members, and the names that are asked for or else all. An unknown name is left out."""
+        names = {"parties": parties, "instruments": instruments, "isins": isins, "bics": bics}
+        named = {kind: given for kind, given in names.items() if given is not None}
+        answer = self.call("/v1/registry", catch_up=True, only_named=bool(named), **named)
+        return parse(Registry, answer)
+
+    def access(self) -> Access:
+        return parse(Access, self.call("/v1/access"))
+
+    def balances(
+        self,
+        instrument: str = "",
+        *,
+        at_least: int = 0,
+        exactly: int | None = None,
+        as_issuer: bool = False,
+        with_emptied: bool = False,
+    ) -> list[Balance]:
+        """With `as_issuer`, these are everybody's holdings of what this party issues."""
+        request = _given(instrument=instrument, as_issuer=as_issuer, with_emptied=with_emptied)
+        answer = self.call("/v1/balances", party=self.party, at=self._moment(at_least, exactly), **request)
         return parse(list[Balance], answer["balances"])
 
-    def contracts(self, instrument: str = "", *, at_least: int = 0) -> Iterator[Contract]:
+    def contracts(
+        self,
+        instrument: str = "",
+        *,
+        at_least: int = 0,
+        exactly: int | None = None,
+        as_issuer: bool = False,
+    ) -> Iterator[Contract]:
         """All are as of one offset, however many pages they take."""
-        request = {"instrument": instrument, "at": self._moment(at_least)}
+        request = {"instrument": instrument, "as_issuer": as_issuer, "at": self._moment(at_least, exactly)}
         for page in self._pages("/v1/contracts", request):
             yield from parse(list[Contract], page["contracts"])
 
@@ -355,6 +451,11 @@ class Client:
         answer = self.call("/v1/mandates", **request)
         return parse(list[Mandate], answer["mandates"])
 
+    def mandates_from(self, grantor: str, *, at_least: int = 0) -> list[Mandate]:
+        """What `grantor`, at any node, has granted to this party for the instruments that it issues."""
+        request = {"grantor": grantor, "grantee": self.party, "min_offset": max(at_least, self._seen)}
+        return parse(list[Mandate], self.call("/v1/mandates", as_issuer=True, **request)["mandates"])
+
     def follow(
         self, after: int, *, instructions: bool = False, offers: bool = False
     ) -> Generator[UpdateBatch, None, None]:
@@ -366,17 +467,28 @@ class Client:
         With `instructions`, batches also have each change of state of this party's instructions.
         With `offers`, they have each change of its offers, and of those alleged against it.
         """
-        backoff, has_warned = Backoff(), False
+        wanted = _given(party=self.party, instructions=instructions, offers=offers)
+        return self._follow("/v1/updates/stream", UpdateBatch, wanted, after)
+
+    def follow_all(
+        self, after: int, *, instructions: bool = False, offers: bool = False
+    ) -> Generator[AllUpdatesBatch, None, None]:
+        """The same for all of the node's parties that the token may read, on one stream."""
+        wanted = _given(instructions=instructions, offers=offers)
+        return self._follow("/v1/all-updates/stream", AllUpdatesBatch, wanted, after)
+
+    def _follow(
+        self, path: str, kind: type[Batch], wanted: Json, after: int
+    ) -> Generator[Batch, None, None]:
+        backoff, has_warned, seeks_history_until = Backoff(), False, 0.0
         while True:
-            request = {"party": self.party, "after": after, "allegements": True}
-            request["instructions"] = instructions
-            request |= {"offers": True} if offers else {}
+            request = wanted | {"after": after, "allegements": True}
             has_begun, stalled_seconds = False, 0.0
             try:
-                with closing(self._transport.lines("/v1/updates/stream", request)) as lines:
+                with closing(self._transport.lines(path, request)) as lines:
                     while True:
                         asked_at = time.monotonic()
-                        batch = parse(UpdateBatch, next(lines))
+                        batch = parse(kind, next(lines))
                         stalled_seconds += time.monotonic() - asked_at
                         if batch.offset > after:
                             after, stalled_seconds, backoff = batch.offset, 0.0, Backoff()
@@ -384,9 +496,13 @@ class Client:
                             lines.throw(unavailable("The node is not hearing from the log"))
                         has_begun, self._seen = True, max(self._seen, after)
                         yield batch
+                        seeks_history_until = time.monotonic() + FIND_HISTORY_SECONDS
             except Problem as problem:
+                if problem.code == "HISTORY_PRUNED" and self._transport.has_twins:
+                    if time.monotonic() > seeks_history_until:
+                        raise
                 # A stream ends with its token, and the next request may get a fresh one.
-                if not (problem.retryable or has_begun and problem.code == "UNAUTHENTICATED"):
+                elif not (problem.retryable or has_begun and problem.code == "UNAUTHENTICATED"):
                     raise
                 if not (has_begun or has_warned):
                     logging.getLogger("harbourline").warning("No updates are coming: %s", problem)
@@ -493,10 +609,8 @@ class Client:
                 raise
 
     def _controls(self, settle_from: When, hold: bool, priority: Priority | None) -> Json:
-        """Those that are given. A node of an earlier release refuses the very names."""
         rank = priority and f"PRIORITY_{priority.upper()}"
-        controls = {"settle_from": span_of(settle_from, self.calendar)[0], "hold": hold, "priority": rank}
-        return {name: value for name, value in controls.items() if value}
+        return _given(settle_from=span_of(settle_from, self.calendar)[0], hold=hold, priority=rank)
 
     def _amendment(
         self, hold: bool | None, priority: Priority | None, settle_by: When, if_revision: int | None
@@ -515,16 +629,25 @@ class Client:
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)
 
-    def _moment(self, at_least: int) -> Json:
-        return {"at_least": max(at_least, self._seen)}
+    def _read_fresh(self, path: str, **request: Any) -> Json:
+        """Such a read cannot ask a node to catch up first, so it is repeated until one has."""
+        seen = self._seen
+        return self._persist(path, request | {"party": self.party}, lambda it: int(it["offset"]) >= seen)
 
-    def _pages(self, path: str, request: Json) -> Iterator[Json]:
-        token = ""
+    def _moment(self, at_least: int, exactly: int | None) -> Json:
+        return {"at_least": max(at_least, self._seen)} if exactly is None else {"exactly": exactly}
+
+    def _pages(self, path: str, request: Json, token: str = "") -> Iterator[Json]:
         while True:
             page = self.call(path, party=self.party, page_token=token, **request)
             yield page
             if not (token := page["next_page_token"]):
                 return
+
+
+def _given(**fields: Any) -> Json:
+    """Those that are given. A node of an earlier release refuses the very names."""
+    return {name: value for name, value in fields.items() if value}
 
 
 def _mark(deadline: int, span: timedelta) -> int:

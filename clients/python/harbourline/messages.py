@@ -126,11 +126,46 @@ class Update:
 
 
 @dataclass(frozen=True)
+class UpdatePage:
+    """If the last page has `pruned_through`, the party had older updates, up to that offset."""
+
+    offset: int
+    updates: list[Update]
+    pruned_through: int
+
+
+@dataclass(frozen=True)
+class Confirmer:
+    member: int
+    name: str
+    silent: bool
+
+
+@dataclass(frozen=True)
+class InFlight:
+    """Where an undecided trade is, and whom it may be waiting for."""
+
+    requested_at: int
+    deadline: int
+    queued_behind: int
+    confirmers: list[Confirmer]
+
+
+@dataclass(frozen=True)
+class TradeInFlight:
+    submitter: str
+    trade_id: str
+    legs: list[Leg]
+    in_flight: InFlight
+
+
+@dataclass(frozen=True)
 class TradeStatus:
     status: Status
     offset: int
     update: Update | None
     problem: Problem | None
+    in_flight: InFlight | None = None
 
     @property
     def is_final(self) -> bool:
@@ -150,6 +185,8 @@ class Allegement:
     settle_by: int
     withdrawn: bool
     names_sides: bool
+    settle_from: int = 0
+    hold: bool = False
 
 
 @dataclass(frozen=True)
@@ -245,6 +282,7 @@ class Offer:
     settled_cash: int
     settlements: list[Settlement]
     near_misses: list[NearMiss]
+    netting: bool = False
 
 
 @dataclass(frozen=True)
@@ -264,6 +302,20 @@ class UpdateBatch:
     offset: int
     instructions: list[InstructionChange]
     offers: list[Offer] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class PartyBatch:
+    party: str
+    batch: UpdateBatch
+
+
+@dataclass(frozen=True)
+class AllUpdatesBatch:
+    """With it, everything up to `offset` has been delivered, for every party."""
+
+    parties: list[PartyBatch]
+    offset: int
 
 
 @dataclass(frozen=True)
@@ -294,6 +346,24 @@ class InstructionStatus:
     priority: Priority | None = None
     revision: int = 0
     failing: bool = False
+    filed_at: int = 0
+
+
+@dataclass(frozen=True)
+class FoundTrade:
+    """It has a `state` if the party has an instruction under that id."""
+
+    submitter: str
+    status: Status
+    state: InstructionState | None
+
+
+@dataclass(frozen=True)
+class Access:
+    """The parties that a token may read, and those that it may act for."""
+
+    read: list[str]
+    act: list[str]
 
 
 @dataclass(frozen=True)
@@ -331,7 +401,8 @@ def parse(kind: type[T], value: Any) -> T:
 def _parse(kind: Any, value: Any) -> Any:
     origin = get_origin(kind)
     if origin in (UnionType, Union):
-        return None if value in (None, "PRIORITY_UNSPECIFIED") else _parse(get_args(kind)[0], value)
+        is_absent = value in (None, "PRIORITY_UNSPECIFIED", "STATE_UNSPECIFIED")
+        return None if is_absent else _parse(get_args(kind)[0], value)
     if origin is list:
         return [_parse(get_args(kind)[0], item) for item in value]
     if origin is Literal:

@@ -88,6 +88,10 @@ class Transport:
         self._probing = [self._link(host, SLOWEST_SECONDS) for host in self._hosts]
         self._selection = Selection(len(self._hosts), self._probe, self._stop_probing)
 
+    @property
+    def has_twins(self) -> bool:
+        return len(self._hosts) > 1
+
     def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
         _refuse_rounded(request)
@@ -126,7 +130,8 @@ class Transport:
             self._selection.move_on_from(replica)
             raise unavailable(f"{host} does not answer ({error})") from None
         except Problem as problem:
-            if problem.code in ("NOT_READY", "UNAVAILABLE"):
+            twin_may_have_it = problem.code == "HISTORY_PRUNED" and path.endswith("/stream")
+            if problem.code in ("NOT_READY", "UNAVAILABLE") or twin_may_have_it:
                 self._selection.move_on_from(replica)
             raise
 

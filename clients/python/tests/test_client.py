@@ -372,6 +372,8 @@ class ClientTest(unittest.TestCase):
         link.request("GET", "/openapi.json")
         schemas = json.load(link.getresponse())["components"]["schemas"]
         schemas["ReconciliationReport"] = schemas["GetReconciliationResponse"]
+        schemas |= {name: schemas[f"Get{name}Response"] for name in ("Access", "Registry")}
+        schemas["UpdatePage"] = schemas["ListUpdatesResponse"]
         for name in harbourline.__all__:
             kind = getattr(harbourline, name)
             for field in fields(kind) if is_dataclass(kind) else ():
