@@ -119,12 +119,23 @@ impl From<ConsortiumKeys> for v1::PublicKeys {
                 .collect(),
         });
         let (parties, instruments) = write_directory(&keys.directory);
+        let parties =
+            parties.into_iter().map(|v1::Party { name, host, .. }| v1::HostedParty { name, host });
+        let instruments =
+            (instruments.into_iter()).map(|v1::Instrument { name, kind, issuer, .. }| {
+                v1::IssuedInstrument { name, kind, issuer }
+            });
         let abandoned = keys.abandoned.iter().map(|it| v1::AbandonedRange {
             after: it.after.0,
             before: it.before.0,
             doubted_through: it.doubted_through.0,
         });
-        Self { eras: eras.collect(), parties, instruments, abandoned: abandoned.collect() }
+        Self {
+            eras: eras.collect(),
+            parties: parties.collect(),
+            instruments: instruments.collect(),
+            abandoned: abandoned.collect(),
+        }
     }
 }
 
@@ -138,7 +149,13 @@ impl TryFrom<v1::PublicKeys> for ConsortiumKeys {
             let decision_timeout = Duration::from_millis(era.decision_timeout_ms.into());
             Ok((Offset(era.begins_at), Era { decision_timeout, signing_keys }))
         });
-        let directory = read_directory(message.parties, message.instruments, None)?;
+        let parties = (message.parties.into_iter())
+            .map(|v1::HostedParty { name, host }| v1::Party { name, host, ..Default::default() });
+        let instruments =
+            message.instruments.into_iter().map(|v1::IssuedInstrument { name, kind, issuer }| {
+                v1::Instrument { name, kind, issuer, ..Default::default() }
+            });
+        let directory = read_directory(parties.collect(), instruments.collect(), None)?;
         let abandoned = message.abandoned.iter().map(|it| stream::Abandoned {
             doubted_through: Offset(it.doubted_through),
             ..stream::Abandoned::between(Offset(it.after), Offset(it.before))

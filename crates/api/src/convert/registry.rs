@@ -179,16 +179,16 @@ pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1:
         });
     let instruments = directory.instruments.held_from(Number(0));
     let instruments = instruments.map(|(Number(number), name, listing)| {
-        let kind = match listing.kind {
-            InstrumentKind::Cash => Kind::Cash,
-            InstrumentKind::Bond => Kind::Bond,
-            InstrumentKind::Fund => Kind::Fund,
-            InstrumentKind::Equity => Kind::Equity,
+        let (kind, is_equity) = match listing.kind {
+            InstrumentKind::Cash => (Kind::Cash, false),
+            InstrumentKind::Bond => (Kind::Bond, false),
+            InstrumentKind::Fund => (Kind::Fund, false),
+            InstrumentKind::Equity => (Kind::Fund, true),
         };
         let details = directory.details.instruments.get(name).cloned().unwrap_or_default();
         let (decimals, isin) = (details.decimals.map(|it| it.get().into()), text_of(details.isin));
         let (name, issuer) = (name.to_string(), listing.issuer.to_string());
-        v1::Instrument { name, kind: kind.into(), issuer, number, decimals, isin }
+        v1::Instrument { name, kind: kind.into(), issuer, number, decimals, isin, is_equity }
     });
     let (mut parties, mut instruments) = (Vec::from_iter(parties), Vec::from_iter(instruments));
     parties.sort_by(|a, b| a.name.cmp(&b.name));
@@ -196,7 +196,7 @@ pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1:
     (parties, instruments)
 }
 
-/// Without a `size`, the names are all that there are.
+/// Without a `size`, the names are all that there are, and have no numbers.
 pub(super) fn read_directory(
     parties: Vec<v1::Party>,
     instruments: Vec<v1::Instrument>,
@@ -209,11 +209,7 @@ pub(super) fn read_directory(
         ..Summary::default()
     };
     let mut directory = Directory::over(summary, None, None);
-    // Public keys that were saved before format 5 have no numbers.
-    let has_numbers = size.is_some()
-        || parties.iter().any(|it| it.number > 0)
-        || instruments.iter().any(|it| it.number > 0);
-    let number = |given, place| Number(if has_numbers { given } else { place });
+    let number = |given, place| Number(if size.is_some() { given } else { place });
     for (place, party) in (0..).zip(parties) {
         let (name, host): (Party, _) = (party.name.parse()?, member_id(party.host)?);
         directory.details.bics.extend(unless_empty(&party.bic)?.map(|it| (name.clone(), it)));
@@ -224,8 +220,8 @@ pub(super) fn read_directory(
         let kind = match Kind::try_from(instrument.kind).map_err(|_| garbled("kind"))? {
             Kind::Cash => InstrumentKind::Cash,
             Kind::Bond => InstrumentKind::Bond,
+            Kind::Fund if instrument.is_equity => InstrumentKind::Equity,
             Kind::Fund => InstrumentKind::Fund,
-            Kind::Equity => InstrumentKind::Equity,
         };
         let listing = Listing { kind, issuer: instrument.issuer.parse()? };
         let decimals = instrument.decimals.map(|it| u8::try_from(it).unwrap_or(u8::MAX).try_into());
@@ -274,11 +270,13 @@ mod tests {
         registry.roster.retired.push(Retired { member: MemberId(2), keys, last_edition: 3, until });
         registry.roster.edition = 5;
         registry.directory.parties.insert("bank-a".parse().unwrap(), MemberId(2));
-        for kind in [InstrumentKind::Cash, InstrumentKind::Bond, InstrumentKind::Fund] {
+        for kind in ["cash", "bond", "fund", "equity"].map(|it| it.parse().unwrap()) {
             let listing = Listing { kind, issuer: "bank-a".parse().unwrap() };
             registry.directory.instruments.insert(format!("{kind:?}").parse().unwrap(), listing);
         }
         let answer = v1::GetRegistryResponse::new(&registry, Offset(7), MemberId(2));
+        // A client refuses the whole registry if it has a kind that the client does not know.
+        assert!(answer.instruments.iter().all(|it| it.kind <= 2));
         assert_eq!(answer.try_into(), Ok(registry));
     }
 }

@@ -16,7 +16,10 @@ function Balances({ api, party, search, asIssuer }) {
       title: "Instrument",
       cell: (row) => html`<strong>${row.instrument}</strong>`,
     },
-    { title: "Kind", cell: (row) => listing(row) && format.words(listing(row).kind) },
+    {
+      title: "Kind",
+      cell: (row) => listing(row) && (listing(row).is_equity ? "Equity" : format.words(listing(row).kind)),
+    },
     asIssuer
       ? { title: "Holder", cell: (row) => row.owner }
       : { title: "Issuer", cell: (row) => listing(row)?.issuer },

@@ -1,5 +1,6 @@
 //! A party exports a receipt, and anybody verifies it with the cluster gone.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use client::TradeQuery;
@@ -107,6 +108,32 @@ async fn a_receipt_verifies_offline_shows_no_other_leg_and_fails_if_anything_in_
     others["eras"][0]["signing_keys"][0]["key"] = keys["eras"][0]["signing_keys"][1]["key"].clone();
     assert_eq!(failure(&mut verify(&test, &receipt, &others)).0, "INVALID_RECEIPT");
     assert_eq!(failure(&mut verify(&test, &receipt, &receipt)).0, "BAD_KEY_FILE");
+}
+
+fn field_names(json: &Value) -> BTreeSet<&str> {
+    match json {
+        Value::Object(fields) => {
+            fields.keys().map(String::as_str).chain(fields.values().flat_map(field_names)).collect()
+        }
+        Value::Array(items) => items.iter().flat_map(field_names).collect(),
+        _ => BTreeSet::new(),
+    }
+}
+
+/// A verifier refuses a field that it does not know, even an empty one. Never add to these lists.
+#[tokio::test]
+async fn public_keys_and_an_ordinary_receipt_have_only_fields_that_every_verifier_knows() {
+    let (test, _) = settled().await;
+    let of_keys = "eras begins_at decision_timeout_ms signing_keys member key parties name host \
+                   instruments kind issuer abandoned";
+    let of_receipts = "party submitter trade_id instructed expires_at requested_at committed_at \
+                       leg_count legs place leg kind sender receiver instrument amount lot contracts \
+                       memo salt hidden header_salt secret root mediator_signature host_signature \
+                       version sides_hash";
+    for (words, known) in [("public-keys", of_keys), ("receipt t1", of_receipts)] {
+        let exported = export(&test, &format!("{words} --as bank-a"));
+        assert_eq!(field_names(&exported), known.split(' ').collect());
+    }
 }
 
 #[tokio::test]

@@ -36,19 +36,17 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let finality = &receipt.finality;
     let (key, party) = (&finality.trade.header.value.key, &finality.party);
     let legs = Vec::from_iter(finality.trade.legs.iter().map(|(_, leg)| leg.value.clone()));
-    let decimals = legs
-        .iter()
-        .map(|it| (it.instrument.clone(), keys.directory.details.decimals(&it.instrument)));
     let hidden_legs = finality.trade.leg_count() - legs.len();
     let text = format!(
         "Verified: trade {} of {} committed at {}, with these legs of {party}.\n{}\n\
+         Each amount is in its instrument's smallest unit.\n\
          Legs not shown: {hidden_legs}.\n\
          The node of {party} vouches for that moment. The mediator's signature puts it after {}, \
          and no later than {}.",
         key.id,
         key.submitter,
         time(finality.committed_at),
-        legs_text(&legs, &decimals.collect()),
+        legs_text(&legs, &Default::default()),
         time(finality.requested_at),
         time(deadline),
     );
