@@ -421,6 +421,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1281: [a high priority filled the log with recounts](bugs/1281-high-priorities-recount-without-end.md)
 - 1140 and 1141: [what was left of changed deadlines](bugs/1140-what-was-left-of-changed-deadlines.md)
 - 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
+- 1270: [an old verifier refused new keys, and old clients an equity](bugs/1270-an-old-verifier-refuses-new-keys.md)
+- 1370: [an issuer was told that nothing of a mandate had been used](bugs/1370-an-issuer-is-told-that-nothing-was-used.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -649,6 +651,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1142: [the simulator forbade what the fix of 628 requires](bugs/1142-the-simulator-forbade-what-628-requires.md)
 - 1143: [an open entry grew old](bugs/1143-an-open-entry-grew-old.md)
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
-- 1270: [an old verifier refuses new keys](bugs/1270-an-old-verifier-refuses-new-keys.md)
 - 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)

@@ -26,3 +26,5 @@ The only other enumeration that has grown is an obstacle's kind, and old clients
 
 **The old `replay --cluster` refuses a new `cluster.toml`**, since it looks for the trace's instruments there. This break stays. The list made every command parse, and every listing rewrite, a file of all instruments
 ([bug 992](992-listing-a-security-was-quadratic.md)), and nothing but an old driver would read it. The upgrade step is to run the same command with the new binary.
+
+**Tried with the build of `72e20d23`.** Before the fix, its `verify`, `registry`, `issue` and `public-keys` failed on a ledger with an equity. After it, that build issued the equity and verified the receipt, and both builds exported the same bytes as keys.

@@ -451,7 +451,7 @@ class Client:
         answer = self.call("/v1/mandates", **request)
         return parse(list[Mandate], answer["mandates"])
 
-    def mandates_from(self, grantor: str, *, at_least: int = 0) -> list[Mandate]:
+    def mandates_to_issuer(self, grantor: str, *, at_least: int = 0) -> list[Mandate]:
         """What `grantor`, at any node, has granted to this party for the instruments that it issues."""
         request = {"grantor": grantor, "grantee": self.party, "min_offset": max(at_least, self._seen)}
         return parse(list[Mandate], self.call("/v1/mandates", as_issuer=True, **request)["mandates"])

@@ -48,8 +48,9 @@ class CallsTest(unittest.TestCase):
         before = issuer.offset()
         offset = issue("register", "central-bank", "bank-b", "EUR", 9)
         self.assertEqual([it + 9 for it in held(before)], held(offset))
-        [mandate] = issuer.mandates_from("bank-b")
-        self.assertEqual(mandate.used.received, 9)
+        [mandate] = issuer.mandates_to_issuer("bank-b")
+        # Only the holder's own node knows how much of it has been used.
+        self.assertEqual((mandate.total_limit, mandate.used), (9, None))
 
     def test_a_trade_is_found_in_the_history_by_its_id_and_in_the_stream_of_all_parties(self):
         holder = client("bank-b")

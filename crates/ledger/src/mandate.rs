@@ -159,7 +159,7 @@ pub struct MandateUsage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MandateStatus {
     pub mandate: Mandate,
-    /// Of each of its instruments. Only a mandate with a total limit is counted.
+    /// Of each of its instruments. Only a mandate with a total limit is counted, by its grantor's node.
     pub used: Option<MandateUsage>,
 }
 

@@ -39,7 +39,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let hidden_legs = finality.trade.leg_count() - legs.len();
     let text = format!(
         "Verified: trade {} of {} committed at {}, with these legs of {party}.\n{}\n\
-         Each amount is in its instrument's smallest unit.\n\
          Legs not shown: {hidden_legs}.\n\
          The node of {party} vouches for that moment. The mediator's signature puts it after {}, \
          and no later than {}.",

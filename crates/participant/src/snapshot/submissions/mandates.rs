@@ -226,7 +226,9 @@ impl LedgerSnapshot<'_> {
         for row in rows {
             let (key, terms) = row?;
             if terms.expires_at > self.offset && is_shown(&key.2) {
-                let budget = terms.total_limit.map(|_| Budget::read(self.db, &key)).transpose()?;
+                // Only the grantor's own node counts what it receives.
+                let counted = terms.total_limit.filter(|_| self.context.hosts(grantor));
+                let budget = counted.map(|_| Budget::read(self.db, &key)).transpose()?;
                 let used = budget.map(|it| MandateUsage {
                     sent: it.spent[Direction::Sent as usize].committed,
                     received: it.spent[Direction::Received as usize].committed,
