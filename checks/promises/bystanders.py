@@ -13,10 +13,10 @@ EXACT, LATE, HALTED, RANKED = "EXACT", "LATE", "HALTED", "RANKED"
 ISSUER = {EXACT: CLERK, LATE: MAKER, HALTED: MAKER, RANKED: MAKER}
 
 
-def register(f: Faults, hosts: dict[str, str] = HOST, issuers: dict[str, str] = ISSUER) -> None:
+def register(f: Faults, hosts: dict[str, str] = HOST, issuers: dict[str, str] = ISSUER, kind: str = "fund") -> None:
     api = f.trading.api
     changes = [("add-party", party, "--host", host) for party, host in hosts.items()]
-    changes += [("add-instrument", name, "--kind", "fund", "--issuer", issuer) for name, issuer in issuers.items()]
+    changes += [("add-instrument", name, "--kind", kind, "--issuer", issuer) for name, issuer in issuers.items()]
     for words in changes:
         for _ in range(api.patience):  # Only the short form repeats what a slow machine has cut short.
             offset, error = f.govern(*words)

@@ -13,6 +13,7 @@ import rules_contention  # noqa: F401
 import rules_controls
 import rules_exactness  # noqa: F401
 import rules_extended  # noqa: F401
+import rules_gateways
 import rules_governance  # noqa: F401
 import rules_harsh  # noqa: F401
 import rules_instructions  # noqa: F401
@@ -36,7 +37,7 @@ from promises import (
     NOT_IN_HARSH, NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, NOT_IN_UPGRADE, PROMISES, UPGRADE_ONLY, WIDE_ONLY,
 )  # fmt: skip
 
-ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES
+ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES | rules_gateways.FORGERIES
 ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import bystanders
 import exchange
+import gateways
 import harsh
 import large
 import limping
@@ -95,6 +96,8 @@ class Check:
             bystanders.register(self.faults)
             self.wide.controls.open(self.faults)
             bystanders.register(self.faults, offers.HOST, offers.ISSUER)
+            if not (self.extended or self.short):
+                bystanders.register(self.faults, gateways.HOST, gateways.ISSUER, "cash")
         if self.extended:
             self.history.open(rng)
         self.api.calm = False

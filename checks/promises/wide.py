@@ -7,6 +7,7 @@ from controls import Controls
 from deadlines import Deadlines
 from deals import Deals
 from exactness import Exactness
+from gateways import Gateways
 from governing import Governing
 from offers import Offers
 from receipts import Receipts
@@ -52,7 +53,7 @@ class Wide:
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
             if not (self.check.extended or self.check.short):
                 office, everybody = BackOffice(self.check.trading), self.all_parties
-                jobs += [office.import_on, office.state_on]
+                jobs += [office.import_on, office.state_on, Gateways(self.check.trading).trade_on]
                 everybody.followers = [self.check.client(f"all of {it}", everybody.follow, it) for it in HOSTED]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
 

@@ -347,7 +347,7 @@ impl From<Status> for Miss {
     }
 }
 
-fn authorization(token: &str) -> Result<AsciiMetadataValue, Problem> {
+pub(crate) fn authorization(token: &str) -> Result<AsciiMetadataValue, Problem> {
     let header = AsciiMetadataValue::try_from(format!("Bearer {}", token.trim())).ok();
     let mut header = header
         .filter(|_| token.len() <= api::MAX_TOKEN_BYTES)

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
-use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Party, Problem, Reference};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
@@ -57,19 +58,32 @@ impl Client {
         party: &Party,
         filter: &OfferFilter,
     ) -> Result<AsOf<Vec<OfferStatus>>, Problem> {
-        let mut request =
+        let all = AsOf { offset: Offset::ZERO, value: Vec::new() };
+        let join = |mut all: AsOf<Vec<_>>, page: AsOf<Vec<_>>| async move {
+            all.value.extend(page.value);
+            Ok(AsOf { offset: page.offset, ..all })
+        };
+        self.offer_pages(party, filter).try_fold(all, join).await
+    }
+
+    /// The same in pages, each fetched when it is wanted.
+    pub fn offer_pages(
+        &self,
+        party: &Party,
+        filter: &OfferFilter,
+    ) -> BoxStream<'static, Result<AsOf<Vec<OfferStatus>>, Problem>> {
+        let first =
             v1::ListOffersRequest { party: party.to_string(), page_size: 1000, ..filter.into() };
-        let mut all = Vec::new();
-        loop {
-            request.min_offset = self.floor().unwrap_or_default().0;
-            let page = self.call(request.clone(), rpc!(list_offers)).await?;
-            let offset = self.observe(page.offset);
-            all.extend(try_convert_all::<_, OfferStatus>(page.offers)?);
+        let pages = stream::try_unfold(Some((self.clone(), first)), |next| async move {
+            let Some((client, mut request)) = next else { return Ok(None) };
+            request.min_offset = client.floor().unwrap_or_default().0;
+            let page = client.call(request.clone(), rpc!(list_offers)).await?;
+            let offers =
+                AsOf { offset: client.observe(page.offset), value: try_convert_all(page.offers)? };
             request.page_token = page.next_page_token;
-            if request.page_token.is_empty() {
-                return Ok(AsOf { offset, value: all });
-            }
-        }
+            Ok(Some((offers, (!request.page_token.is_empty()).then_some((client, request)))))
+        });
+        pages.boxed()
     }
 
     /// Cancels an offer that is unmatched. One that has matched is put on hold, and is cancelled once the

@@ -6,12 +6,12 @@ use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{
-    Balance, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
+    Balance, Code, Comparison, Contract, Instrument, Offset, Party, Problem, ReconciliationReport,
     TradeKey,
 };
 
 use crate::Client;
-use crate::client::rpc;
+use crate::client::{authorization, rpc};
 
 /// An answer, and the offset that it reflects: every commit up to there, and none after.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +26,16 @@ pub type BalancePages = BoxStream<'static, Result<AsOf<Vec<Balance>>, Problem>>;
 pub struct Access {
     pub read: BTreeSet<Party>,
     pub act: BTreeSet<Party>,
+}
+
+impl TryFrom<v1::GetAccessResponse> for Access {
+    type Error = Problem;
+
+    fn try_from(answer: v1::GetAccessResponse) -> Result<Self, Problem> {
+        let parsed =
+            |names: Vec<String>| names.iter().map(|it| it.parse()).collect::<Result<_, _>>();
+        Ok(Self { read: parsed(answer.read)?, act: parsed(answer.act)? })
+    }
 }
 
 /// Which holdings to read, and as of when.
@@ -135,10 +145,17 @@ impl Client {
 
     /// Which of the node's parties the token may read, and for which it may act.
     pub async fn access(&self) -> Result<Access, Problem> {
-        let answer = self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?;
-        let parsed =
-            |names: Vec<String>| names.iter().map(|it| it.parse()).collect::<Result<_, _>>();
-        Ok(Access { read: parsed(answer.read)?, act: parsed(answer.act)? })
+        self.call(v1::GetAccessRequest {}, rpc!(get_access)).await?.try_into()
+    }
+
+    /// The same for another token, such as one that a caller has shown to a service in front of the node.
+    pub async fn access_of(&self, token: &str) -> Result<Access, Problem> {
+        let header = authorization(token).map_err(|_| Code::Unauthenticated)?;
+        let answer = self.call(v1::GetAccessRequest {}, |mut stub, mut request| {
+            request.metadata_mut().insert("authorization", header.clone());
+            async move { stub.get_access(request).await }
+        });
+        answer.await?.try_into()
     }
 
     /// Every page of a listing, each fetched when it is wanted. `page_size` is at most 10,000.

@@ -169,3 +169,27 @@ pub mod configuration {
             .collect()
     }
 }
+
+/// What a bank puts into the inbox of its ISO 20022 gateway.
+pub mod iso_messages {
+    pub fn run(input: &[u8]) -> bool {
+        iso20022::read::read(input).is_ok()
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let document = |kind, body| {
+            format!("<Document xmlns='urn:iso:std:iso:20022:tech:xsd:{kind}'>{body}</Document>")
+                .into()
+        };
+        let cancellation = "<SctiesTxCxlReq><AcctOwnrTxId><SctiesSttlmTxId><TxId>a&amp;b</TxId>\
+            <SctiesMvmntTp>DELI</SctiesMvmntTp><Pmt>FREE</Pmt></SctiesSttlmTxId></AcctOwnrTxId></SctiesTxCxlReq>";
+        let hold = "<SctiesSttlmCondsModReq><ReqDtls><Ref><AcctOwnrTxId>a</AcctOwnrTxId></Ref>\
+            <HldInd><Ind>true</Ind></HldInd></ReqDtls></SctiesSttlmCondsModReq>";
+        let instruction = include_str!("../../../examples/iso20022/sell.xml").into();
+        vec![
+            instruction,
+            document("sese.020.001.07", cancellation),
+            document("sese.030.001.09", hold),
+        ]
+    }
+}

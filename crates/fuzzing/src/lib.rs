@@ -32,7 +32,7 @@ macro_rules! with_targets {
             members::trees, members::votes, members::notices, clients::api_messages,
             clients::json_messages, clients::queries, clients::tokens, clients::provider_tokens,
             clients::page_tokens, files::store_rows, files::backups, files::traces,
-            files::configuration,
+            files::configuration, files::iso_messages,
         }
     };
 }

@@ -107,6 +107,16 @@ pub fn token_warning(profile: &Profile) -> Option<String> {
     Some(format!("the profile's token {verb} at {time}; put a new one in it"))
 }
 
+/// Warns in the log of a command that runs for long, once its token is about to expire.
+pub async fn watch_token(profile_file: PathBuf, command: &str) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        if let Some(what) = Profile::load(&profile_file).ok().as_ref().and_then(token_warning) {
+            tracing::warn!(code = TOKEN_EXPIRING, what, "the {command} will stop");
+        }
+    }
+}
+
 /// Which holdings to read, and as of when.
 #[derive(clap::Args)]
 pub struct Selection {

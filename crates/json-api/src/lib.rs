@@ -27,6 +27,7 @@ use ledger::{Code, Problem};
 use tower::Service;
 
 pub use crate::json::{Mismatch, from_json, from_query, from_value, to_json};
+pub use crate::problem::respond;
 use crate::route::Route;
 use crate::upload::Upload;
 

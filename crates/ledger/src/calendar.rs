@@ -1,5 +1,7 @@
 //! The business days that governance lists. They bind only instructions that have a settlement date.
 
+mod dates;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Code, Offset, Problem};

@@ -7,9 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use client::Client;
 use jiff::civil::Date;
-use ledger::{Amendment, Code, Controls, Offset, Priority, Problem};
-
-const DAY: Duration = Duration::from_secs(24 * 3600);
+use ledger::{Amendment, Controls, Offset, Priority, Problem};
 
 /// A moment, or a whole day.
 #[derive(Clone, Copy)]
@@ -31,32 +29,11 @@ impl When {
     }
 
     async fn span(self, client: &Client) -> Result<Range<Offset>, Problem> {
-        let date = match self {
-            Self::At(offset) => return Ok(offset..offset),
-            Self::On(date) => date,
-        };
-        let (calendar, name) = (client.calendar().await?, date.to_string());
-        if calendar.days().is_empty() {
-            let midnight = Offset::ZERO.plus(date.duration_since(EPOCH).unsigned_abs());
-            return Ok(midnight..midnight.plus(DAY));
+        match self {
+            Self::At(offset) => Ok(offset..offset),
+            Self::On(date) => client.calendar().await?.hours_of(date),
         }
-        let why = match calendar.days().iter().find(|day| name <= day.date) {
-            Some(day) if day.date == name => return Ok(day.opens_at..day.closes_at),
-            Some(next) => format!("The next is {}", next.date),
-            None => "The calendar ends before it".to_owned(),
-        };
-        Err(Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}")))
     }
-}
-
-/// From the close of the business day before `date` to its own close, or the day in UTC if the calendar is empty.
-pub async fn statement_period(date: Date, client: &Client) -> Result<Range<Offset>, Problem> {
-    let Range { start, end } = When::On(date).span(client).await?;
-    let calendar = client.calendar().await?;
-    let before = calendar.days().iter().rfind(|day| day.closes_at <= start);
-    // The calendar's first day takes in what came before its opening on the same day in UTC.
-    let midnight = Offset(start.0 - start.0 % DAY.as_micros() as u64);
-    Ok(before.map_or(midnight, |day| day.closes_at)..end)
 }
 
 const EPOCH: Date = Date::constant(1970, 1, 1);

@@ -4,6 +4,7 @@ mod coordinate;
 mod import;
 mod instruct;
 mod instructions;
+mod iso20022;
 mod issue;
 mod mandate;
 mod offer;
@@ -22,6 +23,8 @@ pub enum Command {
     Offer(offer::Arguments),
     /// List, show, amend or cancel offers, and see those that await you
     Offers(offers::Arguments),
+    /// Run a gateway that takes and sends ISO 20022 messages
+    Iso20022(iso20022::Arguments),
     /// Hand in a whole trade
     Submit(submit::Arguments),
     /// Create cash, bonds or fund units
@@ -45,6 +48,7 @@ impl Command {
         match self {
             Self::Offer(arguments) => offer::run(arguments, output),
             Self::Offers(arguments) => offers::run(arguments, output),
+            Self::Iso20022(arguments) => iso20022::run(arguments),
             Self::Submit(arguments) => submit::run(arguments, output),
             Self::Issue(arguments) => issue::run(arguments, output),
             Self::Import(arguments) => import::run(arguments, output),

@@ -20,6 +20,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::postgres::Postgres;
+use crate::support::disaster::resume_from_the_last_replica;
 use crate::support::trading::{commit, fund, leg, party, trade, trust};
 use crate::support::{TestCluster, eventually, failure, harbourline, success};
 
@@ -227,23 +228,6 @@ async fn pruned_history_stops_the_feed_until_the_gap_is_accepted() {
     );
     let gaps = format!("SELECT min(after_offset), max(ledger_offset) >= {missed} FROM gaps");
     assert_eq!(ask(&gaps), "0|t");
-}
-
-/// Loses whatever has been ordered since `sequencer-2` was killed.
-async fn resume_from_the_last_replica(test: &TestCluster) {
-    for sequencer in ["sequencer-0", "sequencer-1"] {
-        test.nodes.kill(sequencer).unwrap();
-        fs::remove_dir_all(test.cluster().data_dir(sequencer)).unwrap();
-    }
-    (0..3).for_each(|number| test.nodes.start_node(&format!("sequencer-{number}")).unwrap());
-    let resume = |lost_after: &str| {
-        let mut command = harbourline();
-        command.env("HARBOURLINE_DIR", test.dir()).args(["govern", "resume-log", "--json"]);
-        let printed = command.args(["--lost-after", lost_after]).output().unwrap().stdout;
-        serde_json::from_slice::<serde_json::Value>(&printed).ok()
-    };
-    let proposed = eventually("the sequencers halt", async || resume("1")).await;
-    assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
 }
 
 #[tokio::test(flavor = "multi_thread")]

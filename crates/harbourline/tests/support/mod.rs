@@ -12,6 +12,7 @@
 #![allow(dead_code)]
 
 pub mod demo;
+pub mod disaster;
 pub mod load;
 pub mod replay;
 pub mod trace;

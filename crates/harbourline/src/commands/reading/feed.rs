@@ -2,13 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use client::Profile;
 use feed::{DatabaseConfig, Feed, FeedError};
 use ledger::Code;
 
-use crate::calls::{Caller, TOKEN_EXPIRING, token_warning};
+use crate::calls::{Caller, watch_token};
 use crate::failure::Failure;
 use crate::logging::Logging;
 
@@ -48,20 +46,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode, Failure> {
     let profile_file = caller.profile_file()?;
     caller.call(async |connection| {
         let party = if all { None } else { Some(connection.party()?.clone()) };
-        tokio::spawn(watch_token(profile_file.clone()));
+        tokio::spawn(watch_token(profile_file.clone(), "feed"));
         let feed = Feed { profile_file, party, database, accepts_gaps: accept_gaps };
         let Err(error) = feed.run().await;
         Err(failure(error))
     })
-}
-
-async fn watch_token(profile_file: PathBuf) {
-    loop {
-        tokio::time::sleep(Duration::from_secs(3600)).await;
-        if let Some(what) = Profile::load(&profile_file).ok().as_ref().and_then(token_warning) {
-            tracing::warn!(code = TOKEN_EXPIRING, what, "the feed will stop");
-        }
-    }
 }
 
 fn failure(error: FeedError) -> Failure {

@@ -5,19 +5,18 @@
 
 mod printer;
 
-use std::ops::Range;
 use std::process::ExitCode;
 
 use client::{Client, Holdings, ReadAt, Show, UpdateBatch};
 use futures::{Stream, TryStreamExt, stream};
 use jiff::civil::Date;
 use ledger::{
-    Code, InstructionState, InstructionStatus, Instrument, Leg, LegKind, Offset, Outcome, Party,
-    Problem, TradeKey,
+    Code, InstructionState, InstructionStatus, Instrument, Leg, Offset, Outcome, Party, Problem,
+    TradeKey,
 };
 
 use self::printer::{Entry, Printer, Section};
-use crate::calls::dates::{When, statement_period};
+use crate::calls::dates::When;
 use crate::calls::{Caller, Connection};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -64,15 +63,9 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { date, instrument, csv, caller } = arguments;
     caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
-        let Range { start, end } = statement_period(date, client).await?;
         let (founded_at, present) = (client.founded_at().await?, client.offset().await?);
-        if present < start || end <= founded_at {
-            let why =
-                if present < start { "has not begun" } else { "is before the ledger was founded" };
-            return Err(Problem::new(Code::InvalidRequest, format!("{date} {why}")).into());
-        }
-        let opening = Offset(start.0.saturating_sub(1)).max(founded_at);
-        let (closing, is_final) = (Offset(end.0 - 1).min(present), end <= present);
+        let (opening, closing, is_final) =
+            client.calendar().await?.statement_period(date, founded_at, present)?;
         let statement = Statement { connection: &connection, party, instrument, opening, closing };
         let mut printer =
             Printer::new(client, output, csv, (party, date), (opening, closing, is_final));
@@ -220,12 +213,10 @@ impl Statement<'_> {
                 reason,
                 ..Entry::balance(at, leg.instrument.clone(), sign * i128::from(leg.amount.get()))
             };
-            if leg.sender == *self.party && !leg.is_issue() {
-                entries.push(entry(-1, &leg.receiver));
-            }
-            if leg.receiver == *self.party && leg.kind != LegKind::Redeem {
-                entries.push(entry(1, &leg.sender));
-            }
+            let postings = leg.postings_of(self.party);
+            entries.extend(
+                postings.map(|(is_credit, other)| entry(if is_credit { 1 } else { -1 }, other)),
+            );
         }
         entries
     }

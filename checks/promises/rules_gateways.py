@@ -1,0 +1,69 @@
+"""The promises of the ISO 20022 gateway, and a forgery of the record for each."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from books import Books
+from forgeries import Forger
+from promises import promise
+
+Entry = dict[str, Any]
+BUYER, SELLER = "iso-buyer", "iso-seller"
+
+
+def distinct(books: Books) -> dict[tuple[str, str, str], list[Entry]]:
+    """The messages without their repeats, by party, kind and subject."""
+    found = defaultdict(list)
+    for it in {(it["party"], it["id"]): it for it in books.events["iso_message"]}.values():
+        found[it["party"], it["kind"], it["reference"] or it["request"] or it["file"]].append(it)
+    return found
+
+
+@promise("D20", "A gateway confirms exactly what has moved, once, whatever is killed", wide=True)
+def confirms_what_moved(books: Books) -> Iterator[tuple]:
+    messages, totals = distinct(books), {BUYER: 0, SELLER: 0}
+    for plot in books.events["iso_plot"]:
+        settles = plot["plot"] in ("plain", "repeated", "released")
+        for party, received in [(BUYER, "quantity"), (SELLER, "cash")]:
+            confirmed = [(int(it["quantity"]), it["cash"]) for it in messages[party, "sese.025", plot["reference"]]]
+            yield confirmed == [(plot["quantity"], plot["cash"])] * settles, (party, plot, confirmed)
+            totals[party] += int(plot[received]) if settles else 0
+    shown = {it["party"]: it["amount"] for it in books.events["iso_received"]}
+    yield shown == totals, ("the nodes show", shown, "and not", totals)
+
+
+@promise("D21", "A message that a gateway repeats keeps its id and its content, and is marked", wide=True)
+def marks_repeats(books: Books) -> Iterator[tuple]:
+    seen: dict[tuple[str, str], Entry] = {}
+    for message in books.events["iso_message"]:
+        if (first := seen.setdefault((message["party"], message["id"]), message)) is not message:
+            yield (message["text"], message["marked"]) == (first["text"], "true"), (first, message)
+
+
+@promise("D22", "A gateway outlasts every fault, answers each message once, and rejects only what is wrong", wide=True)
+def answers_everything(books: Books) -> Iterator[tuple]:
+    messages = distinct(books)
+    for plot in books.events["iso_plot"]:
+        for party in (BUYER, SELLER):
+            rejections = [it for it in messages[party, "sese.024", plot["reference"]] if it["status"] == ["Rjctd"]]
+            yield len(rejections) == (plot["plot"] == "inexact"), (party, plot, rejections)
+        if plot["plot"] == "broken":
+            yield len(messages[SELLER, "admi.007", plot["file"]]) == 1, (plot,)
+        if plot["plot"] == "cancelled":
+            answers = messages[SELLER, "sese.027", plot["reference"]]
+            yield [it["status"] for it in answers] == [["Canc"]], (plot, answers)
+    for kill in books.events["iso_kill"]:
+        yield kill["had_ended"] is None, (kill, "had ended by itself")
+
+
+def _confirmations(f: Forger) -> list[Entry]:
+    return [it for it in f.books.events["iso_message"] if it["kind"] == "sese.025"]
+
+
+FORGERIES = {
+    "D20": lambda f: f.set(_confirmations(f)[-1], cash="1"),
+    "D20 twice": lambda f: f.set(f.first("iso_received"), amount=10**9),
+    "D21": lambda f: [f.set(it, marked="") for it in f.books.events["iso_message"]],
+    "D22": lambda f: f.set(f.first("iso_plot", lambda it: it["plot"] == "broken"), file="lost.xml"),
+}

@@ -1,0 +1,72 @@
+//! The inbox and the outbox over HTTPS.
+
+use std::os::unix::fs::PermissionsExt;
+
+use reqwest::Method;
+
+use crate::bank::{Bank, SELL, market, run, validate};
+use crate::support::eventually;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_token_that_the_node_takes_for_the_party_reaches_its_messages() {
+    let test = market().await;
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(test.dir().join("cert.pem"), identity.cert.pem()).unwrap();
+    std::fs::write(test.dir().join("key.pem"), identity.signing_key.serialize_pem()).unwrap();
+    std::fs::set_permissions(test.dir().join("key.pem"), PermissionsExt::from_mode(0o600)).unwrap();
+    // The gateway takes over the address of a node that this test does not need.
+    test.nodes.kill("issuers").unwrap();
+    let address: std::net::SocketAddr = test.profile("registrar").endpoints[0].parse().unwrap();
+    let _bank = Bank::start(
+        &test,
+        "bank-b",
+        &format!("--listen {address} --certificate cert.pem --key key.pem"),
+    );
+
+    let root = reqwest::Certificate::from_pem(identity.cert.pem().as_bytes()).unwrap();
+    let web =
+        reqwest::Client::builder().no_proxy().resolve("localhost", address).tls_certs_only([root]);
+    let web = web.pool_max_idle_per_host(0).build().unwrap();
+    let call = async |method: Method, path: &str, token: &str, body: &'static str| {
+        let request =
+            web.request(method, format!("https://localhost:{}/v1/{path}", address.port()));
+        let Ok(response) = request.bearer_auth(token).body(body).send().await else {
+            return (0, String::new());
+        };
+        (response.status().as_u16(), response.text().await.unwrap())
+    };
+    let [own, neighbour, foreign] =
+        ["bank-b", "pension-fund", "bank-a"].map(|it| test.profile(it).token);
+    let reader = run(&test, "token nodes/custodian/node.toml --read bank-b");
+    let reader = reader["token"].as_str().unwrap();
+    let first_name = async || {
+        let listing = call(Method::GET, "bank-b/outbox", reader, "").await.1;
+        serde_json::from_str::<serde_json::Value>(&listing).unwrap()["messages"][0]
+            .as_str()
+            .map(str::to_owned)
+    };
+    eventually("the gateway", async || {
+        (call(Method::GET, "bank-b/outbox", &own, "").await.0 == 200).then_some(())
+    })
+    .await;
+
+    for (token, status) in [("", 401), (&*foreign, 401), (&*neighbour, 403), (reader, 403)] {
+        assert_eq!(call(Method::POST, "bank-b/inbox", token, SELL).await.0, status);
+    }
+    assert!(
+        call(Method::GET, "pension-fund/outbox", &neighbour, "").await.1.contains("WRONG_NODE")
+    );
+    let (status, receipt) = call(Method::POST, "bank-b/inbox", &own, &SELL[..500]).await;
+    assert!(status == 400 && receipt.contains("admi.007"));
+    validate(&[receipt]);
+    assert_eq!(first_name().await, None);
+
+    assert_eq!(call(Method::POST, "bank-b/inbox", &own, SELL).await.0, 202);
+    let path = format!("bank-b/outbox/{}", eventually("an answer", first_name).await);
+    assert!(call(Method::GET, &path, reader, "").await.1.contains("<AckdAccptd>"));
+    assert_eq!(call(Method::GET, &path, &neighbour, "").await.0, 403);
+    assert_eq!(call(Method::GET, "bank-b/outbox/..%2Finbox%2Fa.xml", &own, "").await.0, 400);
+    assert_eq!(call(Method::DELETE, &path, reader, "").await.0, 403);
+    assert_eq!(call(Method::DELETE, &path, &own, "").await.0, 204);
+    assert_eq!(call(Method::GET, &path, &own, "").await.0, 404);
+}

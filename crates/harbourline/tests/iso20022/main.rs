@@ -1,0 +1,13 @@
+//! The ISO 20022 gateway on real nodes, as docs/integrate/iso20022.md has it.
+//!
+//! Every message that a test's gateway sends is validated against the schemas in the folder `ISO20022_SCHEMAS`.
+#![allow(clippy::unwrap_used)]
+
+mod bank;
+mod faults;
+mod https;
+mod refusing;
+mod settling;
+mod statements;
+#[path = "../support/mod.rs"]
+mod support;

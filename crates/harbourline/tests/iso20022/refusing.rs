@@ -1,0 +1,86 @@
+//! What the gateway cannot take is answered with the reason, and changes nothing.
+
+use std::io::Write;
+
+use crate::bank::{Bank, SELL, TRADE, command, field, market, with};
+use crate::support::failure;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_instruction_that_cannot_be_carried_out_exactly_is_rejected_with_its_reason() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-b", "--bic HRBLLULL");
+    let physical = format!("{TRADE}<SttlmTxCond><Cd>PHYS</Cd></SttlmTxCond>");
+    let abroad = format!(
+        "<Dpstry><Id><AnyBIC>CRSTGB22</AnyBIC></Id></Dpstry>{}",
+        field(SELL, "RcvgSttlmPties")
+    );
+    for (change, reason) in [
+        (("Amt", "99500.001"), "DMON"),
+        (("Amt", "99,500"), "DMON"),
+        (("Amt", "99999999999999999999"), "DMON"),
+        (("CdtDbtInd", "DBIT"), "DMON"),
+        (("FaceAmt", "0.5"), "DQUA"),
+        (("FaceAmt", "0"), "DQUA"),
+        (("ISIN", "US0378331005"), "DSEC"),
+        (("RcvgSttlmPties/AnyBIC", "CCCCDEFF"), "ICAG"),
+        (("RcvgSttlmPties", &abroad), "DEPT"),
+        (("DlvrgSttlmPties/AnyBIC", "AAAADEFF"), "SAFE"),
+        (("SfkpgAcct/Id", "pension-fund"), "SAFE"),
+        (("SttlmDt/Dt/Dt", "03/04/2027"), "DDAT"),
+        (("SttlmDt/Dt/Dt", "9999-12-31"), "DDAT"),
+        (("SttlmParams", &physical), "SttlmParams/SttlmTxCond is not supported"),
+    ] {
+        bank.send(&with(SELL, &[change]));
+        bank.expect("sese.024", &["S/204", "<Rjctd>", reason]).await;
+    }
+    assert_eq!(failure(&mut command(&test, "offers show S/204 --as bank-b")).0, "UNKNOWN_OFFER");
+
+    bank.send(SELL);
+    bank.expect("sese.024", &["<AckdAccptd>", "CMIS"]).await;
+    for change in [("FaceAmt", "7"), ("TradDt/Dt/Dt", "2026-03-01")] {
+        bank.send(&with(SELL, &[change]));
+        bank.expect("sese.024", &["<Rjctd>", "REFE"]).await;
+    }
+    bank.send(SELL);
+    bank.expect("sese.024", &["<AckdAccptd>", "CMIS"]).await;
+
+    assert_eq!(
+        failure(&mut command(&test, "iso20022 gateway-bank-b --as bank-b")).0,
+        "DATA_DIR_IN_USE"
+    );
+    bank.kill();
+    assert_eq!(
+        failure(&mut command(&test, "iso20022 gateway-bank-b --as bank-a")).0,
+        "DATA_DIR_UNUSABLE"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_read_once_it_is_whole_and_refused_only_once_its_writer_has_stopped() {
+    let test = market().await;
+    let mut patient = Bank::start(&test, "bank-b", "--wait-for-writer 1h");
+    let (start, rest) = SELL.split_at(SELL.find("500.00").unwrap());
+    let mut slow = std::fs::File::create(patient.folder.join("inbox/0.xml")).unwrap();
+    slow.write_all(start.as_bytes()).unwrap();
+    patient.send(&with(SELL, &[("TxId", "later")]));
+    patient.expect("sese.024", &["later"]).await;
+    slow.write_all(rest.as_bytes()).unwrap();
+    patient.expect("sese.024", &["S/204", "<AckdAccptd>"]).await;
+    assert!(patient.of_kind("admi.007").is_empty());
+
+    let mut bank = Bank::start(&test, "bank-a", "--wait-for-writer 1s");
+    let inbox = bank.folder.join("inbox");
+    for (name, content) in
+        [("<cut> & \u{1}.xml", start), ("large", &" ".repeat(300_000)), ("empty", "")]
+    {
+        bank.write(".draft", content);
+        std::fs::rename(inbox.join(".draft"), inbox.join(name)).unwrap();
+    }
+    std::os::unix::fs::symlink(test.dir().join("clients/bank-a.toml"), inbox.join("link")).unwrap();
+    bank.write("tomorrow.statements", "");
+    bank.expect("admi.007", &["&lt;cut&gt; &amp; \u{fffd}.xml", "ends inside Amt"]).await;
+    bank.expect("admi.007", &[">large<", "256 KiB"]).await;
+    bank.expect("admi.007", &[">empty<", "root element"]).await;
+    bank.expect("admi.007", &[">link<", "no readable file"]).await;
+    bank.expect("admi.007", &[">tomorrow.statements<", "Give a date"]).await;
+}

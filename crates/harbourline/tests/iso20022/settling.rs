@@ -1,0 +1,234 @@
+//! The life of an instruction.
+
+use std::fs;
+use std::process::Command;
+
+use crate::bank::{
+    BUY, Bank, HOLD, RELEASE, SELL, TRADE, cancellation, field, market, messages_in, modification,
+    run, schemas, validate, with,
+};
+use crate::support::trading::{balance, fund};
+use crate::support::{binary, scratch};
+
+#[test]
+fn the_example_settles_at_the_deliverers_amount_and_answers_a_broken_file() {
+    let folder = scratch();
+    let mut example =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/iso20022/run"));
+    assert!(example.env("HARBOURLINE", binary()).arg(folder.path()).status().unwrap().success());
+    for (bank, reference, sign, refusals) in
+        [("bank-a", "P-77", "DBIT", 1), ("bank-b", "S/204", "CRDT", 0)]
+    {
+        let files = messages_in(&folder.path().join(bank).join("outbox"));
+        let messages = Vec::from_iter(files.iter().map(|it| fs::read_to_string(it).unwrap()));
+        validate(&messages);
+        let paths = [
+            "AcctOwnrTxId",
+            "SttldQty/FaceAmt",
+            "SttldAmt/Amt",
+            "SttldAmt/CdtDbtInd",
+            "TradDt/Dt/Dt",
+        ];
+        let confirmations = messages.iter().filter(|it| it.contains("sese.025"));
+        let confirmed = Vec::from_iter(confirmations.map(|it| paths.map(|path| field(it, path))));
+        assert_eq!(confirmed, [[reference, "100000", "99500.00", sign, "2026-03-02"]]);
+        assert_eq!(
+            messages.iter().filter(|it| field(it, "RltdRef/Ref") == "broken.xml").count(),
+            refusals
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_part_is_confirmed_for_what_it_moved_and_only_the_short_side_hears_why() {
+    let test = market().await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    let parts = "<SctiesTxTp><Cd>REPU</Cd></SctiesTxTp><PrtlSttlmInd>PART</PrtlSttlmInd>";
+    let changes = [("SttlmParams", parts), ("TxId", "../&lt;a&gt; &amp; Zürich&#13;")];
+    seller.send(&with(SELL, &changes));
+    buyer.send(&with(BUY, &changes));
+    seller.expect("sese.024", &["<Mtchd>", "LACK"]).await;
+    buyer.expect("sese.024", &["<Mtchd>", "MONY"]).await;
+    assert!(buyer.of_kind("sese.025").is_empty() && seller.of_kind("sese.025").is_empty());
+
+    fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
+    fund(test.cluster(), "bank-b", "XS0001", 33_333).await;
+    let paths = [
+        "PrtlSttlm",
+        "SttldQty/FaceAmt",
+        "PrevslySttldQty/FaceAmt",
+        "RmngToBeSttldQty/FaceAmt",
+        "SttldAmt/Amt",
+    ];
+    for bank in [&mut buyer, &mut seller] {
+        let first = bank.expect("sese.025", &["REPU", changes[1].1]).await;
+        assert_eq!(paths.map(|it| field(&first, it)), ["PAIN", "33333", "0", "66667", "33166.33"]);
+        bank.expect("sese.024", &["<Cd>PART</Cd>"]).await;
+    }
+    run(&test, "issue 66667 XS0001 --to bank-b --as registrar");
+    for bank in [&mut buyer, &mut seller] {
+        let last = bank.expect("sese.025", &["REPU"]).await;
+        assert_eq!(paths.map(|it| field(&last, it)), ["PARC", "66667", "33333", "0", "66333.67"]);
+        bank.expect("camt.054", &[">66333.67<", changes[1].1]).await;
+    }
+    assert!(
+        !buyer.received.concat().contains("LACK") && !seller.received.concat().contains("MONY")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn euros_match_within_the_tolerance_and_a_cent_beyond_it_is_named() {
+    let test = market().await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    let cases = [
+        ("1", "100000", "100002", "<Mtchd>"),
+        ("2", "100000", "100002.01", "DMON"),
+        ("3", "200000", "199975", "<Mtchd>"),
+        ("4", "200000", "199974.99", "DMON"),
+    ];
+    for (id, bid, ask, _) in cases {
+        buyer.send(&with(BUY, &[("TxId", id), ("FaceAmt", id), ("Amt", bid)]));
+        seller.send(&with(SELL, &[("TxId", id), ("FaceAmt", id), ("Amt", ask)]));
+    }
+    for (id, _, _, status) in cases {
+        buyer.expect("sese.024", &[&format!("<AcctOwnrTxId>{id}<"), status]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_stands_until_a_new_release_and_a_settled_trade_cannot_be_changed() {
+    let test = market().await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    seller.send(&with(SELL, &[("SttlmParams", &format!("{HOLD}{TRADE}"))]));
+    seller.send(&modification("first", "S/204", RELEASE));
+    seller.send(&modification("second", "S/204", &format!("<Prty><Nmrc>0003</Nmrc></Prty>{HOLD}")));
+    let answer = seller.expect("sese.031", &[">first<", "<Cmpltd>"]).await;
+    seller.send(&modification("first", "S/204", RELEASE));
+    seller.expect("sese.031", &[field(&answer, "BizMsgIdr"), "<PssblDplct>true"]).await;
+    let offer = run(&test, "offers show S/204 --as bank-b");
+    assert_eq!((&offer["hold"], &offer["priority"]), (&true.into(), &"PRIORITY_HIGH".into()));
+
+    fund(test.cluster(), "bank-a", "EUR", 10_000_000).await;
+    fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
+    buyer.send(BUY);
+    buyer.expect("sese.024", &["<Mtchd>", "PRCY"]).await;
+    seller.expect("sese.024", &["<Mtchd>", "PREA"]).await;
+    seller.send(&modification("third", "S/204", RELEASE));
+    seller.expect("sese.025", &[]).await;
+
+    seller.send(&modification("fourth", "S/204", HOLD));
+    seller.send(&cancellation("fifth", "S/204", "DELI"));
+    seller.send(&with(SELL, &[("SttlmParams", &format!("{HOLD}{TRADE}"))]));
+    seller.expect("sese.031", &[">fourth<", "<Dnd>", "DSET"]).await;
+    seller.expect("sese.027", &[">fifth<", "<Dnd>", "DSET"]).await;
+    seller.expect("sese.024", &["It has settled"]).await;
+    assert_eq!(seller.of_kind("sese.025").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelling_takes_one_side_before_the_match_and_both_after_it() {
+    let test = market().await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    seller.send(&with(SELL, &[("TxId", "alone")]));
+    let alleged = buyer.expect("sese.028", &["DELI", ">99500.00<"]).await;
+    seller.send(&cancellation("wrong", "alone", "RECE"));
+    seller.send(&cancellation("unknown", "nobody", "DELI"));
+    seller.send(&cancellation("right", "alone", "DELI"));
+    seller.expect("sese.027", &[">wrong<", "<Rjctd>"]).await;
+    seller.expect("sese.027", &[">unknown<", "NRGN"]).await;
+    seller.expect("sese.027", &[">right<", "<Canc>"]).await;
+    buyer.expect("sese.029", &[field(&alleged, "TxId")]).await;
+    assert!(!buyer.received.concat().contains("alone"));
+
+    let netted = format!("{TRADE}<NetgElgblty><Ind>true</Ind></NetgElgblty>");
+    let later = [("SttlmDt/Dt/Dt", "2090-01-02"), ("SttlmParams", &netted)];
+    seller.send(&with(SELL, &later));
+    buyer.send(&with(BUY, &later));
+    seller.expect("sese.024", &["<Mtchd>", "FUTU"]).await;
+    buyer.expect("sese.024", &["<Mtchd>", "FUTU"]).await;
+    assert_eq!(run(&test, "offers show S/204 --as bank-b")["netting"], true);
+    seller.send(&cancellation("asks", "S/204", "DELI"));
+    seller.expect("sese.027", &[">asks<", "<PdgCxl>"]).await;
+    buyer.expect("sese.024", &["<CxlReqd>"]).await;
+    seller.restart();
+    buyer.send(&cancellation("agrees", "P-77", "RECE"));
+    for (bank, request, reference) in
+        [(&mut seller, ">asks<", "S/204"), (&mut buyer, ">agrees<", "P-77")]
+    {
+        bank.expect("sese.027", &[request, "<Canc>"]).await;
+        bank.expect("sese.024", &[reference, "CANI"]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_gateway_serves_all_of_a_nodes_parties_and_never_guesses_which_is_meant() {
+    let test = market().await;
+    run(&test, "govern add-party pension-fund --host custodian --bic BBBBFRPP");
+    fund(test.cluster(), "bank-b", "XS0001", 100_000).await;
+    let mut custodian =
+        Bank::start(&test, "bank-b", "--all --profile clients/participants/custodian.toml");
+    let side =
+        |name| format!("<Id><AnyBIC>BBBBFRPP</AnyBIC></Id><SfkpgAcct><Id>{name}</Id></SfkpgAcct>");
+    let (deliverer, receiver) = (side("bank-b"), side("pension-fund"));
+    let free = [("Pmt", "FREE"), ("Amt", "0"), ("RcvgSttlmPties/Pty1", &*receiver)];
+    let buy = with(&with(BUY, &[("SfkpgAcct/Id", "pension-fund")]), &free);
+    custodian.send(&with(SELL, &free));
+    custodian.send(&buy);
+    custodian.expect("sese.024", &["P-77", "ICAG", "several parties"]).await;
+    custodian.send(&with(BUY, &[("DlvrgSttlmPties/Pty1", &deliverer)]));
+    custodian.expect("sese.024", &["P-77", "SAFE"]).await;
+    custodian.send(&with(&buy, &[("DlvrgSttlmPties/Pty1", &deliverer)]));
+    custodian.expect("sese.025", &["P-77", "FREE"]).await;
+    custodian.expect("sese.025", &["S/204", "FREE"]).await;
+    assert!(custodian.folder.join("outbox/pension-fund").is_dir());
+}
+
+/// ISO's example is not ours to copy. It is looked for in the folder `examples` beside the schemas.
+#[tokio::test(flavor = "multi_thread")]
+async fn isos_own_example_settles() {
+    let example = schemas()
+        .and_then(|it| fs::read_to_string(it.join("../examples/sese.023.001.11.xml")).ok());
+    let party = |id| format!("<PrtryId><Id>{id}</Id><Issr>CRST</Issr></PrtryId>");
+    let (deliverer, receiver) = (party(456), party(123));
+    let like_it = |xml: &str, account| {
+        let terms = [
+            ("SttlmDt/Dt/Dt", "2019-01-15"),
+            ("ISIN", "GB0987654321"),
+            ("FaceAmt", "4000000"),
+            ("Amt", "4047151.30"),
+        ];
+        let parties = [
+            ("SfkpgAcct/Id", account),
+            ("DlvrgSttlmPties/Id", &*deliverer),
+            ("RcvgSttlmPties/Id", &*receiver),
+        ];
+        with(&with(xml, &terms), &parties).replace("EUR", "GBP").replace("P-77", "FRTJ123REC2")
+    };
+    let example = example.unwrap_or_else(|| {
+        eprintln!(
+            "note: ISO's own example was not found, so one with the same terms stands in for it."
+        );
+        like_it(BUY, "222S")
+    });
+    let test = market().await;
+    run(&test, "govern add-party 123 --host bank-a");
+    run(&test, "govern add-party 456 --host custodian");
+    run(&test, "govern add-instrument GBP --kind cash --issuer central-bank --decimals 2");
+    // Its check digit is wrong, so it can only be a name.
+    run(&test, "govern add-instrument GB0987654321 --kind bond --issuer registrar");
+    for (party, issuer, instrument) in
+        [("123", "central-bank", "GBP"), ("456", "registrar", "GB0987654321")]
+    {
+        run(&test, &format!("mandate grant {issuer} {instrument} --limit 500000000 --as {party}"));
+        run(&test, &format!("issue 500000000 {instrument} --to {party} --as {issuer}"));
+    }
+    let (mut buyer, mut seller) =
+        (Bank::start(&test, "123", "--account 222S"), Bank::start(&test, "456", ""));
+    buyer.send(&example);
+    seller.send(&like_it(SELL, "456"));
+    buyer.expect("sese.025", &["FRTJ123REC2", ">222S<", ">4000000<", "\"GBP\">4047151.30<"]).await;
+    assert_eq!(
+        balance(test.cluster(), "123", "GBP", ledger::Offset::ZERO).await,
+        500_000_000 - 404_715_130
+    );
+}

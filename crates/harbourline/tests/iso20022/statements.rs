@@ -1,0 +1,70 @@
+//! The statements at the close of a business day.
+
+use std::time::Duration;
+
+use ledger::{BusinessDay, Leg};
+
+use crate::bank::{BUY, Bank, SELL, field, market, with};
+use crate::support::trading::{commit, fund, leg, trade, trust};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_close_brings_statements_whose_pages_add_up_and_marks_what_is_left_as_failing() {
+    let test = market().await;
+    let cluster = test.cluster();
+    let opens_at = fund(cluster, "bank-a", "EUR", 10_000_000).await.offset;
+    fund(cluster, "bank-b", "XS0001", 200_000).await;
+    let mut governance =
+        cluster::Governance::open(cluster.clone(), &test.dir().join("governance")).await.unwrap();
+    let day = |date: &str, opens_at, closes_at| BusinessDay {
+        date: date.into(),
+        opens_at,
+        cash_cut_off: closes_at,
+        closes_at,
+    };
+    let mut close_at = async |end| {
+        let start = opens_at.plus(Duration::from_micros(1));
+        let days = vec![day("2026-03-02", opens_at, start), day("2026-03-03", start, end)];
+        governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+    };
+    close_at(opens_at.plus(Duration::from_secs(86_400))).await;
+
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    for id in ["one", "other"] {
+        buyer.send(&with(BUY, &[("TxId", id)]));
+        seller.send(&with(SELL, &[("TxId", id)]));
+    }
+    buyer.send(&with(BUY, &[("SttlmDt/Dt/Dt", "2026-03-01")]));
+    buyer.expect("sese.024", &["DDAT", "no business day"]).await;
+    let settled = buyer.expect("sese.025", &["<FctvSttlmDt><Dt><Dt>2026-03-03"]).await;
+    buyer.expect("sese.024", &["<Pdg>", "MONY"]).await;
+    trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
+    let payment = Leg {
+        memo: "</Ustrd>\0".repeat(20).try_into().unwrap(),
+        ..leg("bank-a", "bank-b", "EUR", 1)
+    };
+    for id in 0..20 {
+        commit(cluster, trade("bank-a", &format!("pay-{id}"), vec![payment.clone(); 50])).await;
+    }
+    // The close has passed by the time that the gateway hears of it.
+    close_at(test.client("bank-a").await.now().await.unwrap().plus(Duration::from_micros(1))).await;
+
+    let balances = |page: &str| {
+        Vec::from_iter(
+            page.split("<Bal>")
+                .skip(1)
+                .map(|it| format!("{} {}", field(it, "Cd"), field(it, "Amt"))),
+        )
+    };
+    let first = buyer.expect("camt.053", &["<PgNb>1</PgNb><LastPgInd>false"]).await;
+    let last = buyer.expect("camt.053", &["<PgNb>2</PgNb><LastPgInd>true"]).await;
+    assert_eq!(
+        [balances(&first), balances(&last)],
+        [["OPBD 100000.00", "ITBD 490.01"], ["ITBD 490.01", "CLBD 490.00"]]
+    );
+    assert_eq!([&first, &last].map(|it| it.matches("<Ntry>").count()), [1000, 1]);
+    buyer.expect("semt.002", &["XS0000000017", "<FaceAmt>100000<"]).await;
+    buyer.expect("semt.017", &[field(&settled, "AcctOwnrTxId"), "RECE", ">99500.00<"]).await;
+    let pending = buyer.expect("semt.018", &["<Flng>", "MONY"]).await;
+    assert_eq!(pending.matches("<Txs>").count(), 1);
+    buyer.expect("sese.024", &["<Flng>", "MONY"]).await;
+}

@@ -1,0 +1,23 @@
+//! Has the ledger give up its last commits.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+
+use super::{TestCluster, eventually, harbourline};
+
+/// Loses whatever has been ordered since `sequencer-2` was killed.
+pub async fn resume_from_the_last_replica(test: &TestCluster) {
+    for sequencer in ["sequencer-0", "sequencer-1"] {
+        test.nodes.kill(sequencer).unwrap();
+        fs::remove_dir_all(test.cluster().data_dir(sequencer)).unwrap();
+    }
+    (0..3).for_each(|number| test.nodes.start_node(&format!("sequencer-{number}")).unwrap());
+    let resume = |lost_after: &str| {
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", test.dir()).args(["govern", "resume-log", "--json"]);
+        let printed = command.args(["--lost-after", lost_after]).output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&printed).ok()
+    };
+    let proposed = eventually("the sequencers halt", async || resume("1")).await;
+    assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
+}

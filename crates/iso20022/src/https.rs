@@ -1,0 +1,192 @@
+//! The inbox and the outbox over HTTPS. The node itself judges each caller's token, as it does for its API.
+
+use std::collections::BinaryHeap;
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, RawPathParams};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use base::NodeError;
+use ledger::{Code, Party, Problem};
+use shell::{ApiTls, Visit};
+use tokio::sync::watch;
+
+use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
+use crate::requests::tasks_of;
+use crate::session::Session;
+use crate::state::{StatementOrder, Task};
+use crate::{GatewayError, blocking};
+
+const NAMES_PER_LISTING: usize = 10_000;
+
+pub struct Https {
+    pub listen: String,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// It is `None` until the gateway has first reached its node.
+type Sessions = watch::Receiver<Option<Arc<Session>>>;
+
+struct Refusal(Problem);
+
+impl<E: Into<GatewayError>> From<E> for Refusal {
+    fn from(error: E) -> Self {
+        Self(match error.into() {
+            GatewayError::Node(problem) => problem,
+            error => Problem::new(Code::Internal, format!("The gateway has failed: {error}")),
+        })
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        json_api::respond(self.0)
+    }
+}
+
+/// A call whose token may read the path's party, and for any method but GET may act for it.
+struct Caller {
+    session: Arc<Session>,
+    party: Party,
+}
+
+impl FromRequestParts<Sessions> for Caller {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, sessions: &Sessions) -> Result<Self, Refusal> {
+        let header =
+            parts.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+        let token = header.filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+        let (_, token) = token.ok_or(Problem::from(Code::Unauthenticated))?;
+        let session = sessions.borrow().clone().ok_or(Problem::from(Code::NotReady))?;
+        let access = session.token_checker.access_of(token).await?;
+        parts.extensions.get::<Arc<Visit>>().inspect(|it| it.showed_credentials());
+
+        let path = RawPathParams::from_request_parts(parts, sessions).await;
+        let party: Party = path.iter().flatten().next().unwrap_or_default().1.parse()?;
+        let allowed = if parts.method.is_safe() { access.read } else { access.act };
+        if !allowed.contains(&party) {
+            return Err(Refusal(Code::PermissionDenied.into()));
+        }
+        if !session.gateway.serves(&party) {
+            return Err(Refusal(Problem::new(Code::WrongNode, "This gateway is another party's")));
+        }
+        Ok(Self { session, party })
+    }
+}
+
+impl Caller {
+    async fn accept(&self, tasks: Vec<Task>) -> Result<Response, Refusal> {
+        if !self.session.has_room() {
+            let retry_after = Some(Duration::from_secs(1));
+            return Err(Refusal(Problem { retry_after, ..Code::Overloaded.into() }));
+        }
+        self.session
+            .state
+            .change(move |tables| tasks.iter().try_for_each(|it| tables.accept(it)))
+            .await?;
+        Ok(StatusCode::ACCEPTED.into_response())
+    }
+
+    fn file(&self, name: &str) -> Result<PathBuf, Problem> {
+        let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
+        match is_plain && name.ends_with(".xml") && name.len() < 64 {
+            true => Ok(self.session.gateway.outbox(Some(&self.party)).join(name)),
+            false => Err(Problem::new(Code::InvalidName, "Give a name that the outbox has listed")),
+        }
+    }
+}
+
+fn xml(status: StatusCode, body: impl Into<Body>) -> Response {
+    (status, [(CONTENT_TYPE, "application/xml")], body.into()).into_response()
+}
+
+async fn receive(caller: Caller, body: Body) -> Result<Response, Refusal> {
+    let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
+    let why = || format!("The body broke off, or has more than {} KiB", MAX_MESSAGE_BYTES >> 10);
+    let bytes = bytes.map_err(|_| Unreadable { id: None, why: why() });
+    match bytes.and_then(|it| tasks_of(&it, Some(&caller.party))) {
+        Ok(tasks) => caller.accept(tasks).await,
+        Err(why) => {
+            let receipt = caller.session.refusal(Some(&caller.party), "NONREF", why).await?;
+            Ok(xml(StatusCode::BAD_REQUEST, receipt.to_xml(caller.session.gateway.bic.as_ref())))
+        }
+    }
+}
+
+async fn ask_for_statements(
+    caller: Caller,
+    Path((_, date)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    let asked_at = caller.session.present().await?;
+    let order = StatementOrder { party: caller.party, date, asked_at };
+    caller.session.state.change(move |tables| tables.order(&order)).await?;
+    Ok(StatusCode::ACCEPTED.into_response())
+}
+
+async fn list(caller: Caller) -> Result<Response, Refusal> {
+    let folder = caller.session.gateway.outbox(Some(&caller.party));
+    let oldest = blocking(move || {
+        let mut names = BinaryHeap::new();
+        for entry in
+            folder.try_exists()?.then(|| folder.read_dir()).transpose()?.into_iter().flatten()
+        {
+            names.extend(entry?.file_name().into_string().ok().filter(|it| it.ends_with(".xml")));
+            if names.len() > NAMES_PER_LISTING {
+                names.pop();
+            }
+        }
+        std::io::Result::Ok(names.into_sorted_vec())
+    });
+    Ok(Json(serde_json::json!({ "messages": oldest.await? })).into_response())
+}
+
+async fn fetch(
+    caller: Caller,
+    Path((_, name)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    match tokio::fs::read(caller.file(&name)?).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let problem = Problem::new(Code::InvalidName, "The outbox has no such message");
+            Ok((StatusCode::NOT_FOUND, Refusal(problem)).into_response())
+        }
+        bytes => Ok(xml(StatusCode::OK, bytes?)),
+    }
+}
+
+async fn acknowledge(
+    caller: Caller,
+    Path((_, name)): Path<(String, String)>,
+) -> Result<StatusCode, Refusal> {
+    match tokio::fs::remove_file(caller.file(&name)?).await {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(StatusCode::NO_CONTENT),
+    }
+}
+
+impl Https {
+    pub(crate) async fn serve(&self, sessions: Sessions) -> Result<Infallible, GatewayError> {
+        let tls = ApiTls::load(&self.certificate, &self.key)?;
+        let listener = shell::listen(&self.listen)?;
+        tracing::info!(address = %listener.local_addr()?, "the gateway serves HTTPS");
+        let routes = Router::new()
+            .route("/v1/{party}/inbox", post(receive))
+            .route("/v1/{party}/statements/{date}", post(ask_for_statements))
+            .route("/v1/{party}/outbox", get(list))
+            .route("/v1/{party}/outbox/{name}", get(fetch).delete(acknowledge));
+        let mut server = tonic::transport::Server::builder().accept_http1(true);
+        let routes = server.add_routes(routes.with_state(sessions).into());
+        let ended = routes.serve_with_incoming(tls.connections(listener)).await;
+        Err(NodeError::transient("API_FAILED", format!("{ended:?}; restart the gateway")).into())
+    }
+}

@@ -1,0 +1,79 @@
+//! Turns queued messages into files.
+//!
+//! A file appears whole, by a rename. Its message stays queued until the file system has been synced, so what
+//! is queued at a start may have been published before, and is marked as a possible duplicate.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::Party;
+use tokio::sync::watch;
+
+use crate::state::State;
+use crate::write::Outgoing;
+use crate::{Gateway, GatewayError, blocking};
+
+const BATCH: usize = 2048;
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    /// A gateway of several parties has a folder for each.
+    pub(crate) fn outbox(&self, party: Option<&Party>) -> PathBuf {
+        let own = party.filter(|_| self.party.is_none());
+        self.folder.join("outbox").join(own.map_or("", Party::as_str))
+    }
+
+    fn publish(&self, message: &Outgoing) -> io::Result<()> {
+        let (draft, folder) = (self.outbox(None).join(".draft"), self.outbox(message.to.as_ref()));
+        fs::write(&draft, message.to_xml(self.bic.as_ref()))?;
+        let rename = || fs::rename(&draft, folder.join(message.file_name()));
+        rename().or_else(|_| fs::create_dir_all(&folder).and_then(|()| rename()))
+    }
+}
+
+pub async fn keep_publishing(
+    gateway: &Arc<Gateway>,
+    state: &State,
+) -> Result<Infallible, GatewayError> {
+    let (published, unsynced) = watch::channel(0..0);
+    let first_new = state.place().next_outgoing;
+    let publish = async {
+        let (mut first, mut next) = (None, 0);
+        loop {
+            let (gateway, batch) = (gateway.clone(), state.outgoing(&mut next, BATCH).await?);
+            let first = *first.get_or_insert(batch.first().map_or(next, |it| it.0));
+            let write = move || {
+                batch.into_iter().try_for_each(|(number, mut message)| {
+                    message.is_possible_duplicate |= number < first_new;
+                    gateway.publish(&message)
+                })
+            };
+            blocking(write).await?;
+            published.send_replace(first..next);
+        }
+    };
+    tokio::select! {
+        error = publish => error,
+        error = keep_syncing(gateway.outbox(None), state, unsynced) => error,
+    }
+}
+
+async fn keep_syncing(
+    folder: PathBuf,
+    state: &State,
+    mut published: watch::Receiver<std::ops::Range<u64>>,
+) -> Result<Infallible, GatewayError> {
+    let mut synced = 0;
+    loop {
+        _ = published.changed().await;
+        let (folder, mut numbers) = (File::open(&folder)?, published.borrow_and_update().clone());
+        (numbers.start, synced) = (numbers.start.max(synced), numbers.end);
+        blocking(|| rustix::fs::syncfs(folder)).await.map_err(io::Error::from)?;
+        state.change(move |tables| numbers.try_for_each(|it| tables.outgoing.remove(it))).await?;
+        tokio::time::sleep(SYNC_EVERY).await;
+    }
+}

@@ -1,0 +1,157 @@
+//! Cancels and modifies offers.
+
+use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
+
+use super::{Case, Stop};
+use crate::directory::Holder;
+use crate::read::{Cancellation, Reason, Request};
+use crate::session::Session;
+use crate::write::Outgoing;
+use crate::write::answers::{Verdict, cancellation_status, modification_status};
+
+/// So many requests to cancel one offer each get a final answer. Beyond that, the latest replaces the one before.
+const MAX_WAITING: usize = 16;
+
+/// What has become of the party's request to cancel this offer.
+pub fn cancellation_verdict(offer: &OfferStatus) -> Verdict {
+    match offer.state {
+        InstructionState::Cancelled => Verdict::Done,
+        state if state.is_final() => too_late(state),
+        _ if offer.is_cancel_requested => Verdict::Pending,
+        _ => Verdict::Denied(Reason::new("OTHR", "A release has withdrawn the request")),
+    }
+}
+
+fn too_late(state: InstructionState) -> Verdict {
+    let code = if state == InstructionState::Settled { "DSET" } else { "DCAN" };
+    Verdict::Denied(Reason::new(code, format!("The instruction is {}", state.as_str())))
+}
+
+/// A sender that is in doubt sends a message again under its id. A release must not then undo a later hold.
+fn repeat_key(case: &Case, request: &Request, owner: &Holder, asked: &str) -> Option<[u8; 32]> {
+    let index = case.task.index;
+    let (id, party, reference) = (case.message_id.as_ref()?, &owner.party, &request.reference);
+    Some(blake3::hash(format!("{party}\0{id}\0{index}\0{reference}\0{asked}").as_bytes()).into())
+}
+
+impl Session {
+    pub(super) async fn cancel(
+        &self,
+        case: &Case,
+        request: &Request,
+        owner: &Holder,
+        meant: &Cancellation,
+    ) -> Result<(), Stop> {
+        let key = repeat_key(case, request, owner, "cancel");
+        if self.answer_again(case, key).await? {
+            return Ok(());
+        }
+        let (party, reference, name) = (&owner.party, &request.reference, case.name());
+        self.check_meant(&self.latest(request, owner).await?, meant).await?;
+        let mut offer = match self.persist(|| self.client.cancel_offer(party, reference)).await {
+            Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
+            answer => answer?,
+        };
+        loop {
+            let verdict = cancellation_verdict(&offer);
+            let document = cancellation_status(name, reference.as_str(), &verdict);
+            let answer = case.answer(self.now().await?, Some(owner), document);
+            let (party, reference, name) = (party.clone(), reference.clone(), name.to_owned());
+            let (number, as_of) = (case.number, offer.offset);
+            let is_answered = self.state.change(move |tables| {
+                if verdict == Verdict::Pending {
+                    let offer = (party.as_str(), reference.as_str());
+                    let mut note = tables.notes.get(offer)?.unwrap_or_default();
+                    // The stream may have passed the very change that ends the wait.
+                    if as_of < note.changed_at {
+                        return Ok(false);
+                    }
+                    note.cancellations.truncate(MAX_WAITING - 1);
+                    note.cancellations.push((name, as_of));
+                    tables.notes.put(offer, &note)?;
+                }
+                key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
+                tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
+            });
+            if is_answered.await? {
+                return Ok(());
+            }
+            offer = self.latest(request, owner).await?;
+        }
+    }
+
+    pub(super) async fn modify(
+        &self,
+        case: &Case,
+        request: &Request,
+        owner: &Holder,
+        amendment: Amendment,
+    ) -> Result<(), Stop> {
+        let asked = serde_json::json!([amendment.hold, amendment.priority]).to_string();
+        let (key, reference) = (repeat_key(case, request, owner, &asked), &request.reference);
+        if self.answer_again(case, key).await? {
+            return Ok(());
+        }
+        let verdict = match self
+            .persist(|| self.client.amend_offer(&owner.party, reference, amendment))
+            .await
+        {
+            Err(Problem { code: Code::TooLate, .. }) => {
+                too_late(self.latest(request, owner).await?.state)
+            }
+            answer => answer.map(|_| Verdict::Done)?,
+        };
+        let document = modification_status(case.name(), reference.as_str(), amendment, &verdict);
+        let answer = case.answer(self.now().await?, Some(owner), document);
+        let finish = self.finish(case.number, move |tables| {
+            key.map_or(Ok(()), |key| tables.answers.put(key, &answer))?;
+            tables.send(&answer)
+        });
+        Ok(finish.await?)
+    }
+
+    /// If the request has been carried out before, this ends the task with the same answer.
+    async fn answer_again(&self, case: &Case, key: Option<[u8; 32]>) -> Result<bool, Stop> {
+        let (Some(key), number) = (key, case.number) else { return Ok(false) };
+        let is_repeat = self.state.change(move |tables| {
+            let Some(mut answer): Option<Outgoing> = tables.answers.get(key)? else {
+                return Ok(false);
+            };
+            answer.is_possible_duplicate = true;
+            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
+        });
+        Ok(is_repeat.await?)
+    }
+
+    /// A replica that lags may not know the offer yet.
+    async fn latest(&self, request: &Request, owner: &Holder) -> Result<OfferStatus, Problem> {
+        let read = || self.persist(|| self.client.offer(&owner.party, &request.reference));
+        match read().await {
+            Err(Problem { code: Code::UnknownOffer, .. }) => {
+                self.present().await?;
+                read().await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn check_meant(&self, offer: &OfferStatus, meant: &Cancellation) -> Result<(), Stop> {
+        let differs = |what| {
+            Err(Reason::new("OTHR", format!("{what} differs from the instruction's")).into())
+        };
+        let terms = &offer.terms;
+        if (terms.direction, terms.cash.is_some()) != (meant.direction, meant.is_against_payment) {
+            return differs("SctiesMvmntTp or Pmt");
+        }
+        let Some((id, quantity)) = &meant.securities else { return Ok(()) };
+        let security = self.persist(|| self.directory.security(id)).await?;
+        let Some(security) = security.filter(|it| it.instrument == terms.instrument) else {
+            return differs("TxDtls/FinInstrmId");
+        };
+        let whole_or_rest = [terms.quantity.get(), terms.quantity.get() - offer.settled_quantity];
+        match quantity.value.units(security.decimals) {
+            Ok(units) if whole_or_rest.contains(&units.get()) => Ok(()),
+            _ => differs("TxDtls/SttlmQty"),
+        }
+    }
+}

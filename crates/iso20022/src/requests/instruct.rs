@@ -1,0 +1,219 @@
+//! Turns an instruction into an offer, and makes it.
+
+use api::v1::MakeOfferRequest;
+use client::{DEFAULT_LIFETIME, Wait};
+use ledger::{
+    Amount, Code, Controls, InstrumentKind, Offer, OfferStatus, OfferTerms, Offset, Problem,
+};
+use prost::Message;
+
+use super::{Case, Stop};
+use crate::GatewayError;
+use crate::directory::{Asset, Holder};
+use crate::read::{Instruction, QuantityForm, Reason, Request, When};
+use crate::session::Session;
+use crate::state::{Note, broken};
+use crate::write::answers::rejection;
+
+/// In the EU, amounts match if they differ by up to 2 euros, or by up to 25 above 100,000.
+fn tolerance(currency: &Asset, amount: Amount) -> u64 {
+    let euros = |count: u64| count.saturating_mul(10_u64.pow(currency.decimals.get().into()));
+    match currency.instrument.as_str() {
+        "EUR" if amount.get() <= euros(100_000) => euros(2),
+        "EUR" => euros(25),
+        _ => 0,
+    }
+}
+
+impl Session {
+    pub(super) async fn instruct(
+        &self,
+        case: &Case,
+        request: &Request,
+        owner: &Holder,
+        instruction: &Instruction,
+    ) -> Result<(), Stop> {
+        let offer = self.offer_of(request, owner, instruction).await?;
+        let (number, mut task, particulars) =
+            (case.number, case.task.clone(), instruction.particulars.clone());
+        task.offer = Some(hex::encode(MakeOfferRequest::from(&offer).encode_to_vec()));
+        let (party, reference) = (owner.party.clone(), request.reference.clone());
+        // The note must be there before the stream can report the offer.
+        let is_consistent = self.state.change(move |tables| {
+            let key = (party.as_str(), reference.as_str());
+            match tables.notes.get(key)? {
+                Some(Note { particulars: Some(first), .. }) if first != particulars => {
+                    return Ok(false);
+                }
+                Some(_) => {}
+                None => {
+                    let (made_by, particulars) = (Some(number), Some(particulars));
+                    tables.notes.put(key, &Note { made_by, particulars, ..Note::default() })?;
+                }
+            }
+            tables.tasks.put(number, &task).map(|()| true)
+        });
+        if !is_consistent.await? {
+            let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
+            return Err(Reason::new("REFE", why).into());
+        }
+        Ok(self.make_and_answer(case, offer, false).await?)
+    }
+
+    /// Goes on with an offer that an earlier session may have sent.
+    pub(super) async fn resume(&self, case: &Case, stored: &str) -> Result<(), Stop> {
+        let request = MakeOfferRequest::decode(&*hex::decode(stored).map_err(broken)?);
+        let offer = request.map_err(broken)?.try_into().map_err(broken)?;
+        Ok(self.make_and_answer(case, offer, true).await?)
+    }
+
+    /// A new offer's answer is its first change in the stream. A repeat is answered with the status as it stands.
+    async fn make_and_answer(
+        &self,
+        case: &Case,
+        offer: Offer,
+        was_sent: bool,
+    ) -> Result<(), GatewayError> {
+        let (number, party, reference) =
+            (case.number, offer.terms.party.clone(), offer.reference.clone());
+        let owner = self.holder(&party).await?;
+        let (is_made, answer) = match self.make(offer.clone(), was_sent).await.map_err(Stop::from) {
+            Ok(status) => {
+                let at = status.offset;
+                let document =
+                    self.describe(status, &self.calendar().await?).await?.status_advice();
+                self.state.wait_until(|it| at <= it.offset).await?;
+                (true, case.answer(at, Some(&owner), document))
+            }
+            Err(Stop::Rejected(reason)) => (
+                false,
+                case.answer(self.now().await?, Some(&owner), rejection(reference.as_str(), reason)),
+            ),
+            Err(Stop::Failed(error)) => return Err(error),
+        };
+        let is_answered = self.state.change(move |tables| {
+            let key = (party.as_str(), reference.as_str());
+            let note = tables.notes.get(key)?.filter(|it| it.made_by == Some(number));
+            let is_streamed = note.as_ref().is_some_and(|it| it.changed_at != Offset::ZERO);
+            match note {
+                Some(_) if is_made && is_streamed => {
+                    return tables.tasks.remove(number).map(|()| true);
+                }
+                // The stream has passed without the offer, so the ledger may have given up the history that had it.
+                Some(_) if is_made && !was_sent => return Ok(false),
+                Some(note) if !is_made && is_streamed => {
+                    tables.notes.put(key, &Note { particulars: None, ..note })?
+                }
+                Some(_) if !is_made => tables.notes.remove(key)?,
+                _ => {}
+            }
+            tables.send(&answer).and(tables.tasks.remove(number)).map(|()| true)
+        });
+        match is_answered.await? {
+            true => Ok(()),
+            false => Box::pin(self.make_and_answer(case, offer, true)).await,
+        }
+    }
+
+    /// It fails only if no send of the offer has taken effect, or ever will.
+    async fn make(&self, mut offer: Offer, mut is_in_doubt: bool) -> Result<OfferStatus, Problem> {
+        loop {
+            let send = async || match self.client.make_offer(&offer, Wait::No).await {
+                Err(Problem { code: Code::Unavailable | Code::Internal, .. }) if !is_in_doubt => {
+                    Ok(None)
+                }
+                answer => answer.map(Some),
+            };
+            match self.persist(send).await {
+                Ok(Some(status)) => return Ok(status),
+                Ok(None) => is_in_doubt = true,
+                Err(Problem { standing_deadline: Some(first), .. })
+                    if first.at != offer.settle_by =>
+                {
+                    offer.settle_by = first.at;
+                }
+                Err(problem @ Problem { code: Code::PermissionDenied, .. }) if is_in_doubt => {
+                    // The token has lost its right since a send that may yet be sequenced.
+                    tokio::time::sleep(DEFAULT_LIFETIME).await;
+                    self.present().await?;
+                    let found =
+                        self.persist(|| self.client.offer(&offer.terms.party, &offer.reference));
+                    return found.await.ok().filter(|it| it.terms == offer.terms).ok_or(problem);
+                }
+                Err(problem) => return Err(problem),
+            }
+        }
+    }
+
+    async fn offer_of(
+        &self,
+        request: &Request,
+        owner: &Holder,
+        given: &Instruction,
+    ) -> Result<Offer, Stop> {
+        let own = self.gateway.bic.as_ref();
+        let is_foreign = |bic: &&String| own.is_some() && bic.parse().ok().as_ref() != own;
+        if let Some(other) = given.depositories.iter().find(is_foreign) {
+            return Err(Reason::new("DEPT", format!("Dpstry {other} is another depository")).into());
+        }
+        let counterparty =
+            self.persist(|| self.directory.holder_named(&given.counterparty)).await?;
+        let counterparty = counterparty
+            .map_err(|why| Reason::new("ICAG", format!("The other side's Pty1 {why}")))?;
+        let security = self.persist(|| self.directory.security(&given.security)).await?;
+        let security =
+            security.ok_or_else(|| Reason::new("DSEC", "The directory has no such FinInstrmId"))?;
+        if given.quantity.form == QuantityForm::FaceAmount && security.kind != InstrumentKind::Bond
+        {
+            return Err(Reason::new("DQUA", "Only a bond has a FaceAmt, so give Unit").into());
+        }
+        let quantity = given.quantity.value.units(security.decimals);
+        let quantity = quantity.map_err(|why| Reason::new("DQUA", format!("SttlmQty: {why}")))?;
+        let mut cash = None;
+        if let Some((name, amount)) = &given.cash {
+            let currency =
+                self.persist(|| self.directory.asset_named(name)).await?.filter(Asset::is_currency);
+            let currency = currency.ok_or_else(|| {
+                Reason::new("NCRR", format!("The directory has no currency {name}"))
+            })?;
+            let amount = amount.units(currency.decimals);
+            cash = Some((
+                currency,
+                amount.map_err(|why| Reason::new("DMON", format!("SttlmAmt: {why}")))?,
+            ));
+        }
+        let settle_from = match given.settles {
+            When::At(offset) => offset,
+            When::On(date) => {
+                self.calendar()
+                    .await?
+                    .hours_of(date)
+                    .map_err(|it| Reason::new("DDAT", it.message))?
+                    .start
+            }
+        };
+        let tolerance = cash.as_ref().map_or(0, |(currency, amount)| tolerance(currency, *amount));
+        let terms = OfferTerms {
+            party: owner.party.clone(),
+            direction: given.direction,
+            counterparty: counterparty.party,
+            instrument: security.instrument,
+            quantity,
+            cash: cash.map(|(currency, amount)| (currency.instrument, amount)),
+        };
+        let settle_by = settle_from.max(self.now().await?).plus(self.gateway.keep_open);
+        let (settle_from, priority, is_held) = (Some(settle_from), given.priority, given.is_held);
+        Ok(Offer {
+            tolerance,
+            min_partial: Amount::new(1).ok().filter(|_| given.allows_parts),
+            controls: Controls {
+                settle_from,
+                priority,
+                is_held,
+                netting: given.allows_netting,
+                ..Controls::default()
+            },
+            ..Offer::new(request.reference.clone(), terms, settle_by)
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! One connection to the node, and all that runs on it.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use client::{Client, Profile};
+use ledger::{Calendar, Code, OfferStatus, Offset, Party, Problem};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::directory::{Asset, Directory, Holder};
+use crate::inbox::HeldInbox;
+use crate::state::State;
+use crate::write::offers::Described;
+use crate::{Gateway, GatewayError};
+
+pub const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Beyond so many tasks that have not been begun, files stay in the inbox and calls are refused.
+const MAX_BACKLOG: u64 = 16_384;
+
+pub struct Session {
+    pub gateway: Arc<Gateway>,
+    pub state: State,
+    pub client: Client,
+    /// Callers' tokens are checked on a connection of their own, since a node slows one that shows bad tokens.
+    pub token_checker: Client,
+    pub directory: Directory,
+    /// Statements with lower numbers may have been begun by an earlier session.
+    pub first_new_order: u64,
+    /// The number of the first task that has not been begun.
+    pub begun: watch::Sender<u64>,
+    /// The parties that may have open offers.
+    pub active: Mutex<BTreeSet<Party>>,
+    is_delayed: AtomicBool,
+}
+
+impl Session {
+    pub async fn open(
+        gateway: &Arc<Gateway>,
+        state: &State,
+        profile: &Profile,
+    ) -> Result<Self, GatewayError> {
+        let client = Client::connect(profile).await?;
+        client.catch_up().await?;
+        let owner = match &gateway.party {
+            Some(party) => party.to_string(),
+            None => format!("*{}", client.participant().await?),
+        };
+        let identity = (client.founded_at().await?, blake3::hash(owner.as_bytes()).into());
+        let present = client.offset().await?;
+        let check = state.change(move |tables| {
+            if tables.place.identity.is_none() {
+                (tables.place.identity, tables.place.doubted_through) = (Some(identity), present);
+            }
+            Ok(tables.place.identity == Some(identity))
+        });
+        if !check.await? {
+            return Err(GatewayError::Folder(
+                "it belongs to another party or another ledger".into(),
+            ));
+        }
+        Ok(Self {
+            directory: Directory::new(client.clone(), gateway.accounts.clone()),
+            token_checker: Client::connect(profile).await?,
+            client,
+            gateway: gateway.clone(),
+            state: state.clone(),
+            first_new_order: state.place().next_order,
+            active: Mutex::default(),
+            begun: watch::Sender::new(state.place().next_task),
+            is_delayed: false.into(),
+        })
+    }
+
+    pub async fn run(&self, inbox: HeldInbox) -> Result<Infallible, GatewayError> {
+        tracing::info!(after = %self.state.place().offset, "the gateway is running");
+        let Err(error) = tokio::select! {
+            error = self.keep_reporting() => return error,
+            error = self.keep_reading_inbox(inbox) => error,
+            error = self.keep_working() => error,
+            error = self.keep_stating() => error,
+            error = self.keep_reviewing() => error,
+        };
+        Err(match error {
+            // The client remembers an offset that has been given up. Only the stream can say whether that was reported.
+            GatewayError::Node(Problem { code: Code::OffsetAbandoned, .. }) => {
+                GatewayError::Moved(self.state.place().offset)
+            }
+            error => error,
+        })
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.state.place().next_task < *self.begun.borrow() + MAX_BACKLOG
+    }
+
+    pub async fn wait_for_room(&self) {
+        let mut begun = self.begun.subscribe();
+        while !self.has_room() {
+            _ = begun.changed().await;
+        }
+    }
+
+    /// Repeats a call until it has an answer, or a problem that no retry can cure.
+    pub async fn persist<T, F>(&self, mut call: impl FnMut() -> F) -> Result<T, Problem>
+    where
+        F: Future<Output = Result<T, Problem>>,
+    {
+        let mut has_warned = false;
+        loop {
+            match call().await {
+                Err(problem) if problem.retryable() => {
+                    if !self.is_delayed.swap(true, Relaxed) {
+                        tracing::warn!(why = %problem, "the gateway is delayed, and keeps trying");
+                        has_warned = true;
+                    }
+                    tokio::time::sleep(problem.retry_after.unwrap_or_default().max(RETRY_AFTER))
+                        .await;
+                }
+                answer => {
+                    self.is_delayed.fetch_and(!has_warned, Relaxed);
+                    return answer;
+                }
+            }
+        }
+    }
+
+    pub async fn now(&self) -> Result<Offset, Problem> {
+        self.persist(|| self.client.now()).await
+    }
+
+    /// An offset that follows all that was sequenced before the call.
+    pub async fn present(&self) -> Result<Offset, Problem> {
+        self.persist(|| self.client.catch_up()).await?;
+        self.persist(|| self.client.offset()).await
+    }
+
+    pub async fn calendar(&self) -> Result<Arc<Calendar>, Problem> {
+        self.persist(|| self.directory.calendar()).await
+    }
+
+    pub async fn holder(&self, party: &Party) -> Result<Holder, Problem> {
+        self.persist(|| self.directory.holder(party)).await
+    }
+
+    pub async fn asset(&self, instrument: &ledger::Instrument) -> Result<Asset, Problem> {
+        self.persist(|| self.directory.asset(instrument)).await
+    }
+
+    pub async fn addressee(&self, party: Option<&Party>) -> Result<Option<Holder>, Problem> {
+        futures::future::OptionFuture::from(party.map(|it| self.holder(it))).await.transpose()
+    }
+
+    pub async fn parties(&self) -> Result<Vec<Party>, Problem> {
+        match &self.gateway.party {
+            Some(party) => Ok(vec![party.clone()]),
+            None => Ok(self.persist(|| self.client.access()).await?.read.into_iter().collect()),
+        }
+    }
+
+    pub async fn describe(
+        &self,
+        offer: OfferStatus,
+        calendar: &Arc<Calendar>,
+    ) -> Result<Described, Problem> {
+        let terms = &offer.terms;
+        Ok(Described {
+            own: self.holder(&terms.party).await?,
+            other: self.holder(&terms.counterparty).await?,
+            security: self.asset(&terms.instrument).await?,
+            currency: match terms.currency() {
+                Some(currency) => Some(self.asset(currency).await?),
+                None => None,
+            },
+            calendar: calendar.clone(),
+            particulars: None,
+            offer,
+        })
+    }
+}

@@ -1,0 +1,272 @@
+//! What the gateway keeps on its disk. Changes that wait together share one transaction and one sync.
+//!
+//! Rows are JSON, so a later release can add fields to them.
+
+use std::marker::PhantomData;
+use std::path::Path;
+use std::sync::Arc;
+
+use ledger::{Offset, Party, Reference};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::GatewayError;
+use crate::read::Particulars;
+use crate::write::Outgoing;
+
+const PLACE: TableDefinition<(), &[u8]> = TableDefinition::new("place");
+const TASKS: TableDefinition<u64, &[u8]> = TableDefinition::new("tasks");
+const ORDERS: TableDefinition<u64, &[u8]> = TableDefinition::new("orders");
+const OUTGOING: TableDefinition<u64, &[u8]> = TableDefinition::new("outgoing");
+const NOTES: TableDefinition<(&str, &str), &[u8]> = TableDefinition::new("notes");
+const ANSWERS: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("answers");
+const CACHE_BYTES: usize = 128 << 20;
+
+type Result<T> = std::result::Result<T, GatewayError>;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Place {
+    /// The ledger's founding, and a hash of whose messages these are.
+    pub identity: Option<(Offset, [u8; 32])>,
+    /// Every message about the stream up to here is in the outbox, or is queued for it.
+    pub offset: Offset,
+    /// The gateway began without any state at this offset, so an earlier one may have reported what came before.
+    pub doubted_through: Offset,
+    /// The latest date whose statements have been begun at its close, such as 20270301.
+    pub closed_date: i32,
+    /// How often the ledger has given up history that the gateway had reported.
+    pub retractions: u32,
+    pub next_task: u64,
+    pub next_order: u64,
+    pub next_outgoing: u64,
+    /// The last folder of files that has been taken from the inbox.
+    pub claim: Option<u64>,
+}
+
+/// A request that has been accepted, and has not been answered.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Task {
+    /// It is `None` if only the message can say.
+    pub party: Option<Party>,
+    pub xml: String,
+    /// Which of the message's requests this is.
+    pub index: usize,
+    /// The `MakeOfferRequest` in hex, from before its first send. So a restart repeats the very same call.
+    pub offer: Option<String>,
+}
+
+/// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.
+#[derive(Serialize, Deserialize)]
+pub struct StatementOrder {
+    pub party: Party,
+    pub date: String,
+    /// The period ends here at the latest.
+    pub asked_at: Offset,
+}
+
+/// What the gateway knows of one of a party's offers.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Note {
+    /// The task that first made the offer.
+    pub made_by: Option<u64>,
+    pub particulars: Option<Particulars>,
+    /// The offset of its last change in the stream, or zero.
+    pub changed_at: Offset,
+    /// These are hashes of the statuses that the stream last gave, and of those that were last sent.
+    pub streamed: u64,
+    pub sent: u64,
+    /// For each confirmation, its offset, and the quantity and the cash that had settled by then.
+    pub confirmed: Vec<(Offset, u64, u64)>,
+    /// The requests to cancel that await the counterparty, each with the offset as of which it does.
+    pub cancellations: Vec<(String, Offset)>,
+}
+
+pub struct Table<'t, K: redb::Key + 'static, V>(redb::Table<'t, K, &'static [u8]>, PhantomData<V>);
+
+impl<'t, K: redb::Key + 'static, V: Serialize + DeserializeOwned> Table<'t, K, V> {
+    fn open(
+        within: &'t WriteTransaction,
+        table: TableDefinition<K, &'static [u8]>,
+    ) -> Result<Self> {
+        Ok(Self(within.open_table(table).map_err(broken)?, PhantomData))
+    }
+
+    pub fn get(&self, key: K::SelfType<'_>) -> Result<Option<V>> {
+        self.0.get(key).map_err(broken)?.map(|it| decode(it.value())).transpose()
+    }
+
+    pub fn put(&mut self, key: K::SelfType<'_>, value: &V) -> Result<()> {
+        self.0.insert(key, &*serde_json::to_vec(value).map_err(broken)?).map(drop).map_err(broken)
+    }
+
+    pub fn remove(&mut self, key: K::SelfType<'_>) -> Result<()> {
+        self.0.remove(key).map(drop).map_err(broken)
+    }
+}
+
+pub struct Tables<'t> {
+    pub place: Place,
+    pub tasks: Table<'t, u64, Task>,
+    pub orders: Table<'t, u64, StatementOrder>,
+    pub outgoing: Table<'t, u64, Outgoing>,
+    /// By party and reference.
+    pub notes: Table<'t, (&'static str, &'static str), Note>,
+    /// The answers to the cancellations and modifications that were carried out, by a hash of the request and its id.
+    pub answers: Table<'t, [u8; 32], Outgoing>,
+}
+
+impl Tables<'_> {
+    pub fn accept(&mut self, task: &Task) -> Result<()> {
+        self.place.next_task += 1;
+        self.tasks.put(self.place.next_task - 1, task)
+    }
+
+    pub fn order(&mut self, order: &StatementOrder) -> Result<()> {
+        self.place.next_order += 1;
+        self.orders.put(self.place.next_order - 1, order)
+    }
+
+    pub fn send(&mut self, message: &Outgoing) -> Result<()> {
+        self.place.next_outgoing += 1;
+        self.outgoing.put(self.place.next_outgoing - 1, message)
+    }
+
+    pub fn notes_changed_after(&self, offset: Offset) -> Result<Vec<(Party, Reference, Note)>> {
+        let mut found = Vec::new();
+        for row in self.notes.0.iter().map_err(broken)? {
+            let (key, note) = row.map_err(broken)?;
+            let ((party, reference), note) = (key.value(), decode::<Note>(note.value())?);
+            if offset < note.changed_at {
+                found.push((party.parse()?, reference.parse()?, note));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// It returns what is to be done once its transaction has committed.
+type Change = Box<dyn FnOnce(&mut Tables) -> Result<Box<dyn FnOnce() + Send>> + Send>;
+
+#[derive(Clone)]
+pub struct State {
+    database: Arc<Database>,
+    /// The number of callers bounds it, since each waits for its change.
+    changes: mpsc::UnboundedSender<Change>,
+    place: watch::Receiver<Place>,
+}
+
+impl State {
+    /// The second value makes the changes, and ends only if the disk fails.
+    pub fn open(file: &Path) -> Result<(Self, impl Future<Output = GatewayError> + use<>)> {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(file);
+        let database = Arc::new(database.map_err(broken)?);
+        let (committed, place) = watch::channel(commit(&database, Vec::new())?.0);
+        let (changes, mut queue) = mpsc::unbounded_channel();
+        let state = Self { database: database.clone(), changes, place };
+        let writer = async move {
+            loop {
+                let (database, mut waiting) = (database.clone(), Vec::new());
+                queue.recv_many(&mut waiting, usize::MAX).await;
+                match crate::blocking(move || commit(&database, waiting)).await {
+                    Ok((place, replies)) => {
+                        committed.send_replace(place);
+                        replies.into_iter().for_each(|reply| reply());
+                    }
+                    Err(error) => return error,
+                }
+            }
+        };
+        Ok((state, writer))
+    }
+
+    pub fn place(&self) -> Place {
+        *self.place.borrow()
+    }
+
+    /// Returns once the change is on the disk.
+    pub async fn change<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Tables) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, replied) = oneshot::channel();
+        _ = self.changes.send(Box::new(|tables| {
+            let value = change(tables)?;
+            Ok(Box::new(|| _ = reply.send(value)))
+        }));
+        replied.await.map_err(broken)
+    }
+
+    pub async fn wait_until(&self, condition: impl FnMut(&Place) -> bool) -> Result<()> {
+        self.place.clone().wait_for(condition).await.map(drop).map_err(broken)
+    }
+
+    /// Waits for tasks from the number `next` on, and moves that past those which it returns.
+    pub async fn tasks(&self, next: &mut u64, most: usize) -> Result<Vec<(u64, Task)>> {
+        self.rows(TASKS, |it| it.next_task, next, most).await
+    }
+
+    /// The same for the statements that are owed.
+    pub async fn orders(&self, next: &mut u64, most: usize) -> Result<Vec<(u64, StatementOrder)>> {
+        self.rows(ORDERS, |it| it.next_order, next, most).await
+    }
+
+    /// The same for the messages that are queued for the outbox.
+    pub async fn outgoing(&self, next: &mut u64, most: usize) -> Result<Vec<(u64, Outgoing)>> {
+        self.rows(OUTGOING, |it| it.next_outgoing, next, most).await
+    }
+
+    async fn rows<V: DeserializeOwned + Send + 'static>(
+        &self,
+        table: TableDefinition<'static, u64, &'static [u8]>,
+        end_of: fn(&Place) -> u64,
+        next: &mut u64,
+        most: usize,
+    ) -> Result<Vec<(u64, V)>> {
+        let (database, first) = (self.database.clone(), *next);
+        self.wait_until(|it| first < end_of(it)).await?;
+        let end = end_of(&self.place());
+        let read = move || {
+            let table = database.begin_read().map_err(broken)?.open_table(table).map_err(broken)?;
+            let rows = table.range(first..end).map_err(broken)?.take(most).map(|row| {
+                let (number, value) = row.map_err(broken)?;
+                Ok((number.value(), decode(value.value())?))
+            });
+            rows.collect::<Result<Vec<_>>>()
+        };
+        let rows = crate::blocking(read).await?;
+        *next = rows.last().map_or(end, |it| it.0 + 1);
+        Ok(rows)
+    }
+}
+
+type Replies = Vec<Box<dyn FnOnce() + Send>>;
+
+fn commit(database: &Database, changes: Vec<Change>) -> Result<(Place, Replies)> {
+    let transaction = database.begin_write().map_err(broken)?;
+    let done = {
+        let mut place = Table::open(&transaction, PLACE)?;
+        let mut tables = Tables {
+            place: place.get(())?.unwrap_or_default(),
+            tasks: Table::open(&transaction, TASKS)?,
+            orders: Table::open(&transaction, ORDERS)?,
+            outgoing: Table::open(&transaction, OUTGOING)?,
+            notes: Table::open(&transaction, NOTES)?,
+            answers: Table::open(&transaction, ANSWERS)?,
+        };
+        let replies = changes.into_iter().map(|it| it(&mut tables)).collect::<Result<_>>()?;
+        place.put((), &tables.place)?;
+        (tables.place, replies)
+    };
+    transaction.commit().map_err(broken)?;
+    Ok(done)
+}
+
+fn decode<V: DeserializeOwned>(row: &[u8]) -> Result<V> {
+    serde_json::from_slice(row).map_err(broken)
+}
+
+pub fn broken(error: impl std::fmt::Display) -> GatewayError {
+    GatewayError::Folder(format!("its state cannot be used ({error})"))
+}

@@ -1,0 +1,270 @@
+//! A party's statements for one business date, a page at a time.
+//!
+//! A page's id follows from the period and its number. So a statement that a restart interrupts is sent again
+//! under the same ids. Only the pending instructions are as of the present, and so are a new statement each time.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+
+use client::{Holdings, ReadAt, UpdateBatch};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use jiff::civil::Date;
+use ledger::{Calendar, Code, OfferFilter, Offset, Outcome, Party, Problem, TradeKey};
+
+use crate::GatewayError;
+use crate::directory::{Asset, Holder};
+use crate::read::Unreadable;
+use crate::session::{RETRY_AFTER, Session};
+use crate::state::StatementOrder;
+use crate::write::statements::{Page, Period, Posting};
+use crate::write::xml::Xml;
+use crate::write::{Document, MessageId, Outgoing};
+
+const ENTRIES_PER_PAGE: usize = 1000;
+const ORDERS_AT_ONCE: usize = 32;
+
+/// One attempt at a party's statements.
+struct Run<'a> {
+    session: &'a Session,
+    owner: Holder,
+    period: Period,
+    asked_at: Offset,
+    is_repeat: bool,
+}
+
+/// The entries of one statement that have not been sent.
+struct Pages<'a, T> {
+    run: &'a Run<'a>,
+    name: String,
+    at: Offset,
+    sent: u32,
+    entries: Vec<T>,
+    #[expect(clippy::type_complexity, reason = "It has this one use.")]
+    write: Box<dyn FnMut(&Page, &[T]) -> Document + 'a>,
+}
+
+impl<T> Pages<'_, T> {
+    async fn add(&mut self, entry: T) -> Result<(), GatewayError> {
+        if self.entries.len() == ENTRIES_PER_PAGE {
+            self.send(false).await?;
+        }
+        self.entries.push(entry);
+        Ok(())
+    }
+
+    async fn send(&mut self, is_last: bool) -> Result<(), GatewayError> {
+        let &Run { session, ref owner, period, asked_at, is_repeat } = self.run;
+        let id = |number| {
+            MessageId::new(
+                self.at,
+                format_args!("{} {} {asked_at}", self.name, owner.party),
+                number,
+            )
+        };
+        let number = self.sent + 1;
+        let page = Page { owner, statement: id(0), id: id(number), number, is_last, period };
+        let document = (self.write)(&page, &std::mem::take(&mut self.entries));
+        let mut message = Outgoing::new(page.id, Some(owner), &page.statement.text, document);
+        (message.is_possible_duplicate, self.sent) = (is_repeat, number);
+        session.state.change(move |tables| tables.send(&message)).await
+    }
+}
+
+impl<'a> Run<'a> {
+    fn pages<T>(
+        &'a self,
+        name: &str,
+        write: impl FnMut(&Page, &[T]) -> Document + 'a,
+    ) -> Pages<'a, T> {
+        let (name, at, write) = (name.into(), self.period.closing, Box::new(write));
+        Pages { run: self, name, at, sent: 0, entries: Vec::new(), write }
+    }
+
+    async fn balances(&self, at: Offset) -> Result<Vec<(Asset, u128)>, Problem> {
+        let holdings = Holdings::of(&self.owner.party).at(ReadAt::Exactly(at));
+        let (mut pages, mut balances) = (self.session.client.balance_pages(&holdings), Vec::new());
+        while let Some(page) = pages.try_next().await? {
+            for it in page.value {
+                let units = u128::from(it.amount) + u128::from(it.amount_in_lots);
+                balances.push((self.session.asset(&it.instrument).await?, units));
+            }
+        }
+        Ok(balances)
+    }
+
+    fn cash_pages(&'a self, currency: Asset, mut balance: u128) -> Pages<'a, Posting> {
+        self.pages(&format!("cash {}", currency.instrument), move |page, entries: &[Posting]| {
+            let total = |is_credit| -> u128 {
+                entries
+                    .iter()
+                    .filter(|it| it.is_credit == is_credit)
+                    .map(|it| u128::from(it.units))
+                    .sum()
+            };
+            let before = balance;
+            balance = before + total(true) - total(false);
+            page.cash(&currency, before, entries, balance)
+        })
+    }
+
+    async fn send_movements(&'a self, calendar: &Calendar) -> Result<(), GatewayError> {
+        let (Period { opening, closing, .. }, party) = (self.period, &self.owner.party);
+        let currencies = self.balances(opening).await?.into_iter().filter(|it| it.0.is_currency());
+        let mut cash = BTreeMap::from_iter(
+            currencies.map(|(it, units)| (it.instrument.clone(), self.cash_pages(it, units))),
+        );
+        let mut securities = self.pages("postings", |page, entries| page.postings(entries));
+        let (mut batches, mut reached) =
+            (self.session.client.follow_offers(party, opening), opening);
+        while reached < closing {
+            let batch = batches.try_next().await?.expect("the stream ends only with a problem");
+            reached = batch.offset;
+            let postings = self.session.postings(party, &batch, calendar).await?;
+            for posting in postings.into_iter().filter(|it| it.at <= closing) {
+                let asset = &posting.asset;
+                let pages = match asset.is_currency() {
+                    true => cash
+                        .entry(asset.instrument.clone())
+                        .or_insert_with(|| self.cash_pages(asset.clone(), 0)),
+                    false => &mut securities,
+                };
+                pages.add(posting).await?;
+            }
+        }
+        for pages in cash.values_mut().chain([&mut securities]) {
+            pages.send(true).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_holdings(&'a self) -> Result<(), GatewayError> {
+        let mut pages = self.pages("holdings", |page, entries| page.holdings(entries));
+        for balance in self.balances(self.period.closing).await? {
+            if !balance.0.is_currency() {
+                pages.add(balance).await?;
+            }
+        }
+        pages.send(true).await
+    }
+
+    async fn send_pending(&'a self) -> Result<(), GatewayError> {
+        let mut pages =
+            self.pages("pending", |page, offers: &[crate::write::offers::Described]| {
+                let mut entries = Xml::default();
+                offers.iter().for_each(|it| it.pending_entry(&mut entries));
+                page.pending(&entries)
+            });
+        pages.at = self.session.now().await?;
+        let calendar = self.session.calendar().await?;
+        let mut listing =
+            self.session.client.offer_pages(&self.owner.party, &OfferFilter::default());
+        while let Some(page) = listing.try_next().await? {
+            for offer in page.value.into_iter().filter(|it| it.reference.is_some()) {
+                pages.add(self.session.describe(offer, &calendar).await?).await?;
+            }
+        }
+        pages.send(true).await
+    }
+}
+
+impl Session {
+    pub async fn keep_stating(&self) -> Result<Infallible, GatewayError> {
+        let mut next = 0;
+        loop {
+            let orders = self.state.orders(&mut next, ORDERS_AT_ONCE).await?;
+            try_join_all(orders.iter().map(|(number, order)| self.send_statements(*number, order)))
+                .await?;
+        }
+    }
+
+    async fn send_statements(
+        &self,
+        number: u64,
+        order: &StatementOrder,
+    ) -> Result<(), GatewayError> {
+        let &StatementOrder { ref party, ref date, asked_at } = order;
+        let mut is_repeat = number < self.first_new_order;
+        let problem = loop {
+            match self.try_statements(party, date, asked_at, is_repeat).await {
+                Ok(()) => {
+                    return self.state.change(move |tables| tables.orders.remove(number)).await;
+                }
+                Err(GatewayError::Node(problem)) if problem.retryable() => {
+                    is_repeat = true;
+                    tokio::time::sleep(problem.retry_after.unwrap_or_default().max(RETRY_AFTER))
+                        .await;
+                }
+                Err(GatewayError::Node(problem)) if !crate::is_own_trouble(&problem) => {
+                    break problem;
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let to = Some(party).filter(|_| problem.code != Code::UnknownParty);
+        let why = Unreadable { id: None, why: problem.message };
+        let refusal = self.refusal(to, &format!("{date}.statements"), why).await?;
+        self.state
+            .change(move |tables| tables.send(&refusal).and(tables.orders.remove(number)))
+            .await
+    }
+
+    async fn try_statements(
+        &self,
+        party: &Party,
+        date: &str,
+        asked_at: Offset,
+        is_repeat: bool,
+    ) -> Result<(), GatewayError> {
+        let (owner, calendar) = (self.holder(party).await?, self.calendar().await?);
+        let date = date.parse().ok().filter(|it: &Date| it.year() > 1970 && it.to_string() == date);
+        let date = date
+            .ok_or_else(|| Problem::new(Code::InvalidRequest, "Give a date such as 2027-03-01"))?;
+        let (opening, closing, is_whole_day) =
+            calendar.statement_period(date, self.client.founded_at().await?, asked_at)?;
+        let period = Period { date, opening, closing, is_whole_day };
+        let run = Run { session: self, owner, period, asked_at, is_repeat };
+        run.send_movements(&calendar).await?;
+        run.send_holdings().await?;
+        run.send_pending().await
+    }
+
+    /// A debit for each committed leg that takes from the party's holdings, and a credit for each that adds to them.
+    pub async fn postings(
+        &self,
+        party: &Party,
+        batch: &UpdateBatch,
+        calendar: &Calendar,
+    ) -> Result<Vec<Posting>, Problem> {
+        let settled = batch.offers.iter().filter_map(|it| Some((it.settlements.last()?, it)));
+        let (settled, mut postings) = (HashMap::<_, _>::from_iter(settled), Vec::new());
+        for update in batch.updates.iter().filter(|it| it.outcome == Outcome::Committed) {
+            let trade =
+                TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
+            let offer = settled.get(&trade);
+            let currency = offer.and_then(|it| it.terms.currency());
+            let payment = match update.legs.iter().find(|it| Some(&it.instrument) == currency) {
+                Some(leg) => Some((self.asset(&leg.instrument).await?, leg.amount.get())),
+                None => None,
+            };
+            let sides =
+                update.legs.iter().flat_map(|leg| leg.postings_of(party).map(move |it| (leg, it)));
+            for (place, (leg, (is_credit, counterparty))) in (0..).zip(sides) {
+                postings.push(Posting {
+                    at: update.offset,
+                    date: calendar.date_at(update.offset),
+                    trade: trade.clone(),
+                    place,
+                    reference: offer.and_then(|it| it.reference.clone()),
+                    asset: self.asset(&leg.instrument).await?,
+                    units: leg.amount.get(),
+                    is_credit,
+                    counterparty: self.holder(counterparty).await?,
+                    payment: payment.clone(),
+                    memo: leg.memo.clone(),
+                });
+            }
+        }
+        Ok(postings)
+    }
+}

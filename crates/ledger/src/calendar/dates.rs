@@ -1,0 +1,99 @@
+//! Converts between the dates that people write and the offsets that the ledger knows. Only clients need this.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use jiff::civil::Date;
+
+use crate::{Calendar, Code, Offset, Problem};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const EPOCH: Date = Date::constant(1970, 1, 1);
+
+fn midnight(date: Date) -> Offset {
+    Offset::ZERO.plus(date.duration_since(EPOCH).try_into().unwrap_or_default())
+}
+
+fn date_in_utc(at: Offset) -> Date {
+    EPOCH.saturating_add(at.since(Offset::ZERO))
+}
+
+impl Calendar {
+    /// From the opening of that business day to its close, or the day in UTC if the calendar is empty.
+    pub fn hours_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
+        if self.0.is_empty() {
+            return Ok(midnight(date)..midnight(date).plus(DAY));
+        }
+        let name = date.to_string();
+        let why = match self.0.get(self.0.partition_point(|day| day.date < name)) {
+            Some(day) if day.date == name => return Ok(day.opens_at..day.closes_at),
+            Some(next) => format!("The next is {}", next.date),
+            None => "The calendar ends before it".to_owned(),
+        };
+        Err(Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}")))
+    }
+
+    /// A date runs from the close of the business day before it to its own close. The calendar's first day takes
+    /// in what came before its opening on the same day in UTC.
+    fn start_of_day_opening(&self, at: Offset) -> Offset {
+        let before = self.0[..self.0.partition_point(|day| day.closes_at <= at)].last();
+        before.map_or(midnight(date_in_utc(at)), |day| day.closes_at)
+    }
+
+    /// A date's statement has the commits after the first offset, up to and including the second. The third
+    /// value says whether the date is over.
+    pub fn statement_period(
+        &self,
+        date: Date,
+        founded_at: Offset,
+        present: Offset,
+    ) -> Result<(Offset, Offset, bool), Problem> {
+        let Range { start, end } = self.hours_of(date)?;
+        let start = self.start_of_day_opening(start);
+        if present < start || end <= founded_at {
+            let why =
+                if present < start { "has not begun" } else { "is before the ledger was founded" };
+            return Err(Problem::new(Code::InvalidRequest, format!("{date} {why}")));
+        }
+        let opening = Offset(start.0.saturating_sub(1)).max(founded_at);
+        Ok((opening, Offset(end.0 - 1).min(present), end <= present))
+    }
+
+    /// The date whose statement has a commit at that offset. Outside the calendar, it is the day in UTC.
+    pub fn date_at(&self, at: Offset) -> Date {
+        let day = self.0.get(self.0.partition_point(|day| day.closes_at <= at));
+        let day = day.filter(|day| self.start_of_day_opening(day.opens_at) <= at);
+        day.and_then(|it| it.date.parse().ok()).unwrap_or_else(|| date_in_utc(at))
+    }
+
+    /// The dates that close after the first offset, and no later than the second.
+    pub fn dates_closing(&self, after: Offset, through: Offset) -> Vec<Date> {
+        if self.0.is_empty() {
+            let dates = date_in_utc(after).series(jiff::Span::new().days(1));
+            return dates.take_while(|it| *it < date_in_utc(through)).collect();
+        }
+        let later = &self.0[self.0.partition_point(|day| day.closes_at <= after)..];
+        let closed = later.iter().take_while(|day| day.closes_at <= through);
+        closed.filter_map(|day| day.date.parse().ok()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn without_a_calendar_each_date_closes_once_at_midnight() {
+        let (calendar, date) = (Calendar::default(), Date::constant(2031, 3, 14));
+        let close = calendar.hours_of(date).unwrap().end;
+        let just_before = Offset(close.0 - 1);
+        assert_eq!(
+            [just_before, close].map(|it| calendar.date_at(it)),
+            [date, date.tomorrow().unwrap()]
+        );
+        assert_eq!(calendar.dates_closing(midnight(date), just_before), []);
+        assert_eq!(calendar.dates_closing(just_before, close), [date]);
+        assert_eq!(calendar.dates_closing(close, just_before), []);
+        assert_eq!(calendar.dates_closing(just_before, close.plus(DAY * 2)).len(), 3);
+    }
+}
