@@ -10,10 +10,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, commit, prefix, preview, quorum, restart, sides};
+use models::{batch, check, commit, prefix, preview, quorum, restart, sides};
 
 #[derive(Parser)]
 enum Command {
+    /// Netting batches beside gross attempts.
+    Batch(batch::Batches),
     /// The commit of a trade.
     Commit {
         #[command(flatten)]
@@ -50,6 +52,7 @@ enum Command {
 fn main() -> ExitCode {
     let started = Instant::now();
     let report = match Command::parse() {
+        Command::Batch(model) => check(model),
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
         Command::Prefix(model) => check(model),
         Command::Preview { epochs, weakening } => check(preview::Previews { epochs, weakening }),
