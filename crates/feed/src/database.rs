@@ -231,20 +231,22 @@ fn bigint(value: &i64) -> Parameter<'_> {
 async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> {
     transaction.batch_execute(LOCK).await?;
     let facts = "SELECT current_setting('server_encoding'), ARRAY (
-        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
+        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline'
+        UNION SELECT 'trades.' || attname FROM pg_attribute WHERE attrelid = to_regclass('trades'))";
     let facts = transaction.query_typed_one(facts, &[]).await?;
     // In any other encoding, a counterparty could stop the feed with one letter of a memo.
     if facts.try_get::<_, &str>(0)? != "UTF8" {
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
-    let tables: Vec<&str> = facts.try_get(1)?;
-    for (table, script) in [
+    let present: Vec<&str> = facts.try_get(1)?;
+    for (part, script) in [
         ("version", include_str!("schema.sql")),
         ("offer_changes", include_str!("offers.sql")),
         ("shared_feeds", include_str!("shared_feeds.sql")),
+        ("trades.trade_number", include_str!("batches.sql")),
     ] {
-        if !tables.contains(&table) {
-            transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
+        if !present.contains(&part) {
+            transaction.batch_execute(script).await.map_err(|it| cannot_create(part, it))?;
         }
     }
     match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
@@ -255,12 +257,13 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
     }
 }
 
-fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
+fn cannot_create(part: &str, error: tokio_postgres::Error) -> FeedError {
     if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
         return error.into();
     }
+    let kind = if part.contains('.') { "column" } else { "table" };
     FeedError::Refused(format!(
-        "it lacks the table harbourline.{table}, which this role may not create (run the feed once \
+        "it lacks the {kind} harbourline.{part}, which this role may not create (run the feed once \
          as the schema's owner, and grant this role the new tables)"
     ))
 }

@@ -28,10 +28,11 @@ struct Movement {
 impl Rows {
     /// `receipts` has one entry for each update.
     pub fn add(&mut self, batch: &UpdateBatch, receipts: Vec<Option<String>>) {
-        for (update, receipt) in batch.updates.iter().zip(receipts) {
-            self.add_update(update, receipt);
+        // A batch is complete up to its offset, so the updates or changes at one offset are never in two.
+        let requests = batch.updates.chunk_by(|a, b| a.requested_at == b.requested_at);
+        for ((number, update), receipt) in requests.flat_map(|it| (1..).zip(it)).zip(receipts) {
+            self.add_update(number, update, receipt);
         }
-        // A batch is complete up to its offset, so the changes at one offset are never in two.
         for changes in batch.instructions.chunk_by(|a, b| a.offset == b.offset) {
             self.instruction_changes.extend((1..).zip(changes).map(change_row));
         }
@@ -40,10 +41,11 @@ impl Rows {
         }
     }
 
-    fn add_update(&mut self, update: &Update, receipt: Option<String>) {
+    fn add_update(&mut self, trade_number: u32, update: &Update, receipt: Option<String>) {
         let row = |mut columns: Value| {
             columns["ledger_offset"] = update.offset.0.into();
             columns["requested_at"] = update.requested_at.0.into();
+            columns["trade_number"] = trade_number.into();
             columns
         };
         let (status, code) = match update.outcome {
