@@ -10,7 +10,7 @@ use ledger::{
     TradeKey, TradeState, TradeStatus,
 };
 use parking_lot::Mutex;
-use seal::Registry;
+use seal::{Draft, Registry};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
@@ -40,6 +40,8 @@ pub enum Order {
     Instruction(Instruction),
     /// Has the node submit an instructed trade, once every side has instructed.
     Coordination(Coordination),
+    /// A whole trade or an instruction, in which what a sender receives pays for what it sends.
+    NetFunded(Box<Self>),
 }
 
 impl Order {
@@ -48,6 +50,19 @@ impl Order {
             Self::Sealed(trade) | Self::Plain(trade) => &trade.key,
             Self::Instruction(instruction) => &instruction.key,
             Self::Coordination(coordination) => &coordination.key,
+            Self::NetFunded(order) => order.key(),
+        }
+    }
+
+    pub fn net_funded(order: impl Into<Self>) -> Self {
+        Self::NetFunded(Box::new(order.into()))
+    }
+
+    /// Returns the order itself, and whether it is funded net.
+    fn unwrapped(&self) -> (&Self, bool) {
+        match self {
+            Self::NetFunded(order) => (order.unwrapped().0, true),
+            order => (order, false),
         }
     }
 }
@@ -201,7 +216,8 @@ impl Client {
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
         let doubt = Doubt::default();
-        let answer = self.try_kept(trade, &Mutex::new(None), expires_at, wait, &doubt).await;
+        let answer =
+            self.try_kept((trade, false), &Mutex::new(None), expires_at, wait, &doubt).await;
         answer.map_err(|last| doubt.explain_order(last, &trade.key, expires_at.into()))
     }
 
@@ -212,7 +228,8 @@ impl Client {
         expires_at: Offset,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        self.send_call(submit_call(trade, expires_at, wait), &trade.key, expires_at.into()).await
+        self.send_call(submit_call(trade, expires_at, false, wait), &trade.key, expires_at.into())
+            .await
     }
 
     /// Sends an [`Order::Instruction`], with an expiry or with [`Term::SettleBy`].
@@ -284,11 +301,25 @@ impl Client {
 
     /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
     pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
+        self.seal_with(trade, expires_at, false).await
+    }
+
+    /// It does the same, and with `net_funding` lets what a sender receives pay for what it sends.
+    pub async fn seal_with(
+        &self,
+        trade: &Trade,
+        expires_at: Offset,
+        net_funding: bool,
+    ) -> Result<Bytes, Problem> {
         let (key, channels) = (&self.sealing_key_of(&trade.key.submitter)?, &self.shared.channels);
         channels.enter_period(self.shared.created_at.elapsed().as_secs() / KEY_PERIOD.as_secs());
         let seal = |registry: &Registry| {
-            seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
-                .map(|it| it.encode())
+            let rng = &mut rand::rng();
+            let mut draft = Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?;
+            if net_funding {
+                draft.fund_net(registry.roster.protocol())?;
+            }
+            draft.encrypt(registry, channels, rng).map(|it| it.encode())
         };
         self.with_names_of(trade, seal).await.map(Bytes::from)
     }
@@ -328,15 +359,23 @@ impl Client {
         wait: Wait,
         doubt: &Doubt,
     ) -> Result<TradeStatus, Problem> {
+        let (order, net_funding) = order.unwrapped();
         let call = match order {
             Order::Sealed(trade) => {
-                return self.try_kept(trade, kept, expires_at, wait, doubt).await;
+                return self.try_kept((trade, net_funding), kept, expires_at, wait, doubt).await;
             }
-            Order::Plain(trade) => submit_call(trade, expires_at, wait),
+            Order::Plain(trade) => submit_call(trade, expires_at, net_funding, wait),
             Order::Instruction(side) => {
-                instruct_call(side, expires_at.into(), Controls::default(), wait)?
+                let controls = Controls { net_funding, ..Controls::default() };
+                instruct_call(side, expires_at.into(), controls, wait)?
             }
-            Order::Coordination(sides) => coordinate_call(sides, expires_at.into(), false, wait),
+            Order::Coordination(sides) if !net_funding => {
+                coordinate_call(sides, expires_at.into(), false, wait)
+            }
+            Order::Coordination(_) | Order::NetFunded(_) => {
+                let rule = "Each side chooses net funding in its own instruction, and a coordinator cannot";
+                return Err(Problem::new(Code::InvalidRequest, rule));
+            }
         };
         self.status(self.hand_in(call, doubt).await?)
     }
@@ -344,7 +383,7 @@ impl Client {
     /// Sends what is `kept` of an earlier sealing, if there is any and its keys are still good.
     async fn try_kept(
         &self,
-        trade: &Trade,
+        (trade, net_funding): (&Trade, bool),
         kept: &Mutex<Option<Bytes>>,
         expires_at: Offset,
         wait: Wait,
@@ -355,7 +394,7 @@ impl Client {
             let earlier = kept.lock().clone();
             let sealed = match earlier {
                 Some(sealed) => sealed,
-                None => self.seal(trade, expires_at).await?,
+                None => self.seal_with(trade, expires_at, net_funding).await?,
             };
             *kept.lock() = Some(sealed.clone());
             let answer = self.try_sealed(&trade.key.submitter, sealed, wait, doubt).await;
@@ -389,9 +428,9 @@ impl Client {
     }
 }
 
-fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
+fn submit_call(trade: &Trade, expires_at: Offset, net_funding: bool, wait: Wait) -> Call {
     Call::Submit(v1::SubmitRequest {
-        net_funding: false,
+        net_funding,
         submitter: trade.key.submitter.to_string(),
         trade_id: trade.key.id.to_string(),
         legs: convert_all(trade.legs.iter().cloned()),

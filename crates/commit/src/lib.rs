@@ -8,6 +8,8 @@
 //!
 //! Nothing here can name a party, an instrument or an amount.
 
+mod batch;
+mod blinded;
 pub mod codec;
 mod keyring;
 mod keys;
@@ -17,6 +19,8 @@ mod roster;
 mod verdict;
 mod vote;
 
+pub use batch::{BlindBatch, MAX_BATCH_TRADES};
+pub use blinded::Blinded;
 pub use keyring::{Keyring, MissingKey};
 pub use keys::{Announcement, passes, with_stand_ins};
 pub use preamble::{Preamble, SealedPart};
@@ -33,7 +37,7 @@ pub use vote::{Ballot, Reason, Vote};
 /// how to read each recipient's own part.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// A trade, which a [`Preamble`] follows. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
+    /// A trade or a batch of trades, which a [`Preamble`] follows. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
     Request,
     /// The mediator's part is one or more [`Vote`]s.
     Vote,

@@ -9,7 +9,7 @@ use envelope::{Encapsulation, Purpose};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::codec::{Malformed, encode};
+use crate::codec::{Malformed, encode, with_encoded};
 use crate::{Keyring, Message};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Preamble<'a> {
 }
 
 impl Preamble<'_> {
+    /// A batch has no common header, since each recipient may see only those of its own trades.
+    pub const OF_BATCH: Self = Self { encapsulation: None, header: &[] };
+
     /// The common bytes of a request that has this encoded preamble.
     pub fn common(encoded: &[u8]) -> Bytes {
         [&encode(&Message::Request), encoded].concat().into()
@@ -42,6 +45,11 @@ impl<'a> SealedPart<'a> {
     pub fn preamble(&self, reader: &Keyring) -> Option<Preamble<'a>> {
         let is_read = reader.protocol().allows(Feature::CompactMessages);
         is_read.then(|| postcard::from_bytes(self.preamble).ok()).flatten()
+    }
+
+    pub fn is_of_batch(&self, reader: &Keyring) -> bool {
+        reader.protocol().allows(Feature::Netting)
+            && with_encoded(&Preamble::OF_BATCH, |it| it == self.preamble)
     }
 
     pub fn decrypt(&self, purpose: Purpose, reader: &Keyring) -> Result<Vec<u8>, Malformed> {

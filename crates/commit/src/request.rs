@@ -8,7 +8,7 @@ use stream::{Delivery, MemberId};
 use tree::Hash;
 
 use crate::codec::{Malformed, decode, require, with_encoded};
-use crate::{Keyring, SealedPart};
+use crate::{BlindBatch, Keyring, MAX_BATCH_TRADES, SealedPart};
 
 /// The header, and 64 legs.
 pub const MAX_LEAVES: usize = 65;
@@ -130,13 +130,19 @@ impl BlindTree {
     pub fn leaves_of(&self, member: MemberId) -> LeafSet {
         let is_shown =
             |index: &usize| *index == 0 || self.leaves[*index].confirmers.contains(&member);
-        let hosts_sides = self.sides.iter().any(|leaf| leaf.confirmers.contains(&member));
+        let hosts_sides = self.has_sides_on(member);
         LeafSet::from_iter((0..self.leaves.len()).filter(is_shown)).with_own_sides(hosts_sides)
     }
 
-    /// It leaves the part's tag for the caller to check.
+    pub(crate) fn has_sides_on(&self, member: MemberId) -> bool {
+        self.sides.iter().any(|leaf| leaf.confirmers.contains(&member))
+    }
+
+    /// Returns the mediator's part of a trade or of a batch. It leaves the part's tag for the caller to check.
     pub fn decrypt(request: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {
-        Vouched::of(request)?.sealed.decrypt(Self::PURPOSE, mediator)
+        let part = Vouched::of(request)?.sealed;
+        let purpose = if part.is_of_batch(mediator) { BlindBatch::PURPOSE } else { Self::PURPOSE };
+        part.decrypt(purpose, mediator)
     }
 
     pub fn open(request: &Delivery, mediator: &Keyring) -> Result<Self, Malformed> {
@@ -150,17 +156,40 @@ impl BlindTree {
 }
 
 /// Some of a tree's leaves, by index, and perhaps all side leaves that one member confirms.
+///
+/// For a [batch](crate::BlindBatch), the indexes are those of its legs. The higher bits count the trades
+/// in which the member confirms side leaves, and those whose headers it confirms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeafSet(u128);
 
 impl LeafSet {
+    const SIDES_SHIFT: usize = MAX_LEAVES;
+    const HEADERS_SHIFT: usize = Self::SIDES_SHIFT + 1 + MAX_BATCH_TRADES.ilog2() as usize;
+
+    /// Adds one member's share of one more trade of a batch.
+    pub fn with_trade(
+        self,
+        legs: impl IntoIterator<Item = usize>,
+        confirms_header: bool,
+        confirms_sides: bool,
+    ) -> Self {
+        let headers = u128::from(confirms_header) << Self::HEADERS_SHIFT;
+        let sides = u128::from(confirms_sides) << Self::SIDES_SHIFT;
+        Self((self.0 | Self::from_iter(legs).0) + headers + sides)
+    }
+
+    /// Returns how many of a batch's headers the member confirms.
+    pub fn header_count(self) -> usize {
+        (self.0 >> Self::HEADERS_SHIFT) as usize
+    }
+
     pub fn contains(self, index: usize) -> bool {
         index < MAX_LEAVES && self.0 & (1 << index) != 0
     }
 
     /// A member approves all of its side leaves or none, so one bit stands for them.
     pub fn with_own_sides(self, is_included: bool) -> Self {
-        Self(self.0 | u128::from(is_included) << MAX_LEAVES)
+        Self(self.0 | u128::from(is_included) << Self::SIDES_SHIFT)
     }
 
     pub(crate) fn to_bytes(self) -> [u8; 16] {

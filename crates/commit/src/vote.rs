@@ -12,6 +12,7 @@ use crate::{Keyring, LeafSet, Message, Root};
 
 const PURPOSE: Purpose = "harbourline vote";
 /// Room for any vote. Each takes this much, so an envelope's size tells only how many it holds.
+/// The largest vote on a batch fits because a log's timestamps are below 2^63.
 const PADDED_BYTES: usize = 53;
 /// Keeps the mediator's work for one envelope to a few microseconds.
 const MAX_VOTES: usize = 64;
@@ -177,6 +178,21 @@ mod tests {
             Vote::seal_all(votes, &voter).unwrap()[0].payload_bytes()
         });
         assert_eq!(sizes, [sizes[0]; 3]);
+    }
+
+    #[test]
+    fn the_largest_vote_on_a_batch_takes_no_more_room_than_any_other() {
+        let [voter, mediator] = keyrings();
+        let add = |set: LeafSet, _| set.with_trade(1..MAX_LEAVES, true, true);
+        let leaves = (0..crate::MAX_BATCH_TRADES).fold(LeafSet::default(), add);
+        assert_eq!(leaves.header_count(), crate::MAX_BATCH_TRADES);
+        let sizes = [REJECT, Ballot::Approve { root: Root::default(), leaves }].map(|ballot| {
+            let vote = Vote { requested_at: Timestamp(i64::MAX as u64), ballot };
+            let envelope = Vote::seal_all([(vote, Timestamp::MAX)], &voter).unwrap().remove(0);
+            assert_eq!(open(&envelope, &mediator), Ok(vec![vote]));
+            envelope.payload_bytes()
+        });
+        assert_eq!(sizes[0], sizes[1]);
     }
 
     #[test]

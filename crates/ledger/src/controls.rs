@@ -43,7 +43,7 @@ impl FromStr for Priority {
     }
 }
 
-/// One party's controls on an instruction that has a settle-by time. The default controls nothing.
+/// One party's controls on an instruction. All but net funding need a settle-by time. The default controls nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Controls {
     /// The first offset at which a trade may be sequenced. With one, the calendar binds too.
@@ -65,7 +65,7 @@ impl Controls {
 
     /// Checks the controls of a new instruction.
     pub fn check(&self, term: Term) -> Result<(), Problem> {
-        if !self.is_default() && !term.retries() {
+        if !(Self { net_funding: false, ..*self }).is_default() && !term.retries() {
             let rule =
                 "A settlement date, a hold, a priority and netting each need a settle-by time";
             return Err(Problem::new(Code::InvalidRequest, rule));

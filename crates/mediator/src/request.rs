@@ -3,8 +3,7 @@
 
 use commit::codec::decode;
 use commit::{
-    BlindTree, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict, Vote,
-    Vouched,
+    Blinded, Decision, Keyring, LeafSet, Message, Reason, Root, TradeSecret, Verdict, Vote, Vouched,
 };
 use stream::{Delivery, MemberId, Submission, Timestamp};
 
@@ -37,14 +36,14 @@ impl Request {
         others().next()?;
         let recipients = Vec::from_iter(others().map(|member| (*member, LeafSet::default())));
         let mut request = Self { requested_at, deadline, recipients, tree: None };
-        let Ok(tree) = BlindTree::open(delivery, keyring) else {
+        let Ok(blinded) = Blinded::open(delivery, keyring) else {
             return Some((request, Err(Reason::Malformed)));
         };
-        let root = tree.root();
-        request.tree = Some((root, tree.secret()));
+        let (root, secret) = blinded.root_and_secret();
+        request.tree = Some((root, secret));
 
-        let is_sound = tree.confirmers().iter().eq(others())
-            && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
+        let is_sound = blinded.confirmers().iter().eq(others())
+            && blinded.may_come_from(delivery.sender, keyring.roster())
             && Vouched::of(delivery).and_then(|part| part.check(root, keyring)).is_ok();
         let tally = if !is_sound {
             Err(Reason::Malformed)
@@ -52,7 +51,7 @@ impl Request {
             Err(Reason::Suspended)
         } else {
             for (member, leaves) in &mut request.recipients {
-                *leaves = tree.leaves_of(*member);
+                *leaves = blinded.leaves_of(*member);
             }
             Ok(Tally::new(root, delivery.sender, request.recipients.clone()))
         };

@@ -141,7 +141,7 @@ pub struct Participant {
     /// While there is one, batches are only searched, and the position stays.
     hold: Option<LegRecovery>,
     /// What holds have found, by the offset of the commit, until that has been applied.
-    recovered: BTreeMap<Offset, Option<Excerpt>>,
+    recovered: BTreeMap<Offset, Vec<Excerpt>>,
     given_up: Vec<GivenUp>,
     /// While there is one, too, batches are only searched.
     fate_search: Option<FateSearch>,

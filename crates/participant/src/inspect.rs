@@ -2,21 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::OnceLock;
 
-use ledger::{Contract, Leg, Offset, Party, Update};
+use ledger::{Contract, Leg, Offset, Party, TradeKey, Update};
 use store::lsm::View;
 use store::{Read, Row, StoreError};
 
 use crate::state::directory::{Backing, StoredDirectory};
 use crate::state::pool;
-use crate::state::schema::{HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
+use crate::state::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES, UpdatePlace};
 
 /// The store as of its last sync before it was opened. Its node may be running.
-pub struct Inspection(View);
+pub struct Inspection(View, OnceLock<Names>);
 
 impl Inspection {
     pub fn of(store: View) -> Self {
-        Self(store)
+        Self(store, OnceLock::new())
     }
 
     /// How far into the log the store reaches.
@@ -29,30 +30,39 @@ impl Inspection {
         Ok(crate::state::schema::read_roster(&self.0)?.unwrap_or_default())
     }
 
-    /// The history of every party on the node.
-    pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
+    fn names(&self) -> Result<&Names, StoreError> {
+        if let Some(names) = self.1.get() {
+            return Ok(names);
+        }
         let store = self.0.clone();
         let backing = Backing::new(move || Ok(Box::new(store.clone())));
         let names = StoredDirectory::open(&self.0, &backing)?.names;
+        Ok(self.1.get_or_init(|| names))
+    }
+
+    /// The history of every party on the node.
+    pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
+        let names = self.names()?;
         let mut updates = Vec::new();
         for row in UPDATES.with_prefix(&self.0, &()) {
             let ((party, place), entry) = row?;
             if PRUNED_THROUGH.get(&self.0, &party)? < Some(place.offset) {
-                updates.push((party, entry.to_update(place, &names)?));
+                updates.push((party, entry.to_update(place, names)?));
             }
         }
         Ok(updates)
     }
 
-    /// The legs of one of [`Self::updates`], by their places in the trade, which tell equal legs apart.
+    /// The legs of one of [`Self::updates`], by their places in the request, which tell equal legs apart.
     pub fn legs_by_place(
         &self,
         party: &Party,
         update: &Update,
     ) -> Result<BTreeMap<u8, Leg>, StoreError> {
-        let place = UpdatePlace { offset: update.offset, requested_at: update.requested_at };
-        let entry = UPDATES.get(&self.0, &(party.clone(), place))?;
-        Ok(entry.iter().flat_map(|it| it.places()).zip(update.legs.iter().cloned()).collect())
+        let trade = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
+        let first = UpdatePlace::first(update.offset, update.requested_at);
+        let entry = first.find(&self.0, (party, &trade), self.names()?)?;
+        Ok(entry.iter().flat_map(|(_, it)| it.places()).zip(update.legs.iter().cloned()).collect())
     }
 
     /// Whether some updates, and with them their memos, are gone.

@@ -18,7 +18,7 @@ use seal::{Contribution, Directory};
 use store::{Read, StoreError};
 use stream::MemberId;
 
-pub use self::controls::{lacks, may_release_at_once, needs_of, window};
+pub use self::controls::{lacks, may_release_at_once, needs_of, needs_under, window};
 pub use self::offers::{largest_part, offer_link};
 use crate::Context;
 use crate::state::schema::{
@@ -232,7 +232,7 @@ impl MatchState {
 
         let lacks = match &self.side {
             Some(side) if self.life.term.retries() => {
-                lacks(db, context, side, self.life.controls().priority, now)?
+                lacks(db, context, side, self.life.controls(), now)?
             }
             _ => Vec::new(),
         };
@@ -257,7 +257,7 @@ impl MatchState {
         let rank =
             self.rank(&restraints, state == InstructionState::Pending && suspensions.is_empty());
         let high_needs = match rank.blocks {
-            true => Vec::from_iter(needs_of(&self.case.0, self.legs())),
+            true => Vec::from_iter(needs_under(self.life.controls(), &self.case.0, self.legs())),
             false => Vec::new(),
         };
         let kept_place = self.life.lack.clone().filter(|_| !has_turn);

@@ -78,7 +78,7 @@ pub enum Notice {
     /// In place of an instruction that has controls.
     ControlledInstruction {
         instruction: Instruction,
-        settle_by: Offset,
+        term: Term,
         controls: Controls,
         release: Option<Release>,
     },
@@ -96,6 +96,8 @@ pub enum Notice {
     Offer(Box<crate::OfferNotice>),
     /// In place of a coordination that allows netting.
     NettingCoordination { coordination: Coordination, settle_by: Offset },
+    /// This takes the place of [`Self::Legs`] if the commit was a netting batch.
+    BatchLegs(Vec<(Excerpt, seal::BatchPlace)>),
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Hash;
 
-use crate::parcel::{Parcel, Validity};
+use crate::parcel::{Funding, Parcel, Validity};
 use crate::sides::{Link, are_connected};
-use crate::view::{Authority, CommandHash, Contents, Header, PlacedParcel, Salted};
+use crate::view::{Authority, CommandHash, Contents, Header, PlacedParcel, Salted, Unpacked};
 use crate::{Directory, Draft, SideLeaves, SidesDigest};
 
 const LINK: Purpose = "harbourline link";
@@ -94,7 +94,7 @@ impl Ties {
     }
 }
 
-fn no_key(member: MemberId) -> Problem {
+pub(crate) fn no_key(member: MemberId) -> Problem {
     Problem::new(Code::InvalidRequest, format!("The registry has no key for {member}"))
 }
 
@@ -103,6 +103,16 @@ impl Contribution {
         instruction: &Instruction,
         expires_at: Offset,
         release: Option<Release>,
+        host: &Keyring,
+        directory: &Directory,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, Problem> {
+        Self::funded(instruction, (expires_at, release, Funding::Gross), host, directory, rng)
+    }
+
+    pub fn funded(
+        instruction: &Instruction,
+        (expires_at, release, funding): (Offset, Option<Release>, Funding),
         host: &Keyring,
         directory: &Directory,
         rng: &mut impl CryptoRng,
@@ -125,7 +135,8 @@ impl Contribution {
         for member in sent.iter().flat_map(|(_, confirmers)| confirmers).collect::<FlatSet<_>>() {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
             let legs = Vec::from_iter(confirmed.map(|(leg, _)| leg));
-            let ciphertext = Parcel::encrypt(&legs, (key, validity), *member, host, directory);
+            let ciphertext =
+                Parcel::encrypt(&legs, (key, validity), funding, *member, host, directory);
             parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
@@ -138,6 +149,15 @@ impl Contribution {
     /// for that node says what the contribution says. So the node can send the attempt that it makes of
     /// these, and counts it as one when it comes back.
     pub fn check(&self, coordinator: &Keyring, directory: &Directory) -> Result<(), Malformed> {
+        self.check_as(Funding::ALONE, coordinator, directory)
+    }
+
+    pub(crate) fn check_as(
+        &self,
+        fundings: &[Funding],
+        coordinator: &Keyring,
+        directory: &Directory,
+    ) -> Result<(), Malformed> {
         let author = directory.host(&self.party).map_err(|_| Malformed)?;
         let is_participant = |member: &MemberId| {
             *member >= MemberId::FIRST_PARTICIPANT
@@ -160,8 +180,8 @@ impl Contribution {
 
         let Some(ciphertext) = self.parcels.get(&coordinator.me()) else { return Ok(()) };
         let claimed = (&self.key, self.validity());
-        let Parcel { sender, validity, legs } =
-            Parcel::open(ciphertext, claimed, author, coordinator, directory)?;
+        let Parcel { sender, validity, legs, .. } =
+            Parcel::open(ciphertext, claimed, fundings, author, coordinator, directory)?;
         require(sender == self.party && validity == self.validity())?;
         require(legs.len() == self.leaves_of(coordinator.me()).count())?;
         Leg::check_size(legs.iter().map(|leg| &leg.value)).map_err(|_| Malformed)?;
@@ -295,30 +315,31 @@ pub fn assemble_with(
     ))
 }
 
-type PlacedLegs = Vec<(u8, Salted<Leg>)>;
-
-/// The legs in a view's parcels, each proven to come from its sender's host and to be meant for
-/// this trade, the time until which all of that holds, and the oldest of their releases.
+/// Opens a view's parcels. Each leg is proven to come from its sender's host and to be meant for this trade.
 pub(crate) fn open_parcels(
     parcels: &[PlacedParcel],
-    waits: bool,
+    (waits, fundings): (bool, &[Funding]),
     header: &Header,
     reader: &Keyring,
     directory: &Directory,
-) -> Result<(PlacedLegs, Offset, Option<Offset>), Malformed> {
+) -> Result<Unpacked, Malformed> {
     let (mut legs, mut expires_at) = (Vec::new(), header.expires_at);
     let (mut senders, mut released_as_of) = (BTreeSet::new(), waits.then_some(Offset::MAX));
+    let mut net_senders = FlatSet::new();
     require(parcels.iter().map(|it| it.indexes.len()).sum::<usize>() <= MAX_LEGS)?;
-    for placed in parcels {
-        let claimed = (&header.key, placed.validity);
-        let parcel = Parcel::open(&placed.ciphertext, claimed, placed.author, reader, directory)?;
+    for PlacedParcel { author, validity, ciphertext, indexes } in parcels {
+        let claimed = (&header.key, *validity);
+        let parcel = Parcel::open(ciphertext, claimed, fundings, *author, reader, directory)?;
         require(parcel.validity.released_as_of.is_some() == waits)?;
-        require(parcel.legs.len() == placed.indexes.len())?;
+        require(parcel.legs.len() == indexes.len())?;
+        if parcel.funding != Funding::Gross {
+            net_senders.insert(parcel.sender.clone());
+        }
         // Or a coordinator could have one instruction paid twice within one trade.
         require(senders.insert(parcel.sender))?;
         expires_at = expires_at.min(parcel.validity.expires_at);
         released_as_of = released_as_of.min(parcel.validity.released_as_of);
-        legs.extend(placed.indexes.iter().copied().zip(parcel.legs));
+        legs.extend(indexes.iter().copied().zip(parcel.legs));
     }
-    Ok((legs, expires_at, released_as_of))
+    Ok(Unpacked { legs, validity: Validity { expires_at, released_as_of }, net_senders })
 }

@@ -6,10 +6,12 @@
 //! If the instructions name the sides, [`SideTags`] keep it from leaving one out or adding one.
 //! Either way, a recipient gets a [`View`], which it [`open`]s. Once the trade has committed, a
 //! party can show its own part of that view to anybody, as a [`Receipt`].
+//! The netting agent puts several instructed trades into one request, as a [`BatchDraft`].
 //!
 //! Everything here is a pure function of its arguments.
 
 mod additions;
+mod batch;
 mod change;
 pub mod compact;
 mod directory_key;
@@ -29,6 +31,9 @@ mod sides;
 mod view;
 
 pub use additions::{Additions, NewInstrument, NewParty};
+pub use batch::{
+    BatchDraft, BatchPlace, BatchRelease, BatchTrade, BatchView, OpenedBatch, PlacedView,
+};
 pub use change::{Change, Nominee, Subject};
 pub use directory_key::DirectoryKey;
 pub use envelope::Channels;
@@ -38,7 +43,7 @@ pub use instructed::{
     Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
 pub use name_query::NameQuery;
-pub use parcel::Validity;
+pub use parcel::{Funding, Validity};
 pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Delta, Details, Directory, Listing, Registry, Summary};

@@ -3,6 +3,7 @@
 //! **Why its legs committed:** they hash to a root on which the mediator signed a commit, which it
 //! does only once every confirmer of every leaf has approved. The verifier works out the confirmers
 //! from its own directory, so a tree in which a member confirms another's payment has another root.
+//! For a trade of a batch, that is the batch's root, and the receipt has the path to it.
 //!
 //! **Why that verdict was sequenced:** a member gets verdicts from the committed log alone. One that
 //! was signed and then expired never leaves the mediator and the sequencer. And if one of those
@@ -13,7 +14,7 @@
 
 use std::collections::BTreeMap;
 
-use commit::codec::encode;
+use commit::codec::{append, encode};
 use commit::{Confirmers, Decision, Root, TradeSecret, Verdict};
 use envelope::{Purpose, SecretKeys, Signature};
 use ledger::{Code, Leg, Offset, Party, Problem, TradeKey};
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::{Blinding, Hash};
 
-use crate::{Authority, ConsortiumKeys, Directory, Header, Salted, TreeProof};
+use crate::{Authority, BatchPlace, ConsortiumKeys, Directory, Header, Salted, TreeProof};
 
 const PURPOSE: Purpose = "harbourline receipt";
 
@@ -35,6 +36,9 @@ pub struct Excerpt {
     /// The top of the side leaves, if the instructions named the sides.
     pub sides: Option<Hash>,
     pub secret: TradeSecret,
+    /// This is set if the trade was in a batch. Format 4 has no room for it, so it is encoded apart.
+    #[serde(skip)]
+    pub batch: Option<BatchPlace>,
 }
 
 impl Excerpt {
@@ -50,7 +54,15 @@ impl Excerpt {
         let legs = legs.into_iter().zip(leg_salts);
         let legs = legs.map(|((index, value), salt)| (index, Salted { salt, value })).collect();
         let secret = TradeSecret::of(&header.blind(Confirmers::new()));
-        Self { header, legs, blinding, sides, secret }
+        Self { header, legs, blinding, sides, secret, batch: None }
+    }
+
+    /// Gives it its place in a batch, if it has one. Its legs were numbered across that batch so far.
+    pub fn in_batch(mut self, place: Option<BatchPlace>) -> Self {
+        self.batch = place;
+        let legs_before = self.legs_before();
+        self.legs.iter_mut().for_each(|(index, _)| *index -= legs_before);
+        self
     }
 
     pub fn tree_proof(&self) -> TreeProof {
@@ -63,9 +75,20 @@ impl Excerpt {
         }
     }
 
-    /// `None` unless it holds together.
+    /// Returns the root of its request, which may be a batch, or `None` unless it holds together.
     pub fn root(&self, directory: &Directory) -> Option<Root> {
-        Some(Root::new(self.blinding.top(&self.leaves(directory)?)?, self.sides, &self.secret))
+        let own = Root::new(self.blinding.top(&self.leaves(directory)?)?, self.sides, &self.secret);
+        self.batch.as_ref().map_or(Some(own), |place| place.root(own))
+    }
+
+    /// Returns the secret that opens the verdict on its request.
+    pub fn verdict_secret(&self) -> &TradeSecret {
+        self.batch.as_ref().map_or(&self.secret, |place| &place.secret)
+    }
+
+    /// Returns how many legs its request has before those of this trade.
+    pub fn legs_before(&self) -> u8 {
+        self.batch.as_ref().map_or(0, |place| place.legs_before)
     }
 
     /// Hides every leg of which `party` is no stakeholder.
@@ -129,7 +152,13 @@ pub struct Finality {
 
 impl Finality {
     pub fn sign(self, host: &SecretKeys) -> Receipt {
-        Receipt { host_signature: host.sign(PURPOSE, &encode(&self)), finality: self }
+        Receipt { host_signature: host.sign(PURPOSE, &self.signed_bytes()), finality: self }
+    }
+
+    fn signed_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode(self);
+        self.trade.batch.iter().for_each(|place| append(&mut bytes, place));
+        bytes
     }
 }
 
@@ -169,7 +198,9 @@ impl Receipt {
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
         let mediators = keys.verifiers(MemberId::MEDIATOR, requested_at..=committed_at);
         require(
-            mediators.iter().any(|key| verdict.is_signed(&trade.secret, mediator_signature, key)),
+            mediators
+                .iter()
+                .any(|key| verdict.is_signed(trade.verdict_secret(), mediator_signature, key)),
             "The mediator has not signed a commit of this trade",
         )?;
 
@@ -180,7 +211,7 @@ impl Receipt {
         let host = host.ok_or_else(|| invalid("Its legs are not those of its party"))?;
         // A node signs with the key that it has when the receipt is asked for.
         let (hosts, signed) =
-            (keys.verifiers(host, committed_at..=Offset::MAX), encode(&self.finality));
+            (keys.verifiers(host, committed_at..=Offset::MAX), self.finality.signed_bytes());
         require(
             hosts.iter().any(|key| key.verify(PURPOSE, &signed, &self.host_signature).is_ok()),
             "The party's node has not signed it",

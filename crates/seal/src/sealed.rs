@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::version::{Feature, Frozen, Version};
+use base::version::{Feature, Frozen, Protocol, Version};
 use bytes::Bytes;
 use commit::codec::encode;
 use commit::{BlindLeaf, BlindTree, Keyring, LeafSet, Preamble, Root, Roster, SealedPart};
@@ -78,6 +78,21 @@ impl Draft {
             let placed = (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
             Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
         }))
+    }
+
+    /// Lets what each sender receives in this trade pay for what it sends.
+    pub fn fund_net(&mut self, protocol: Protocol) -> Result<(), Problem> {
+        if !protocol.allows(Feature::Netting) {
+            let what =
+                "Net funding needs format 5, to which governance has not upgraded the ledger";
+            return Err(Problem::new(Code::InvalidRequest, what));
+        }
+        for view in self.views.values_mut() {
+            if let Contents::Legs(legs) = &mut view.contents {
+                view.contents = Contents::NetLegs(std::mem::take(legs));
+            }
+        }
+        Ok(())
     }
 
     /// Puts the header in front of the legs' leaves, and gives each confirmer its view.

@@ -3,13 +3,14 @@
 //! The header is the same in every view, so it travels once, in the request's [`Preamble`](commit::Preamble).
 //! Its key derives from its salt, which each view has.
 
+use base::FlatSet;
 use bytes::Bytes;
 use commit::codec::{Malformed, require, with_encoded};
 use commit::{
     BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, SealedPart, TradeSecret,
 };
 use envelope::{Purpose, SymmetricKey};
-use ledger::{Leg, Offset, TradeKey};
+use ledger::{Leg, Offset, Party, TradeKey};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
@@ -17,7 +18,7 @@ use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::open_parcels;
 use crate::legacy::v4;
-use crate::{Directory, SideTags, Validity, compact};
+use crate::{Directory, Funding, SideTags, Validity, compact};
 
 pub(crate) const PURPOSE: Purpose = "harbourline compact view";
 const HEADER_KEY: Purpose = "harbourline header key";
@@ -59,7 +60,7 @@ impl<T: Serialize> Salted<T> {
 }
 
 /// The header, one participant's legs, and hashes in place of the rest.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct View {
     pub header: Salted<Header>,
     pub contents: Contents,
@@ -70,7 +71,7 @@ pub struct View {
     pub terms: Option<CommandHash>,
 }
 
-/// A view as it travels. It is written from references, and read into values.
+/// A view as it travels outside a batch. It is written from references, and read into values.
 #[derive(Serialize, Deserialize)]
 struct Body<C = Contents, B = Blinding, S = SideTags> {
     header_salt: Salt,
@@ -120,6 +121,8 @@ pub enum Contents {
     /// Legs that their senders' nodes encrypted, and that the coordinator could not read. If the
     /// instructions wait, an abort is not the end, and every parcel must be a [release](crate::Release).
     Parcels { parcels: Vec<PlacedParcel>, waits: bool },
+    /// These are legs whose senders need hold only their debits less their credits in this trade.
+    NetLegs(Vec<(u8, Salted<Leg>)>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -129,6 +132,14 @@ pub struct PlacedParcel {
     pub ciphertext: Bytes,
     /// Where each of its legs is in the tree.
     pub indexes: Vec<u8>,
+}
+
+/// A view's legs, however they travelled.
+pub(crate) struct Unpacked {
+    pub legs: Vec<(u8, Salted<Leg>)>,
+    /// It has the earliest expiry and the oldest release.
+    pub validity: Validity,
+    pub net_senders: FlatSet<Party>,
 }
 
 /// A view that holds together. Whether its root is the one that was vouched for, and whether the
@@ -145,6 +156,8 @@ pub struct Opened {
     pub expires_at: Offset,
     /// If the instructions wait: how far every sender's node had read when it released this attempt.
     pub released_as_of: Option<Offset>,
+    /// These senders are [funded](Funding) net. The root does not cover that, so only reserving may read it.
+    pub net_senders: FlatSet<Party>,
     pub tree_proof: TreeProof,
 }
 
@@ -170,48 +183,67 @@ pub fn open(
     reader: &Keyring,
     directory: &Directory,
 ) -> Result<Opened, Malformed> {
-    let view = View::decrypt(part, reader, directory)?;
-    let header = &view.header.value;
-    let (legs, expires_at, released_as_of) = match (header.authority, view.contents) {
-        (Authority::Mandates, Contents::Legs(legs)) if view.sides.is_none() => {
-            (legs, header.expires_at, None)
-        }
-        (Authority::Instructions, Contents::Parcels { parcels, waits }) => {
-            open_parcels(&parcels, waits, header, reader, directory)?
-        }
-        _ => return Err(Malformed),
-    };
-    require(view.blinding.leaf_count() <= MAX_LEAVES)?;
-    Leg::check_size(legs.iter().map(|(_, leg)| &leg.value)).map_err(|_| Malformed)?;
+    View::decrypt(part, reader, directory)?.open(Funding::ALONE, reader, directory)
+}
 
-    let submitter_host = directory.host(&header.key.submitter).map_err(|_| Malformed)?;
-    require(!legs.is_empty() || submitter_host == reader.me())?;
-    let header_leaf = view.header.blind([submitter_host].into());
-    let (secret, mut shown) = (TradeSecret::of(&header_leaf), Vec::with_capacity(1 + legs.len()));
-    shown.push((0, header_leaf.hash()));
-    for (index, leg) in &legs {
-        let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
-        require(confirmers.contains(&reader.me()))?;
-        shown.push((usize::from(*index), leg.blind(confirmers).hash()));
+impl View {
+    /// Its parcels must each have one of these `fundings`.
+    pub(crate) fn open(
+        self,
+        fundings: &[Funding],
+        reader: &Keyring,
+        directory: &Directory,
+    ) -> Result<Opened, Malformed> {
+        let header = &self.header.value;
+        let is_net = matches!(self.contents, Contents::NetLegs(_));
+        let Unpacked { legs, validity, net_senders } = match (header.authority, self.contents) {
+            (Authority::Mandates, Contents::Legs(legs) | Contents::NetLegs(legs))
+                if self.sides.is_none() =>
+            {
+                let net = legs.iter().filter(|_| is_net).map(|(_, leg)| leg.value.sender.clone());
+                let validity = Validity { expires_at: header.expires_at, released_as_of: None };
+                Unpacked { net_senders: net.collect(), legs, validity }
+            }
+            (Authority::Instructions, Contents::Parcels { parcels, waits }) => {
+                open_parcels(&parcels, (waits, fundings), header, reader, directory)?
+            }
+            _ => return Err(Malformed),
+        };
+        let Validity { expires_at, released_as_of } = validity;
+        require(self.blinding.leaf_count() <= MAX_LEAVES)?;
+        Leg::check_size(legs.iter().map(|(_, leg)| &leg.value)).map_err(|_| Malformed)?;
+
+        let submitter_host = directory.host(&header.key.submitter).map_err(|_| Malformed)?;
+        require(!legs.is_empty() || submitter_host == reader.me())?;
+        let header_leaf = self.header.blind([submitter_host].into());
+        let (secret, mut shown) =
+            (TradeSecret::of(&header_leaf), Vec::with_capacity(1 + legs.len()));
+        shown.push((0, header_leaf.hash()));
+        for (index, leg) in &legs {
+            let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
+            require(confirmers.contains(&reader.me()))?;
+            shown.push((usize::from(*index), leg.blind(confirmers).hash()));
+        }
+        let tags = self.sides.as_ref().map(|sides| &sides.tags[..]);
+        require(tags.is_none_or(|tags| (1..=MAX_SIDE_LEAVES).contains(&tags.len())))?;
+        let sides = tags.map(tree::top);
+        Ok(Opened {
+            root: Root::new(self.blinding.top(&shown).ok_or(Malformed)?, sides, &secret),
+            secret,
+            tree_proof: TreeProof {
+                expires_at: header.expires_at,
+                header_salt: self.header.salt,
+                leg_salts: legs.iter().map(|(_, leg)| leg.salt).collect(),
+                blinding: self.blinding,
+                sides,
+            },
+            header: self.header.value,
+            legs: legs.into_iter().map(|(index, leg)| (index, leg.value)).collect(),
+            sides: self.sides,
+            terms: self.terms,
+            expires_at,
+            released_as_of,
+            net_senders,
+        })
     }
-    let tags = view.sides.as_ref().map(|sides| &sides.tags[..]);
-    require(tags.is_none_or(|tags| (1..=MAX_SIDE_LEAVES).contains(&tags.len())))?;
-    let sides = tags.map(tree::top);
-    Ok(Opened {
-        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, sides, &secret),
-        secret,
-        tree_proof: TreeProof {
-            expires_at: header.expires_at,
-            header_salt: view.header.salt,
-            leg_salts: legs.iter().map(|(_, leg)| leg.salt).collect(),
-            blinding: view.blinding,
-            sides,
-        },
-        header: view.header.value,
-        legs: legs.into_iter().map(|(index, leg)| (index, leg.value)).collect(),
-        sides: view.sides,
-        terms: view.terms,
-        expires_at,
-        released_as_of,
-    })
 }

@@ -4,6 +4,7 @@
 //! It approves every request that it can, its own above all, so that an attack fails only if an
 //! honest node stops it.
 
+mod agent;
 mod coordinator;
 mod counterparty;
 mod forgeries;
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use seal::{Authority, Draft, Number, Registry, Sealed, Section};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
+pub use self::agent::{Tampering, approval_of, hide_trade};
 pub use self::coordinator::Cover;
 pub use self::counterparty::Target;
 
@@ -182,6 +184,9 @@ impl Hostile {
 
     fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
         let sealed = Vouched::of(request).ok()?.sealed;
+        if sealed.is_of_batch(&self.keyring) {
+            return self.open_batch(sealed);
+        }
         let view = seal::open(sealed, &self.keyring, &self.registry.directory).ok()?;
         let legs = view.legs.iter().map(|(index, _)| usize::from(*index));
         let hosts_sides = view.sides.is_some_and(|sides| sides.seed.is_some());
@@ -211,16 +216,27 @@ impl Hostile {
     /// It has no dedup key and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
     fn request_vouching(&mut self, draft: &Draft, root: impl Fn(MemberId) -> Root) -> Submission {
         let sealed = self.encrypt(draft);
-        let (common, parts) = (sealed.common(), sealed.parts.into_iter());
-        let parts = Vec::from_iter(parts.map(|(to, part)| {
-            (to, root(to).vouch(&part, to, &self.keyring).expect("it is a member"))
-        }));
         // No vote can name the leaves of a tree that is too large.
         let fits = draft.tree.leaves.len() <= MAX_LEAVES;
         let leaves =
             if fits { draft.tree.leaves_of(self.keyring.me()) } else { LeafSet::default() };
         let ballot = Ballot::Approve { root: draft.tree.root(), leaves };
-        self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret() });
+        self.vouched(sealed, root, ballot, draft.tree.secret())
+    }
+
+    /// It will cast this `ballot` once it sees the request in the log.
+    fn vouched(
+        &mut self,
+        sealed: Sealed,
+        root: impl Fn(MemberId) -> Root,
+        ballot: Ballot,
+        secret: TradeSecret,
+    ) -> Submission {
+        let (common, parts) = (sealed.common(), sealed.parts.into_iter());
+        let parts = Vec::from_iter(parts.map(|(to, part)| {
+            (to, root(to).vouch(&part, to, &self.keyring).expect("it is a member"))
+        }));
+        self.approvals.push(Approval { parts: parts.clone(), ballot, secret });
         Submission { class: Class::NewWork, expires_at: Timestamp::MAX, once: None, common, parts }
     }
 
@@ -229,8 +245,11 @@ impl Hostile {
         let Self { registry, keyring, rng, .. } = self;
         let (Registry { roster, directory }, channels) = (&*registry, keyring.channels());
         let has_one_header = draft.views.values().all(|it| it.header == draft.header);
-        // That form has no place for the validity to which a compact parcel is bound.
-        let forms = if draft.header.value.authority == Authority::Mandates { 3 } else { 2 };
+        // That form has no place for the validity to which a compact parcel is bound, nor for net funding.
+        let is_net =
+            draft.views.values().any(|it| matches!(it.contents, seal::Contents::NetLegs(_)));
+        let forms =
+            if draft.header.value.authority == Authority::Mandates && !is_net { 3 } else { 2 };
         let sealed = match draft.header.salt[0] % forms {
             0 if has_one_header => draft.encrypt(registry, channels, rng),
             1 if has_one_header => draft.encrypt_as_host(keyring, directory, rng),

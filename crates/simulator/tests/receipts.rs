@@ -122,7 +122,7 @@ fn mallorys(stage: &mut Stage, confirmers: &[&str], decision: Decision) -> Recei
     let blinding = Blinding::new(&tree.hashes(), |_| true);
     let finality = Finality {
         party: party("mallory"),
-        trade: Excerpt { header, legs: vec![(1, leg)], blinding, sides: None, secret },
+        trade: Excerpt { batch: None, header, legs: vec![(1, leg)], blinding, sides: None, secret },
         root,
         requested_at,
         committed_at: Offset(requested_at.0 + 1),

@@ -24,6 +24,7 @@ enum Kind {
     Top,
     Root,
     Secret,
+    BatchRoot,
 }
 
 /// `first` has a fixed length for each kind, so the boundary between the two is unambiguous.
@@ -62,6 +63,11 @@ pub fn secret(content: Hash) -> [u8; 32] {
 /// Binds a secret to a tree: whoever rebuilds this root holds the same secret.
 pub fn root(top: Hash, secret: &[u8]) -> Hash {
     hash(Kind::Root, &top.0, secret)
+}
+
+/// It does the same for a tree whose leaves stand for other trees. Such a root cannot pass for one of theirs.
+pub fn batch_root(top: Hash, secret: &[u8]) -> Hash {
+    hash(Kind::BatchRoot, &top.0, secret)
 }
 
 fn count(leaves: &[Hash]) -> u8 {
@@ -140,7 +146,7 @@ impl Blinding {
     /// hidden hashes fill the tree exactly.
     pub fn top(&self, shown: &[(usize, Hash)]) -> Option<Hash> {
         let ascending = shown.windows(2).all(|pair| pair[0].0 < pair[1].0);
-        if !ascending || shown.last()?.0 >= self.leaf_count() {
+        if !ascending || shown.last().is_some_and(|(last, _)| *last >= self.leaf_count()) {
             return None;
         }
         let mut hidden = self.hidden.iter().copied();

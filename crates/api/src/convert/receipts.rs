@@ -6,7 +6,9 @@ use base::version::{self, Version};
 use commit::codec::{decode, encode};
 use ledger::{Code, Offset, Problem, TradeKey};
 use prost::bytes::Bytes;
-use seal::{Authority, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted};
+use seal::{
+    Authority, BatchPlace, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tree::Blinding;
@@ -46,6 +48,7 @@ impl From<Receipt> for v1::Receipt {
             host_signature: bytes(&host_signature),
             version: Version::OF_RECEIPTS.0,
             sides_hash: trade.sides.as_ref().map(bytes).unwrap_or_default(),
+            batch: trade.batch.as_ref().map(write_path),
         }
     }
 }
@@ -91,6 +94,7 @@ fn read(message: &v1::Receipt) -> Option<Receipt> {
             blinding: Blinding::from_hashes(leaf_count, hidden),
             sides: value(&message.sides_hash),
             secret: value(&message.secret)?,
+            batch: message.batch.as_ref().and_then(read_path),
         },
         root: value(&message.root)?,
         requested_at: Offset(message.requested_at),
@@ -98,6 +102,27 @@ fn read(message: &v1::Receipt) -> Option<Receipt> {
         mediator_signature: value(&message.mediator_signature)?,
     };
     Some(Receipt { finality, host_signature: value(&message.host_signature)? })
+}
+
+fn write_path(BatchPlace { index, legs_before, blinding, secret }: &BatchPlace) -> v1::BatchPath {
+    let hidden = blinding.hidden(|leaf| leaf == usize::from(*index));
+    v1::BatchPath {
+        index: (*index).into(),
+        trade_count: blinding.leaf_count() as u32,
+        legs_before: (*legs_before).into(),
+        hidden: hidden.map(|(_, hash)| bytes(&hash)).collect(),
+        secret: bytes(secret),
+    }
+}
+
+fn read_path(path: &v1::BatchPath) -> Option<BatchPlace> {
+    let hidden = path.hidden.iter().map(|hash| value(hash)).collect::<Option<_>>()?;
+    Some(BatchPlace {
+        index: path.index.try_into().ok()?,
+        legs_before: path.legs_before.try_into().ok()?,
+        blinding: Blinding::from_hashes(path.trade_count.try_into().ok()?, hidden),
+        secret: value(&path.secret)?,
+    })
 }
 
 /// A hash, a salt or a signature encodes as its plain bytes.

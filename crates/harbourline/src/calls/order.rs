@@ -57,6 +57,7 @@ impl Instructing {
             (_, Some(when)) => Deadline::At(when.end(client).await?),
             (None, None) => {
                 controls.check(Term::Once(Offset::MAX))?;
+                let order = if controls.net_funding { Order::net_funded(order) } else { order };
                 return self.sending.send(order, connection, output).await;
             }
         };
@@ -69,7 +70,7 @@ impl Instructing {
                     .coordinate_with(sides, Term::SettleBy(settle_by), controls.netting, Wait::No)
                     .await
             }
-            Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
+            _ => unreachable!("a whole trade is not instructed"),
         };
         let (settle_by, taken) = deadline.hand_in(key, connection, &send).await?;
         let option = |time| format!("--settle-by {}", exact_time(time));
@@ -110,6 +111,7 @@ impl WholeTrade {
     pub async fn send(
         self,
         legs: Vec<Leg>,
+        net_funding: bool,
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
@@ -119,6 +121,7 @@ impl WholeTrade {
         let own_id = (!is_given).then(|| id.clone());
         let trade = Trade { key: TradeKey { submitter: connection.party()?.clone(), id }, legs };
         let order = if self.plain { Order::Plain(trade) } else { Order::Sealed(trade) };
+        let order = if net_funding { Order::net_funded(order) } else { order };
         self.sending.send(order, connection, output).await.map_err(|it| it.under_own_id(own_id))
     }
 }

@@ -26,6 +26,7 @@ mod instructions;
 mod instruments;
 mod lagging;
 mod mandates;
+mod net_funding;
 mod offers;
 mod proxy;
 mod python;

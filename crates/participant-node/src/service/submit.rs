@@ -15,12 +15,12 @@ use crate::shared::Shared;
 
 pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitRequest) -> Taken {
     caller.acting_for(&body.submitter)?;
-    let (waits, given) = (body.wait, body.expires_at);
+    let (waits, given, net_funding) = (body.wait, body.expires_at, body.net_funding);
     let trade = Trade::try_from(body)?;
     shared.glance(caller.terms(), || None, |context| admission::of_trade(&trade, context)).await?;
     let expires_at = expiry(given, shared)?;
-    let trade_command =
-        shared.ask(|snapshot| snapshot.submit(&trade, expires_at, &mut rand::rng()))?;
+    let trade_command = shared
+        .ask(|snapshot| snapshot.submit_with(&trade, expires_at, net_funding, &mut rand::rng()))?;
     run(shared, caller, trade_command, waits, given == 0, None).await
 }
 

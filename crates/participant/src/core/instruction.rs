@@ -1,6 +1,7 @@
 //! The life of an instruction, from its filing until it settles, fails, expires or is cancelled.
 
 pub(crate) mod allegements;
+pub mod batches;
 pub(crate) mod contributions;
 mod controls;
 pub(crate) mod expiries;

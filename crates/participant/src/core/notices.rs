@@ -54,11 +54,10 @@ impl Step<'_> {
                 {
                     self.file_instruction(instruction, *term, Controls::default(), *release, now)?;
                 }
-                Notice::ControlledInstruction { instruction, settle_by, controls, release }
+                Notice::ControlledInstruction { instruction, term, controls, release }
                     if is_own(&instruction.party) && has_controls =>
                 {
-                    let term = Term::SettleBy(*settle_by);
-                    self.file_instruction(instruction, term, *controls, *release, now)?;
+                    self.file_instruction(instruction, *term, *controls, *release, now)?;
                 }
                 Notice::Amendment { party, key, amendment, barrier }
                     if is_own(party) && has_controls =>

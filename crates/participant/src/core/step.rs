@@ -56,7 +56,7 @@ pub struct Step<'a> {
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::state::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
-    pub recovered: &'a BTreeMap<Offset, Option<Excerpt>>,
+    pub recovered: &'a BTreeMap<Offset, Vec<Excerpt>>,
     pub given_up: &'a [GivenUp],
     pub key_fates: &'a [KeyFate],
     /// A commit that cannot be applied yet. The step ends there, and none of it is written.

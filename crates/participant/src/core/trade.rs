@@ -2,6 +2,7 @@
 
 pub(crate) mod apply;
 pub(crate) mod authority;
+pub mod batch;
 pub(crate) mod confirm;
 pub(crate) mod invariants;
 pub(crate) mod look_ahead;

@@ -3,7 +3,9 @@
 //! A node's vote goes only by its own party's controls. What it has heard of the others' spares attempts
 //! that they would reject, and tells the party why it waits.
 
-use ledger::{Controls, Hours, Instruction, Leg, Obstacle, Offset, Party, Priority, Term, Window};
+use ledger::{
+    Controls, Hours, Instruction, Leg, LegKind, Obstacle, Offset, Party, Priority, Term, Window,
+};
 use store::{Read, StoreError};
 
 use crate::Context;
@@ -64,7 +66,7 @@ impl MatchState {
         now: Offset,
     ) -> Result<Option<Shortfall>, StoreError> {
         let (Some(side), Some(control)) = (&self.side, &self.life.control) else { return Ok(None) };
-        let needs = needs_of(&side.party, side.legs.iter());
+        let needs = needs_under(control.controls, &side.party, side.legs.iter());
         if !context.calendar().allows(rank.window, now) {
             let room =
                 |leg: &Leg| (Resource::Room((side.party.clone(), leg.instrument.clone())), 0);
@@ -109,18 +111,38 @@ pub fn needs_of<'a>(party: &Party, legs: impl Iterator<Item = &'a Leg>) -> Needs
     needs
 }
 
+/// Returns the same, less what the party receives by amount if its controls say to fund it net.
+pub fn needs_under<'a>(
+    controls: Controls,
+    party: &Party,
+    legs: impl Iterator<Item = &'a Leg> + Clone,
+) -> Needs {
+    let mut needs = needs_of(party, legs.clone());
+    if controls.net_funding {
+        let credits = legs.filter(|leg| {
+            leg.receiver == *party && leg.lot.is_none() && leg.kind != LegKind::Redeem
+        });
+        for leg in credits {
+            let need = needs.or_default(Resource::Funds((party.clone(), leg.instrument.clone())));
+            *need = need.saturating_sub(leg.amount.into());
+        }
+        needs.retain(|need| *need > 0);
+    }
+    needs
+}
+
 /// What the party's committed holdings do not cover of what it is to send. Only an instruction of high
 /// priority can count on what those need.
 pub fn lacks(
     db: &dyn Read,
     context: &Context,
     side: &Instruction,
-    priority: Priority,
+    controls: Controls,
     now: Offset,
 ) -> Result<Vec<Shortfall>, StoreError> {
     let mut lacks = Vec::new();
-    for (resource, need) in needs_of(&side.party, side.legs.iter()) {
-        let kept = match priority {
+    for (resource, need) in needs_under(controls, &side.party, side.legs.iter()) {
+        let kept = match controls.priority {
             Priority::High => 0,
             _ => high_needs::sum(db, context, &resource, now)?,
         };
@@ -143,5 +165,6 @@ pub fn may_release_at_once(
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
-            && lacks(db, context, side, Priority::Normal, now)?.is_empty())
+            && lacks(db, context, side, Controls { priority: Priority::Normal, ..controls }, now)?
+                .is_empty())
 }

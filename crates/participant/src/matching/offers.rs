@@ -61,7 +61,7 @@ impl MatchState {
         let Some(Cow::Owned(part)) = self.least_side() else { return Ok(of_whole.or(kept)) };
         Ok(match kept {
             Some(place) => Some(self.least_need(place)),
-            None => lacks(db, context, &part, self.life.controls().priority, now)?.pop(),
+            None => lacks(db, context, &part, self.life.controls(), now)?.pop(),
         })
     }
 

@@ -49,7 +49,7 @@ pub use self::offers::{
 };
 pub use self::overloads::{Bottleneck, Episode};
 pub use self::recovery::{Accounts, KeyFate};
-pub use self::requests::{Draw, LocalTrade, LocalVerdict, PendingRequest};
+pub use self::requests::{Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest};
 pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
 pub use self::trades::{Proof, TradeRecord};
@@ -113,6 +113,8 @@ pub const PENDING_REQUESTS: Table<Offset, PendingRequest> = Table::new(b'f');
 pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
 /// Every trade id that this node has met. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
+/// The latest netting batch in which this node was shown each trade. Older releases for batches are used up.
+pub const LAST_BATCH: Table<TradeKey, Offset> = Table::new(0x18);
 /// Each party's history, by the offset of the outcome.
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.

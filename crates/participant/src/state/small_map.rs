@@ -24,6 +24,10 @@ impl<K: Ord, V> SmallMap<K, V> {
         &mut self.0[place].1
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&V) -> bool) {
+        self.0.retain(|(_, value)| is_kept(value));
+    }
+
     /// In the order of the keys.
     pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
         self.0.iter()

@@ -136,8 +136,18 @@ impl Stage {
         let coordination = Coordination { key: key(name), sides };
         let coordinator = &key(name).submitter;
         let term = self.ask(coordinator, |snapshot| Ok(term(span, snapshot)))?;
+        self.coordinate_with(coordination, term, false)
+    }
+
+    pub fn coordinate_with(
+        &mut self,
+        coordination: Coordination,
+        term: Term,
+        netting: bool,
+    ) -> Result<TradeState, Problem> {
+        let coordinator = &coordination.key.submitter.clone();
         self.glance(coordinator, |it| admission::of_coordination(&coordination, term, it))?;
-        self.call(coordinator, |snapshot, _| snapshot.coordinate(coordination, term))
+        self.call(coordinator, |snapshot, _| snapshot.coordinate_with(coordination, term, netting))
     }
 
     fn glance(

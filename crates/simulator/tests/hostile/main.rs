@@ -6,6 +6,7 @@
 mod allegements;
 mod answers;
 mod attempts;
+mod batches;
 mod contributions;
 mod controls;
 mod extremes;
@@ -17,6 +18,7 @@ mod ids;
 mod instructions;
 mod lagging;
 mod missing_legs;
+mod net_funding;
 mod receivers;
 mod sides;
 mod tags;

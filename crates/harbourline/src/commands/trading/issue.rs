@@ -56,6 +56,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let lot = |label| Leg { lot: Some(LotName { label, transfers: 0 }), ..leg.clone() };
         let legs =
             if labels.is_empty() { vec![leg] } else { labels.into_iter().map(lot).collect() };
-        trade.send(legs, &connection, output).await
+        trade.send(legs, false, &connection, output).await
     })
 }

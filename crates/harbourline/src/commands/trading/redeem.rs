@@ -51,6 +51,6 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             .issuer(&instrument)?;
         let (kind, memo) = (LegKind::Redeem, memo.unwrap_or_default());
         let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
-        trade.send(vec![leg], &connection, output).await
+        trade.send(vec![leg], false, &connection, output).await
     })
 }

@@ -20,6 +20,9 @@ Examples:
 pub struct Arguments {
     #[command(flatten)]
     legs: Legs,
+    /// Let what each sender receives in this trade pay for what it sends
+    #[arg(long)]
+    net_funding: bool,
     #[command(flatten)]
     trade: WholeTrade,
     #[command(flatten)]
@@ -27,7 +30,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { legs, trade, caller } = arguments;
+    let Arguments { legs, net_funding, trade, caller } = arguments;
     let legs = legs.read()?;
-    caller.call(async |connection| trade.send(legs, &connection, output).await)
+    caller.call(async |connection| trade.send(legs, net_funding, &connection, output).await)
 }

@@ -64,7 +64,8 @@ impl Step<'_> {
             .map(|_| INSTRUCTION_RECORDS.get(&self.db, &coordinator))
             .transpose()?
             .flatten();
-        let life = life.filter(|it| it.is_waiting(now) && it.coordinates.is_some());
+        let life = life
+            .filter(|it| (it.is_waiting(now) || it.batch().is_some()) && it.coordinates.is_some());
         let mut kept = Kept { until: side.expires_at, charge: 0 };
         match life.as_ref().filter(|it| it.coordinates.iter().flatten().any(|it| *it == case.0)) {
             Some(life) => kept.until = kept.until.min(life.term.end()),
@@ -83,6 +84,7 @@ impl Step<'_> {
         self.set_terms_among(all, &case, Some(kept))?;
         // Only the call of a coordination that is to fail at once is waiting for it.
         self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
+        let life = life.filter(|it| it.is_waiting(now));
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 

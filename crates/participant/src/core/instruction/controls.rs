@@ -9,11 +9,11 @@ use store::StoreError;
 
 use crate::Topic;
 use crate::core::Step;
-use crate::matching::{needs_of, window};
+use crate::matching::{needs_under, window};
 use crate::state::high_needs;
 use crate::state::schema::{
     ControlRecord, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
-    RANKED_WAITLISTS, Rank, Shortfall, Timer, Timing, WAITLISTS,
+    RANKED_WAITLISTS, Rank, Resource, Shortfall, Timer, Timing, WAITLISTS,
 };
 
 impl Step<'_> {
@@ -77,33 +77,45 @@ impl Step<'_> {
         })
     }
 
-    /// Whether the party's controls rule out an attempt that is sequenced `now`.
-    pub(crate) fn must_postpone(
+    /// Whether a hold, a date or the calendar rules out a trade that is sequenced `now`.
+    pub(super) fn is_restrained(&self, life: &InstructionRecord, now: Offset) -> bool {
+        let calendar = self.context.calendar();
+        life.control.iter().any(|it| it.controls.is_held || !calendar.allows(it.window, now))
+    }
+
+    /// Whether an attempt that is sequenced `now` would take what the party's high priorities need.
+    pub(super) fn must_give_way(
         &mut self,
         party: &Party,
         life: &InstructionRecord,
         trade: &LocalTrade,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        if let Some(control) = &life.control
-            && (control.controls.is_held || !self.context.calendar().allows(control.window, now))
-        {
-            return Ok(true);
-        }
         let gives_way = life.term.retries() && life.controls().priority != Priority::High;
         if !gives_way || !self.context.may_have_high_needs {
             return Ok(false);
         }
-        for (resource, need) in needs_of(party, trade.legs()) {
-            high_needs::catch_up(&mut self.db, &resource, now)?;
-            let kept = high_needs::sum(&self.db, self.context, &resource, now)?;
-            let supply = resource.supply(&self.db, self.cache)?;
-            let taken = self.queues.granted(&resource) + need;
-            if kept > 0 && (supply < kept + taken || self.queues.has_waiters(&resource)) {
+        for (resource, need) in needs_under(life.controls(), party, trade.legs()) {
+            if self.would_starve_high(&resource, need, 0, now)? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// `served` is how much of the high priorities' needs the request itself would settle.
+    pub(super) fn would_starve_high(
+        &mut self,
+        resource: &Resource,
+        need: u128,
+        served: u128,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        high_needs::catch_up(&mut self.db, resource, now)?;
+        let kept = high_needs::sum(&self.db, self.context, resource, now)?.saturating_sub(served);
+        let supply = resource.supply(&self.db, self.cache)?;
+        let taken = self.queues.granted(resource) + need;
+        Ok(kept > 0 && (supply < kept + taken || self.queues.has_waiters(resource)))
     }
 
     /// Moves an instruction to its place in the waitlists, if it has one.

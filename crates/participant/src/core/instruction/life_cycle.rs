@@ -286,9 +286,9 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
-        let (priority, end) = (life.controls().priority, life.term.end().min(now));
+        let (controls, end) = (life.controls(), life.term.end().min(now));
         let is_funded =
-            |side| lacks(&self.db, self.context, side, priority, now).map(|it| it.is_empty());
+            |side| lacks(&self.db, self.context, side, controls, now).map(|it| it.is_empty());
         let is_overloaded = overload::may_have_stopped(&self.db, &life, now)?
             && life.control.iter().all(|it| self.context.calendar().allows(it.rank.window, end))
             && side.as_ref().map_or(Ok(true), is_funded)?;
@@ -304,35 +304,51 @@ impl Step<'_> {
     pub(crate) fn begin_attempt(
         &mut self,
         trade: &LocalTrade,
-        parties: FlatSet<Party>,
+        parties: &FlatSet<Party>,
         now: Offset,
     ) -> Result<Claims, StoreError> {
         let mut claims = Claims::default();
         for party in parties {
-            let case = (party, trade.key.clone());
+            let case = (party.clone(), trade.key.clone());
             let Some(mut life) = INSTRUCTION_RECORDS.get(&self.db, &case)? else { continue };
-            let side = side_in(trade, &case.0);
-            // The claim of a party that is only an issuer stops nothing.
-            let has_a_say = side.is_some() || case.0 == trade.key.submitter;
-            claims.is_open |= life.is_waiting(now);
-            if life.is_waiting(now)
-                && has_a_say
-                && trade.authority == Authority::Instructions
-                && trade.waits() == life.term.retries()
-            {
-                life.side = self.expect_part(&case, trade.legs())?.or(life.side);
-                claims.is_barred |= side != life.side;
-                claims.is_postponed |= self.must_postpone(&case.0, &life, trade, now)?;
-                claims.agreed.insert(case.0.clone());
+            // An attempt that crosses a batch is rejected, but it has used up its releases all the same.
+            if life.batch().is_some() || self.judge(&case, &mut life, trade, &mut claims, now)? {
+                claims.is_postponed |= self.must_give_way(party, &life, trade, now)?;
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
                 self.scheduler.waitlists.on_attempt(&case);
                 self.enter(&case, life, InstructionState::InFlight, now)?;
-            } else {
-                claims.is_barred |= has_a_say;
             }
         }
         Ok(claims)
+    }
+
+    /// Adds what one instruction says to a trade under its id. Returns whether the trade is meant to settle it.
+    pub(super) fn judge(
+        &mut self,
+        case: &InstructionKey,
+        life: &mut InstructionRecord,
+        trade: &LocalTrade,
+        claims: &mut Claims,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        let side = side_in(trade, &case.0);
+        // The claim of a party that is only an issuer stops nothing.
+        let has_a_say = side.is_some() || case.0 == trade.key.submitter;
+        claims.is_open |= life.is_waiting(now);
+        let is_attempt = life.is_waiting(now)
+            && has_a_say
+            && trade.authority == Authority::Instructions
+            && trade.waits() == life.term.retries();
+        if is_attempt {
+            life.side = self.expect_part(case, trade.legs())?.or(life.side.take());
+            claims.is_barred |= side != life.side;
+            claims.is_postponed |= self.is_restrained(life, now);
+            claims.agreed.insert(case.0.clone());
+        } else {
+            claims.is_barred |= has_a_say;
+        }
+        Ok(is_attempt)
     }
 
     /// Unless the outcome `is_final`, the id is free for another attempt.
@@ -357,7 +373,12 @@ impl Step<'_> {
             // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
             let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
             let is_met = may_be_stolen && is_met_by(&life, party, trade);
-            if is_met && life.state != InstructionState::InFlight {
+            // A batch gets here only with its commit, which is the last attempt whatever has crossed it.
+            let is_own_batch = life.batch() == Some(requested_at);
+            if is_own_batch {
+                life.attempts.retain(|it| it.requested_at < requested_at);
+            }
+            if is_own_batch || is_met && !life.has_open_attempt() {
                 life.attempts.push(Attempt { requested_at, outcome: None });
             }
             let is_decided = |it: &&mut Attempt| {
@@ -376,20 +397,36 @@ impl Step<'_> {
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
-                Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
-                Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
-                Outcome::Aborted(_) if life.term.end() < now || is_used_up => {
-                    self.run_out(&case, life, now)?;
-                    continue;
+                Outcome::Aborted(code) if is_final && !life.is_cancelling => {
+                    InstructionState::Failed(code)
                 }
                 Outcome::Aborted(_) => {
-                    self.carry_on(&case, life, now)?;
+                    self.go_on_after_abort(&case, life, is_used_up, now)?;
                     continue;
                 }
             };
             self.enter(&case, life, state, now)?;
         }
         Ok(())
+    }
+
+    /// An attempt or a batch has aborted, and has left the id free. The other may still be in flight.
+    pub(super) fn go_on_after_abort(
+        &mut self,
+        case: &InstructionKey,
+        life: InstructionRecord,
+        is_used_up: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if life.batch().is_some() || life.has_open_attempt() {
+            self.enter(case, life, InstructionState::InFlight, now)
+        } else if life.is_cancelling {
+            self.enter(case, life, InstructionState::Cancelled, now)
+        } else if life.term.end() < now || is_used_up {
+            self.run_out(case, life, now)
+        } else {
+            self.carry_on(case, life, now)
+        }
     }
 
     /// Something has happened that may change what an instruction is waiting for.
@@ -448,7 +485,7 @@ impl Step<'_> {
     }
 
     /// For a state in which it waits for nothing.
-    fn enter(
+    pub(super) fn enter(
         &mut self,
         case: &InstructionKey,
         mut life: InstructionRecord,

@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use commit::codec::decode;
-use commit::{Decision, LeafSet, MAX_LEAVES, Message, Root, SealedVerdict};
+use commit::{Decision, LeafSet, MAX_BATCH_TRADES, MAX_LEAVES, Message, Root, SealedVerdict};
 use envelope::PublicKeys;
 use ledger::{Leg, Offset};
 use seal::Excerpt;
@@ -40,7 +40,8 @@ pub struct Gap {
     pub leaves: LeafSet,
     /// The roots under which its keys approved those. The mediator alone cannot add one.
     pub roots: Vec<Root>,
-    pub found: Option<Excerpt>,
+    /// There is one for each trade, in the order of the request. Only a batch has several.
+    pub found: Vec<Excerpt>,
 }
 
 impl Gap {
@@ -48,24 +49,28 @@ impl Gap {
         CommitOffsets { requested_at: self.verdict.requested_at, committed_at: self.committed_at }
     }
 
-    /// Whether the node has every leg that it confirms.
-    pub fn is_filled(&self) -> bool {
-        let has_all = |found: &Excerpt| {
-            (0..MAX_LEAVES).all(|it| found.shows(it) || !self.leaves.contains(it))
+    /// Whether the node has every leg and every header that it confirms.
+    pub fn is_filled(&self, context: &Context) -> bool {
+        let has = |leaf: usize| {
+            let mut earlier =
+                self.found.iter().filter(|it| leaf == 0 || usize::from(it.legs_before()) < leaf);
+            earlier.any(|it| it.shows(leaf.saturating_sub(it.legs_before().into())))
         };
-        self.found.as_ref().is_some_and(has_all)
+        let own = self.found.iter().filter(|it| context.hosts(&it.header.value.key.submitter));
+        (0..MAX_LEAVES).all(|leaf| !self.leaves.contains(leaf) || has(leaf))
+            && self.leaves.header_count() <= own.count()
     }
 
     /// Takes whatever `offer` proves, whoever sent it. Returns whether it is of this commit.
     fn fill(&mut self, offer: Excerpt, root: Root, context: &Context) -> bool {
         let is_committed = self.roots.contains(&root)
-            && self.verdict.decision_on(root, &offer.secret) == Decision::Commit;
+            && self.verdict.decision_on(root, offer.verdict_secret()) == Decision::Commit;
         if is_committed && let Some(own) = offer.narrow_to_member(context.me(), &context.directory)
         {
-            self.found = Some(match self.found.take() {
-                Some(earlier) => earlier.merge(own),
-                None => own,
-            });
+            match self.found.binary_search_by_key(&own.legs_before(), Excerpt::legs_before) {
+                Ok(place) => self.found[place] = self.found[place].clone().merge(own),
+                Err(place) => self.found.insert(place, own),
+            }
         }
         is_committed
     }
@@ -94,7 +99,7 @@ impl LegRecovery {
 
     /// Whether there is nothing more to wait for.
     pub fn is_over(&self) -> bool {
-        self.gap.is_filled() || self.survey.has_given_up()
+        self.gap.is_filled(&self.context) || self.survey.has_given_up()
     }
 
     /// Reads until the gap is closed, and adds other nodes' questions to `questions`.
@@ -145,6 +150,14 @@ impl LegRecovery {
                 for notice in notices.into_iter().take(MAX_NOTICES) {
                     match notice {
                         Notice::Legs(offer) => self.on_offer(*offer, delivery.sender),
+                        Notice::BatchLegs(offers) => {
+                            for (offer, place) in offers.into_iter().take(MAX_BATCH_TRADES) {
+                                self.on_offer(
+                                    Excerpt { batch: Some(place), ..offer },
+                                    delivery.sender,
+                                );
+                            }
+                        }
                         Notice::LegsSurvey(list) if delivery.sender == me => {
                             self.survey.on_survey(list, at);
                         }

@@ -83,11 +83,15 @@ impl Retransmitter {
             return Ok(None);
         }
         let legs_of = |commit, hosted: &[Party]| {
-            let known: Option<Excerpt> = match gap.filter(|it| it.offsets() == commit) {
+            let known = match gap.filter(|it| it.offsets() == commit) {
                 Some(gap) => gap.found.clone(),
-                None => stored_commit(db, &context.names, commit, hosted)?.map(|(it, _)| it),
+                None => {
+                    let stored = stored_commit(db, &context.names, commit, hosted)?;
+                    stored.into_iter().map(|(it, _)| it).collect()
+                }
             };
-            Ok::<_, StoreError>(known.and_then(|it| it.narrow_to_member(asker, directory)))
+            let shared = known.into_iter().filter_map(|it| it.narrow_to_member(asker, directory));
+            Ok::<_, StoreError>(answer_with(shared.collect()))
         };
         let send = |notice| {
             let once = dedup_key(&(asker, asked_at), &context.keyring);
@@ -107,8 +111,7 @@ impl Retransmitter {
                     return Ok(None);
                 }
                 let hosted = hosted_parties(db, context.me())?;
-                let answer =
-                    legs_of(commit, &hosted)?.and_then(|legs| send(Notice::Legs(legs.into())));
+                let answer = legs_of(commit, &hosted)?.and_then(send);
                 // The cost does not depend on whether this node took part, which the asker must not learn.
                 let bytes = answer.as_ref().map_or(0, Submission::payload_bytes) as u32;
                 let search = COST_PER_PARTY * directory.parties.len() as u32;
@@ -132,6 +135,15 @@ impl Retransmitter {
             }
         }
     }
+}
+
+/// Returns the notice that carries these trades of one commit, if there are any.
+fn answer_with(mut trades: Vec<Excerpt>) -> Option<Notice> {
+    if trades.first()?.batch.is_none() {
+        return trades.pop().map(|it| Notice::Legs(it.into()));
+    }
+    let placed = trades.into_iter().filter_map(|mut it| it.batch.take().map(|place| (it, place)));
+    Some(Notice::BatchLegs(placed.collect()))
 }
 
 /// The same at each of a member's replicas.

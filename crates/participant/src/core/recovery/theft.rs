@@ -20,13 +20,13 @@ use std::time::Duration;
 
 use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, Vote};
 use ledger::{Code, Offset, Outcome, TradeKey};
-use seal::{Authority, Header};
+use seal::{Authority, Excerpt, Header};
 use store::{Read, StoreError};
 use stream::{Delivery, MemberId};
 
 use crate::CommitOffsets;
 use crate::core::recovery::missing_legs::Gap;
-use crate::core::trade::apply::Cover;
+use crate::core::trade::apply::{Committed, Cover};
 use crate::core::{Fault, Step, Topic};
 use crate::state::schema::{
     ERAS, LAST_THEFT, LocalTrade, PENDING_REQUESTS, PendingRequest, TRADES, TradeRecord,
@@ -124,7 +124,7 @@ impl Step<'_> {
             return Ok(None);
         }
         let roots = approvals.iter().filter(|it| it.1 == leaves).map(|it| it.0).collect();
-        let found = pending.excerpt().filter(|_| is_readable);
+        let found = if is_readable { pending.excerpts() } else { Vec::new() };
         Ok(Some(Gap { verdict: verdict.clone(), committed_at, leaves, roots, found }))
     }
 
@@ -132,46 +132,36 @@ impl Step<'_> {
     /// read ahead for those already, this ends the step.
     pub(crate) fn commit_unseen(
         &mut self,
-        pending: PendingRequest,
+        pending: &PendingRequest,
         mut gap: Gap,
     ) -> Result<(), StoreError> {
         let CommitOffsets { requested_at, committed_at: at } = gap.offsets();
-        let was_of_this_tree = gap.found.is_some();
+        let was_of_this_tree = !gap.found.is_empty();
         match self.recovered.get(&at) {
             Some(found) => gap.found.clone_from(found),
-            None if gap.is_filled() => {}
+            None if gap.is_filled(self.context) => {}
             None if self.given_up.iter().any(|it| it.covers(&gap, self.context)) => {}
             None => {
                 self.gap = Some(gap);
                 return Ok(());
             }
         }
-        self.note(Theft { requested_at, committed_at: at, is_whole: gap.is_filled() });
-        self.settle_draws(&pending, false)?;
+        self.note(Theft { requested_at, committed_at: at, is_whole: gap.is_filled(self.context) });
+        self.settle_draws(pending, false)?;
         if let Some(decoy) = pending.trade.as_ref().filter(|_| !was_of_this_tree) {
             self.give_id_back(decoy, requested_at, at)?;
         }
         if !was_of_this_tree {
-            self.abort_stray(&pending, at)?;
+            self.abort_stray(pending, at)?;
         }
-        let Some(found) = gap.found else { return Ok(()) };
 
-        let shown = pending.trade.or(pending.stray).filter(|_| was_of_this_tree);
-        let (terms, sides, attempt) =
-            shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
-        let (tree_proof, Header { key, authority, .. }) = (found.tree_proof(), found.header.value);
-        let legs = found.legs.into_iter().map(|(place, leg)| (place, leg.value)).collect();
-        let trade = LocalTrade {
-            key,
-            authority,
-            terms,
-            legs,
-            sides,
-            tree_proof,
-            attempt,
-            meets_instruction: false,
-        };
-        self.commit_unreserved(trade, false, &gap.verdict, at)
+        let shown = if was_of_this_tree { pending.shown().0 } else { &[] };
+        let places = Vec::from_iter(gap.found.iter().filter_map(|it| it.batch.clone()));
+        let trades = Vec::from_iter(gap.found.into_iter().map(|it| recovered_trade(it, shown)));
+        if !trades.is_empty() {
+            self.commit_unreserved((&trades, &places), false, &gap.verdict, at)?;
+        }
+        self.end_batch(pending, at)
     }
 
     /// A view of another tree than the one that committed was no trade, and leaves no outcome.
@@ -217,36 +207,17 @@ impl Step<'_> {
     }
 
     /// For a pending request that has ended with a commit, but without its reservations or its id.
-    pub(crate) fn commit_out_of_turn(
+    pub(crate) fn commit_unreserved(
         &mut self,
-        pending: PendingRequest,
-        verdict: &SealedVerdict,
-        at: Offset,
-    ) -> Result<(), StoreError> {
-        let trade = (pending.trade.or(pending.stray))
-            .expect("a verdict is read only with a view that was opened");
-        self.commit_unreserved(trade, !pending.draws.is_empty(), verdict, at)
-    }
-
-    fn commit_unreserved(
-        &mut self,
-        trade: LocalTrade,
+        committed @ (trades, _): Committed,
         has_drawn: bool,
         verdict: &SealedVerdict,
         at: Offset,
     ) -> Result<(), StoreError> {
-        if !has_drawn && trade.authority == Authority::Mandates {
-            self.count_undrawn(&trade, verdict.requested_at)?;
+        for trade in trades.iter().filter(|it| !has_drawn && it.authority == Authority::Mandates) {
+            self.count_undrawn(trade, verdict.requested_at)?;
         }
-
-        // An id shows its first commit, whatever else has been sequenced under it.
-        let key = &trade.key;
-        let is_commit = |it: &TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
-        let first = TRADES.get(&self.db, key)?.filter(is_commit);
-        self.commit(&trade, verdict, at, Cover::Unreserved)?;
-        first.inspect(|first| TRADES.put(&mut self.db, key, first));
-        self.take_id_from_rivals(key);
-        Ok(())
+        self.commit_without_ids(committed, verdict, at, Cover::Unreserved)
     }
 
     fn note(&mut self, theft: Theft) {
@@ -256,7 +227,7 @@ impl Step<'_> {
     }
 
     /// Or the abort of one that is still in flight would be shown in place of the commit.
-    fn take_id_from_rivals(&mut self, key: &TradeKey) {
+    pub(crate) fn take_id_from_rivals(&mut self, key: &TradeKey) {
         let rivals = self
             .pending_requests
             .iter()
@@ -268,6 +239,18 @@ impl Step<'_> {
             self.pending_requests.insert(rival);
         }
     }
+}
+
+/// What a tree does not hold is taken from the node's own view of the trade, if it was `shown` one.
+fn recovered_trade(found: Excerpt, shown: &[LocalTrade]) -> LocalTrade {
+    let (tree_proof, legs_before) = (found.tree_proof(), found.legs_before());
+    let Header { key, authority, .. } = found.header.value;
+    let shown = shown.iter().find(|it| it.key == key);
+    let (terms, sides, attempt) =
+        shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
+    let legs =
+        found.legs.into_iter().map(|(index, leg)| (legs_before + index, leg.value)).collect();
+    LocalTrade { key, authority, terms, legs, sides, tree_proof, attempt, meets_instruction: false }
 }
 
 /// Whether governance has given `member` other keys after `offset`.

@@ -1,11 +1,14 @@
 //! Step 5 of the commit: make an outcome so, at the timestamp that decided it.
 
+use std::slice;
+
 use base::FlatSet;
+use base::version::Feature;
 use commit::{Decision, Reason, SealedVerdict};
 use ledger::{
-    Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
+    Amount, Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey,
 };
-use seal::Authority;
+use seal::{Authority, BatchPlace};
 use store::StoreError;
 use stream::Delivery;
 
@@ -15,18 +18,21 @@ use crate::core::trade::needs::{Movement, labels, movements};
 use crate::core::{Fault, Step, Topic};
 use crate::state::pool::Taken;
 use crate::state::schema::{
-    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LOT_LABELS, LOTS, LocalTrade, LocalVerdict,
-    Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource, StoredUpdate, TRADES,
-    TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
+    Account, HOLDERS, Holding, INSTRUCTION_RECORDS, LAST_BATCH, LOT_LABELS, LOTS, LocalTrade,
+    LocalVerdict, Lot, Move, Number, PENDING_REQUESTS, PendingRequest, Proof, Resource,
+    StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
-/// What became of the contracts that this node stores, each with the place of its leg in the trade.
+/// What became of the contracts that this node stores, each with the place of its leg in the request.
 type Moves = Vec<(u8, Move)>;
+
+/// This node's part of each trade of a request, and their places if the request is a batch.
+pub type Committed<'a> = (&'a [LocalTrade], &'a [BatchPlace]);
 
 /// What a trade's updates hold beside its outcome.
 #[derive(Default)]
-struct Details {
-    moves: Moves,
+struct Details<'a> {
+    moves: &'a [(u8, Move)],
     proof: Option<Proof>,
     /// Only the submitter is shown legs: see `unsolicited.rs`.
     omits_legs: bool,
@@ -55,20 +61,27 @@ impl Step<'_> {
         let pending = self.land(verdict.requested_at);
         let (requested_at, at) = (pending.requested_at, delivery.timestamp);
         if let Some(gap) = self.check_own_approval(&pending, decision, tagged, verdict, delivery)? {
-            self.commit_unseen(*pending, gap)?;
+            self.commit_unseen(&pending, gap)?;
             return Ok(self.review()?);
         }
         self.settle_draws(&pending, decision == Decision::Commit)?;
+        let is_reserved = pending.local_verdict == LocalVerdict::Approved;
         match (decision, &pending.trade) {
-            (Decision::Commit, Some(trade)) if pending.local_verdict == LocalVerdict::Approved => {
-                self.commit(trade, verdict, at, Cover::Reserved)?;
+            (Decision::Commit, Some(trade)) if is_reserved => {
+                self.commit((slice::from_ref(trade), &[]), verdict, at, Cover::Reserved)?;
             }
-            (Decision::Commit, _) => self.commit_out_of_turn(*pending, verdict, at)?,
+            (Decision::Commit, None) if is_reserved && pending.batch.is_some() => {
+                self.commit_without_ids(pending.shown(), verdict, at, Cover::Reserved)?;
+            }
+            (Decision::Commit, _) => {
+                self.commit_unreserved(pending.shown(), !pending.draws.is_empty(), verdict, at)?;
+            }
             (Decision::Abort(reason), Some(trade)) => {
                 self.abort(trade, pending.local_verdict, code(reason, trade), requested_at, at)?;
             }
             (Decision::Abort(_), None) => self.abort_stray(&pending, at)?,
         }
+        self.end_batch(&pending, at)?;
         Ok(self.review()?)
     }
 
@@ -80,6 +93,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let pending = self.land(requested_at);
         self.settle_draws(&pending, false)?;
+        self.end_batch(&pending, deadline)?;
         let Some(trade) = &pending.trade else { return self.abort_stray(&pending, deadline) };
         self.abort(trade, pending.local_verdict, Code::TimedOut, requested_at, deadline)
     }
@@ -92,29 +106,60 @@ impl Step<'_> {
         pending
     }
 
-    pub(crate) fn commit(
+    /// Commits trades that have not taken their ids: those of a batch, or those that stolen keys approved.
+    pub(crate) fn commit_without_ids(
         &mut self,
-        trade: &LocalTrade,
+        committed @ (trades, places): Committed,
+        verdict: &SealedVerdict,
+        at: Offset,
+        cover: Cover,
+    ) -> Result<(), StoreError> {
+        let earlier = trades.iter().map(|trade| TRADES.get(&self.db, &trade.key));
+        let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
+        self.commit(committed, verdict, at, cover)?;
+        for (LocalTrade { key, .. }, earlier) in trades.iter().zip(earlier) {
+            if !places.is_empty() {
+                LAST_BATCH.delete(&mut self.db, key);
+                self.forget_contributions(key)?;
+            }
+            let Some(earlier) = earlier.filter(TradeRecord::is_taken) else { continue };
+            // An id shows its first commit, whatever else has been sequenced under it.
+            if matches!(earlier.decided, Some((Outcome::Committed, _))) {
+                TRADES.put(&mut self.db, key, &earlier);
+            }
+            self.take_id_from_rivals(key);
+        }
+        Ok(())
+    }
+
+    /// Each account changes once, by all its legs in the request. How it was funded plays no part here,
+    /// since a hostile submitter could tell its owner's node and its issuer's different things.
+    fn commit(
+        &mut self,
+        (trades, places): Committed,
         verdict: &SealedVerdict,
         at: Offset,
         cover: Cover,
     ) -> Result<(), StoreError> {
         let (mut moves, mut change) = (Moves::new(), NetChange::default());
         let mut may_take_grants = cover == Cover::Unreserved;
-        for (account, movement) in movements(trade, self.context) {
+        for (account, movement) in movements(trades, self.context) {
             let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
                 Holding::default()
             });
             let mut holding = Holding { changed_at: at, ..before };
-            let owed = match cover {
-                Cover::Reserved => movement.paid(),
-                Cover::Unreserved => movement.paid().min(before.pooled.amount),
-            };
-            self.move_pooled(&account, &movement, owed, &mut holding, &mut moves)?;
+            let owed = movement.paid().min(before.pooled.amount);
+            let short = movement.paid() - owed;
+            let nets = short > 0 && self.context.protocol().allows(Feature::Netting);
+            let netted = if nets { short.min(movement.credited()) } else { 0 };
+            if cover == Cover::Reserved && netted < short {
+                return Err(StoreError::Damaged("reserved funds are gone".into()));
+            }
+            self.move_pooled(&account, &movement, (owed, netted), &mut holding, &mut moves)?;
             let (consumed_lots, surplus) =
                 self.move_lots(&account, &movement, cover, &mut holding, &mut moves)?;
-            let surplus = surplus + (movement.paid() - owed).cast_signed();
+            let surplus = surplus + (short - netted).cast_signed();
             if surplus != 0 {
                 change.excuse(&account.1, surplus);
                 // Even a commit that this node approved may replace a lot that another has reserved.
@@ -136,13 +181,16 @@ impl Step<'_> {
             assert_sound(&before, &holding, reserved);
             self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
         }
-        change.assert_conserves(trade, self.context);
-        for label in labels(trade, self.context) {
+        change.assert_conserves(trades, self.context);
+        for label in labels(trades, self.context) {
             LOT_LABELS.put(&mut self.db, &label, &());
         }
-        let proof = Proof::new(trade.authority, &trade.tree_proof, verdict);
-        let details = Details { moves, proof: Some(proof), omits_legs: false };
-        self.publish(trade, Outcome::Committed, details, verdict.requested_at, at)?;
+        for (index, trade) in trades.iter().enumerate() {
+            let place = places.get(index).cloned();
+            let proof = Proof::new(trade.authority, &trade.tree_proof, place, verdict);
+            let details = Details { moves: &moves, proof: Some(proof), omits_legs: false };
+            self.publish(trade, Outcome::Committed, details, verdict.requested_at, at)?;
+        }
         if may_take_grants { self.requeue() } else { Ok(()) }
     }
 
@@ -159,7 +207,8 @@ impl Step<'_> {
         // Only the coordinator's node knows whether the coordination outlasted an attempt's way to the log.
         // So a count can end each party's own instruction, but it cannot give them all one outcome.
         let is_used_up = trade.attempt >= MAX_ATTEMPTS && !self.shares_expiry();
-        let is_last = is_used_up || code == Code::LotLabelTaken;
+        let is_last = is_used_up
+            || code == Code::LotLabelTaken && !self.pending_requests.is_held_by_batch(&trade.key);
         if !trade.waits() || is_last && !self.has_coordination_ended(&trade.key, at)? {
             let omits_legs = !self.may_keep_legs(trade, local_verdict, at)?;
             let details = Details { omits_legs, ..Details::default() };
@@ -185,22 +234,30 @@ impl Step<'_> {
         Ok(life.and_then(|it| it.fate(at)).is_some_and(ledger::InstructionState::is_final))
     }
 
+    /// The account's contracts pay `owed`, and its credits pay `netted`, in the order of their legs.
     fn move_pooled(
         &mut self,
         account: &Account,
         movement: &Movement,
-        owed: u128,
+        (owed, mut netted): (u128, u128),
         holding: &mut Holding,
         moves: &mut Moves,
     ) -> Result<(), StoreError> {
         let (offset, front_found) = (holding.changed_at, holding.front);
         let id = |leg, serial| ContractId { offset, leg, serial };
         let by_amount = |(_, leg): &&(u8, &Leg)| leg.lot.is_none();
-        let mut outputs =
-            Vec::from_iter(movement.receives.iter().filter(by_amount).map(|(index, leg)| {
+        let mut outputs = Vec::from_iter(movement.receives.iter().filter(by_amount).filter_map(
+            |(index, leg)| {
+                if netted > 0 {
+                    let used = leg.amount.get().min(u64::try_from(netted).unwrap_or(u64::MAX));
+                    netted -= u128::from(used);
+                    let rest = Amount::new(leg.amount.get() - used).ok()?;
+                    return Some((id(*index, 0), 1, rest, Move::ReceivedRest(rest)));
+                }
                 let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
-                (id(*index, 0), count, leg.amount, Move::Received)
-            }));
+                Some((id(*index, 0), count, leg.amount, Move::Received))
+            },
+        ));
         if let Some((first_paying_leg, _)) =
             movement.sends.iter().find(by_amount).filter(|_| owed > 0)
         {
@@ -287,12 +344,12 @@ impl Step<'_> {
         at: Offset,
     ) -> Result<(), StoreError> {
         let parties = trade.hosted_parties(self.context);
-        let place = UpdatePlace { offset: at, requested_at };
         for party in &parties {
             let previous = self.cache.latest_updates.get(&self.db, party)?;
+            let place = UpdatePlace::first(at, requested_at).after(previous);
             self.cache.latest_updates.set(&mut self.db, party, Some(place));
             let key = (party.clone(), place);
-            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, &moves, self.context);
+            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, moves, self.context);
             if omits_legs && *party != trade.key.submitter {
                 entry.omit_legs();
             }

@@ -13,7 +13,7 @@ use store::Read;
 use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
-use crate::core::trade::confirm::CheckError;
+use crate::core::trade::confirm::{CheckError, Conditions};
 use crate::state::schema::{Draw, INSTRUCTIONS, LocalTrade, WITHDRAWALS};
 
 impl Step<'_> {
@@ -22,16 +22,25 @@ impl Step<'_> {
         &mut self,
         trade: &LocalTrade,
         claims: &Claims,
-        tags: Option<&SideTags>,
+        conditions: &Conditions,
         at: Offset,
     ) -> Result<Vec<Draw>, CheckError> {
+        if conditions.is_suspended {
+            return Err(Reason::Suspended.into());
+        }
         if claims.is_barred {
             return Err(Reason::InstructionMismatch.into());
         }
         match trade.authority {
             Authority::Mandates => self.check_mandates(trade, at),
             Authority::Instructions => {
-                check_instructions(trade, claims, tags, self.context, &self.db)?;
+                check_instructions(
+                    trade,
+                    claims,
+                    conditions.tags.as_ref(),
+                    self.context,
+                    &self.db,
+                )?;
                 if claims.is_postponed { Err(Reason::Postponed.into()) } else { Ok(Vec::new()) }
             }
         }

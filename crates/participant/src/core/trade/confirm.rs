@@ -3,6 +3,8 @@
 //! The order of the checks is a rule. A request that its submitter's host did not send leaves no
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
+use std::slice;
+
 use base::FlatSet;
 use commit::{Reason, Root, TradeSecret, Vouched};
 use ledger::{Offset, Party};
@@ -13,6 +15,7 @@ use stream::Delivery;
 use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
+use crate::core::trade::batch::OpenedBatch;
 use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::needs;
 use crate::state::schema::{
@@ -39,24 +42,42 @@ impl From<StoreError> for CheckError {
 }
 
 /// All that can be worked out from a request and the registry alone.
-pub struct OpenedRequest {
-    tree: (Root, TradeSecret),
-    /// Its attempt is not yet known.
-    trade: LocalTrade,
-    tags: Option<SideTags>,
-    expires_at: Offset,
-    released_as_of: Option<Offset>,
-    is_from_submitter: bool,
-    is_suspended: bool,
-    parties: FlatSet<Party>,
-    needs: Needs,
+#[expect(clippy::large_enum_variant, reason = "the larger variant is the usual one")]
+pub enum OpenedRequest {
+    Trade(OpenedTrade),
+    Batch(OpenedBatch),
 }
 
 impl OpenedRequest {
     pub fn new(request: &Delivery, context: &Context) -> Result<Self, Reason> {
-        let Context { keyring, directory, .. } = context;
         let part = Vouched::of(request)?;
-        let view = seal::open(part.sealed, keyring, directory)?;
+        match part.sealed.is_of_batch(&context.keyring) {
+            true => OpenedBatch::new(&part, context).map(Self::Batch),
+            false => OpenedTrade::new(&part, context).map(Self::Trade),
+        }
+    }
+
+    pub fn trades(&self) -> &[LocalTrade] {
+        match self {
+            Self::Trade(it) => slice::from_ref(&it.trade),
+            Self::Batch(it) => it.trades(),
+        }
+    }
+}
+
+/// What a trade is judged by beside its legs, whether it comes alone or in a batch.
+pub struct Conditions {
+    pub tags: Option<SideTags>,
+    pub expires_at: Offset,
+    pub released_as_of: Option<Offset>,
+    pub is_suspended: bool,
+    pub parties: FlatSet<Party>,
+    net_senders: FlatSet<Party>,
+}
+
+impl Conditions {
+    /// Parts a view into what the node keeps and what it only checks. The trade's attempt is not yet known.
+    pub fn split(view: seal::Opened, context: &Context) -> (LocalTrade, Self) {
         let trade = LocalTrade {
             key: view.header.key,
             authority: view.header.authority,
@@ -67,36 +88,66 @@ impl OpenedRequest {
             attempt: 0,
             meets_instruction: false,
         };
-        Ok(Self {
-            tree: (view.root, view.secret),
+        let conditions = Self {
             tags: view.sides,
             expires_at: view.expires_at,
             released_as_of: view.released_as_of,
-            is_from_submitter: directory.is_hosted_by(&trade.key.submitter, request.sender)
-                && part.check(view.root, keyring).is_ok(),
-            is_suspended: directory.suspends(&trade.key.submitter, trade.legs()),
+            is_suspended: context.directory.suspends(&trade.key.submitter, trade.legs()),
             parties: trade.hosted_parties(context),
-            needs: needs(&trade, context),
+            net_senders: view.net_senders,
+        };
+        (trade, conditions)
+    }
+}
+
+pub struct OpenedTrade {
+    tree: (Root, TradeSecret),
+    trade: LocalTrade,
+    conditions: Conditions,
+    is_from_submitter: bool,
+    needs: Needs,
+}
+
+impl OpenedTrade {
+    fn new(part: &Vouched, context: &Context) -> Result<Self, Reason> {
+        let Context { keyring, directory, .. } = context;
+        let view = seal::open(part.sealed, keyring, directory)?;
+        let (root, secret) = (view.root, view.secret);
+        let (trade, conditions) = Conditions::split(view, context);
+        let is_funded_net = |party: &Party| conditions.net_senders.contains(party);
+        Ok(Self {
+            tree: (root, secret),
+            is_from_submitter: directory.is_hosted_by(&trade.key.submitter, part.sealed.sender)
+                && part.check(root, keyring).is_ok(),
+            needs: needs(slice::from_ref(&trade), is_funded_net, context),
+            conditions,
             trade,
         })
     }
 
-    pub fn trade(&self) -> &LocalTrade {
-        &self.trade
-    }
-
-    fn check_is_new_trade(&self, earlier: Option<&TradeRecord>, at: Offset) -> Result<(), Reason> {
+    fn check_is_new_trade(
+        &self,
+        earlier: Option<&TradeRecord>,
+        is_held: bool,
+        at: Offset,
+    ) -> Result<(), Reason> {
         if !self.is_from_submitter {
             return Err(Reason::Malformed);
         }
-        if at > self.expires_at {
+        if at > self.conditions.expires_at {
             return Err(Reason::Expired);
         }
         // Only an attempt that has aborted leaves its id free, and only for one that was released since.
         let makes_way = |it: &TradeRecord| {
-            !it.is_taken() && self.released_as_of.is_some_and(|as_of| it.requested_at <= as_of)
+            !it.is_taken()
+                && self.conditions.released_as_of.is_some_and(|as_of| it.requested_at <= as_of)
         };
-        if earlier.is_none_or(makes_way) { Ok(()) } else { Err(Reason::Duplicate) }
+        let is_attempt = self.conditions.released_as_of.is_some();
+        if earlier.is_none_or(makes_way) && (is_attempt || !is_held) {
+            Ok(())
+        } else {
+            Err(Reason::Duplicate)
+        }
     }
 }
 
@@ -112,6 +163,7 @@ impl Step<'_> {
             local_verdict: LocalVerdict::Waiting,
             needs: Needs::default(),
             draws: Vec::new(),
+            batch: None,
         });
         pending.local_verdict = match self.check(request, &mut pending) {
             Ok(local_verdict) => local_verdict,
@@ -133,25 +185,30 @@ impl Step<'_> {
             Some(Opened::Request(opened)) => *opened,
             _ => OpenedRequest::new(request, self.context)?,
         };
+        let opened = match opened {
+            OpenedRequest::Trade(trade) => trade,
+            OpenedRequest::Batch(batch) => return self.check_batch(batch, pending),
+        };
+        let is_held = self.pending_requests.is_held_by_batch(&opened.trade.key);
         let earlier = TRADES.get(&self.db, &opened.trade.key)?;
         pending.tree = Some(opened.tree);
-        let is_new = opened.check_is_new_trade(earlier.as_ref(), request.timestamp);
+        let is_new = opened.check_is_new_trade(earlier.as_ref(), is_held, request.timestamp);
         // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
         let met = earlier.map_or(0, |it| it.attempts);
-        let attempt = opened.released_as_of.map_or(0, |_| met.saturating_add(1));
+        let attempt = opened.conditions.released_as_of.map_or(0, |_| met.saturating_add(1));
 
         let place = if is_new.is_ok() { &mut pending.trade } else { &mut pending.stray };
         let trade = place.insert(LocalTrade { attempt, ..opened.trade });
         is_new?;
-        let claims = self.take_id(trade, opened.parties, request)?;
+        let claims = self.take_id(trade, &opened.conditions.parties, request)?;
         trade.meets_instruction = claims.is_open;
 
-        if opened.is_suspended {
-            return Err(Reason::Suspended.into());
+        // An attempt that crosses a batch still counts, as it does at any node that has rejected that batch.
+        if is_held {
+            return Err(Reason::Postponed.into());
         }
-        let draws =
-            self.check_authority(trade, &claims, opened.tags.as_ref(), request.timestamp)?;
-        let local_verdict = self.reserve(request.timestamp, trade, &opened.needs)?;
+        let draws = self.check_authority(trade, &claims, &opened.conditions, request.timestamp)?;
+        let local_verdict = self.reserve(request.timestamp, Some(trade), &opened.needs)?;
         self.draw(&draws)?;
         pending.draws = draws;
         pending.needs = opened.needs;
@@ -162,13 +219,13 @@ impl Step<'_> {
     fn take_id(
         &mut self,
         trade: &LocalTrade,
-        parties: FlatSet<Party>,
+        parties: &FlatSet<Party>,
         request: &Delivery,
     ) -> Result<Claims, StoreError> {
         let record = TradeRecord {
             requested_at: request.timestamp,
             decided: None,
-            parties: self.numbers(&parties),
+            parties: self.numbers(parties),
             terms: trade.terms,
             attempts: trade.attempt,
         };

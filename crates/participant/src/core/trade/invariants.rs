@@ -26,8 +26,8 @@ impl NetChange {
 
     /// An issuer's node stores every account, so there the change must be what was issued less what
     /// was redeemed. Elsewhere it also counts transfers to and from other nodes' parties.
-    pub fn assert_conserves(mut self, trade: &LocalTrade, context: &Context) {
-        for leg in trade.legs() {
+    pub fn assert_conserves(mut self, trades: &[LocalTrade], context: &Context) {
+        for leg in trades.iter().flat_map(LocalTrade::legs) {
             let stored = |owner| i128::from(context.stores(owner, &leg.instrument));
             let sign = match leg.kind {
                 LegKind::Transfer => stored(&leg.receiver) - stored(&leg.sender),

@@ -86,13 +86,13 @@ fn open(delivery: &Delivery, prefetch: &mut Prefetch) -> Option<Opened> {
     match decode(&delivery.common).ok()? {
         Message::Request => {
             let request = OpenedRequest::new(delivery, context).ok()?;
-            prefetch.for_request(request.trade()).ok()?;
+            request.trades().iter().try_for_each(|it| prefetch.for_request(it)).ok()?;
             Some(Opened::Request(request.into()))
         }
         Message::Verdict(verdict) => {
             let pending = PENDING_REQUESTS.get(prefetch.db, &verdict.requested_at).ok()??;
             let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-            pending.trade.iter().try_for_each(|it| prefetch.for_outcome(it)).ok()?;
+            pending.shown().0.iter().try_for_each(|it| prefetch.for_outcome(it)).ok()?;
             Some(Opened::Verdict(tagged, decision))
         }
         Message::Notice if !delivery.is_copied() => {

@@ -2,14 +2,17 @@
 //!
 //! A leg by amount reserves that amount, and no contract. Any number of trades can be in flight
 //! against one contract, for as long as it covers them all. This is O'Neil's escrow method.
+//!
+//! An account that is funded net reserves its debits less its credits in the same request. Those take
+//! effect together or not at all, so no balance ever counts on a credit that may still abort.
 
-use ledger::{Instrument, Leg, LegKind, LotLabel};
+use ledger::{Instrument, Leg, LegKind, LotLabel, Party};
 
 use crate::Context;
 use crate::state::schema::{Account, LocalTrade, Needs, Resource};
 use crate::state::small_map::SmallMap;
 
-/// One account's share of a trade. Legs come with their places in the trade.
+/// One account's share of a request. Legs come with their places in the request.
 #[derive(Default)]
 pub struct Movement<'a> {
     pub sends: Vec<(u8, &'a Leg)>,
@@ -19,6 +22,11 @@ pub struct Movement<'a> {
 impl Movement<'_> {
     pub fn paid(&self) -> u128 {
         sum(self.sends.iter().filter(|(_, leg)| leg.lot.is_none()))
+    }
+
+    /// Returns what the account receives that can fund a payment. A lot cannot.
+    pub fn credited(&self) -> u128 {
+        sum(self.receives.iter().filter(|(_, leg)| leg.lot.is_none()))
     }
 
     pub fn received(&self) -> u128 {
@@ -38,9 +46,12 @@ fn sum<'a>(legs: impl IntoIterator<Item = &'a (u8, &'a Leg)>) -> u128 {
     legs.into_iter().map(|(_, leg)| u128::from(leg.amount)).sum()
 }
 
-pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> SmallMap<Account, Movement<'a>> {
+pub fn movements<'a>(
+    trades: &'a [LocalTrade],
+    context: &Context,
+) -> SmallMap<Account, Movement<'a>> {
     let mut movements = SmallMap::<Account, Movement>::default();
-    for (index, leg) in &trade.legs {
+    for (index, leg) in trades.iter().flat_map(|it| &it.legs) {
         if !leg.is_issue() && context.stores(&leg.sender, &leg.instrument) {
             let account = (leg.sender.clone(), leg.instrument.clone());
             movements.or_default(account).sends.push((*index, leg));
@@ -53,21 +64,29 @@ pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> SmallMap<Accou
     movements
 }
 
-/// The lots that a trade issues, if this is their issuer's node.
-pub fn labels(trade: &LocalTrade, context: &Context) -> Vec<(Instrument, LotLabel)> {
-    let issues = trade.legs().filter(|leg| leg.is_issue() && context.hosts(&leg.sender));
+/// The lots that these trades issue, if this is their issuer's node.
+pub fn labels(trades: &[LocalTrade], context: &Context) -> Vec<(Instrument, LotLabel)> {
+    let issues = trades
+        .iter()
+        .flat_map(LocalTrade::legs)
+        .filter(|leg| leg.is_issue() && context.hosts(&leg.sender));
     issues.filter_map(|leg| Some((leg.instrument.clone(), leg.lot.clone()?.label))).collect()
 }
 
-pub fn needs(trade: &LocalTrade, context: &Context) -> Needs {
+pub fn needs(
+    trades: &[LocalTrade],
+    is_funded_net: impl Fn(&Party) -> bool,
+    context: &Context,
+) -> Needs {
     let mut needs = Needs::default();
     let mut need = |resource, quantity| {
         if quantity > 0 {
             *needs.or_default(resource) += quantity;
         }
     };
-    for (account, movement) in movements(trade, context) {
-        need(Resource::Funds(account.clone()), movement.paid());
+    for (account, movement) in movements(trades, context) {
+        let credited = if is_funded_net(&account.0) { movement.credited() } else { 0 };
+        need(Resource::Funds(account.clone()), movement.paid().saturating_sub(credited));
         for (_, leg) in &movement.sends {
             if let Some(name) = &leg.lot {
                 need(Resource::Lot(account.clone(), name.clone(), leg.amount), 1);
@@ -77,7 +96,7 @@ pub fn needs(trade: &LocalTrade, context: &Context) -> Needs {
             movement.receivers_needs(&account).for_each(|(it, quantity)| need(it, quantity));
         }
     }
-    for label in labels(trade, context) {
+    for label in labels(trades, context) {
         need(Resource::FreshLabel(label), 1);
     }
     needs

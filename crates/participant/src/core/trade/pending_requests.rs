@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use commit::Roster;
-use ledger::Offset;
+use ledger::{Offset, TradeKey};
 use store::{Read, StoreError};
 
 use crate::state::schema::{ERAS, PendingRequest};
@@ -25,12 +25,14 @@ pub struct PendingRequests {
     alarms: BTreeSet<(Offset, Offset)>,
     /// Those that have changed since their votes were last handed to the link.
     unsent: BTreeSet<Offset>,
+    held_by_batches: BTreeSet<TradeKey>,
 }
 
 impl PendingRequests {
     pub fn insert(&mut self, pending: Box<PendingRequest>) {
         self.alarms.insert(pending.alarm());
         self.unsent.insert(pending.requested_at);
+        self.held_by_batches.extend(pending.held().iter().map(|it| it.key.clone()));
         self.by_request.insert(pending.requested_at, pending);
     }
 
@@ -38,6 +40,9 @@ impl PendingRequests {
         let pending = self.by_request.remove(&requested_at).expect("the caller has just seen it");
         self.alarms.remove(&pending.alarm());
         self.unsent.remove(&requested_at);
+        for trade in pending.held() {
+            self.held_by_batches.remove(&trade.key);
+        }
         pending
     }
 
@@ -48,6 +53,10 @@ impl PendingRequests {
     /// In the order of their timestamps.
     pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
         self.by_request.values().map(Box::as_ref)
+    }
+
+    pub fn is_held_by_batch(&self, key: &TradeKey) -> bool {
+        self.held_by_batches.contains(key)
     }
 
     pub fn count(&self) -> usize {

@@ -40,23 +40,24 @@ pub fn queue_up(
 }
 
 impl Step<'_> {
-    /// Joins every queue, or none.
+    /// Joins every queue, or none. A batch gives no `trade`, since nothing in it is under mandates.
     pub(crate) fn reserve(
         &mut self,
         pending: Offset,
-        trade: &LocalTrade,
+        trade: Option<&LocalTrade>,
         needs: &Needs,
     ) -> Result<LocalVerdict, CheckError> {
         let (mut supplies, mut abstains) = (Vec::new(), false);
         for (resource, need) in needs.iter() {
             let supply = resource.supply(&self.db, self.cache)?;
-            if *need > supply && !resource.is_confidential(trade, self.context) {
+            if *need > supply && !trade.is_some_and(|it| resource.is_confidential(it, self.context))
+            {
                 return Err(resource.shortage().into());
             }
             abstains |= *need > supply;
             supplies.push(supply);
         }
-        self.check_receivers_elsewhere(trade, pending)?;
+        trade.map_or(Ok(()), |it| self.check_receivers_elsewhere(it, pending))?;
         let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
             has_all &= self.queues.join(resource, pending, *need, supply);
@@ -78,7 +79,7 @@ impl Step<'_> {
         if trade.authority != Authority::Mandates {
             return Ok(());
         }
-        for (account, movement) in movements(trade, self.context) {
+        for (account, movement) in movements(std::slice::from_ref(trade), self.context) {
             if self.context.hosts(&account.0) {
                 continue;
             }

@@ -14,23 +14,29 @@ use crate::Context;
 use crate::state::schema::{LocalVerdict, PENDING_REQUESTS, PendingRequest, Resource};
 
 impl PendingRequest {
-    /// Its trade and the party's legs of it, if the party may know of it.
-    pub(crate) fn part_of(&self, party: &Party, context: &Context) -> Option<(TradeKey, Vec<Leg>)> {
-        let trade = self.trade.as_ref()?;
-        let own = trade.legs().filter(|leg| context.directory.is_stakeholder(party, leg));
-        let legs = Vec::from_iter(own.cloned());
-        (!legs.is_empty() || trade.key.submitter == *party).then(|| (trade.key.clone(), legs))
+    /// Yields each of its trades that the party may know of, with the party's legs.
+    pub(crate) fn parts_of(
+        &self,
+        party: &Party,
+        context: &Context,
+    ) -> impl Iterator<Item = (TradeKey, Vec<Leg>)> {
+        self.trade.iter().chain(self.held()).filter_map(move |trade| {
+            let own = trade.legs().filter(|leg| context.directory.is_stakeholder(party, leg));
+            let legs = Vec::from_iter(own.cloned());
+            (!legs.is_empty() || trade.key.submitter == *party).then(|| (trade.key.clone(), legs))
+        })
     }
 
     /// Who is silent is not in the log, so here nobody is.
     pub(crate) fn as_seen_by(
         &self,
         party: &Party,
+        trade: &TradeKey,
         db: &dyn Read,
         context: &Context,
     ) -> Result<InFlight, StoreError> {
         let mut members = BTreeSet::from([MemberId::MEDIATOR, context.me()]);
-        if let Some((key, legs)) = self.part_of(party, context) {
+        if let Some((key, legs)) = self.parts_of(party, context).find(|(key, _)| key == trade) {
             let parties = legs.iter().flat_map(|leg| context.directory.stakeholders(leg));
             let parties = parties.chain([key.submitter.clone()]);
             members.extend(parties.filter_map(|it| context.directory.host(&it).ok()));

@@ -21,7 +21,7 @@ const NEARLY_ALL: std::time::Duration = std::time::Duration::from_millis(20);
 
 const MAX_LISTED_FLIGHTS: usize = 50;
 
-/// The offset of an update, and that of its request.
+/// The offset of an update, and its [mark](UpdatePlace::mark).
 type Bookmark = (Offset, Offset);
 
 pub struct UpdatePage {
@@ -74,7 +74,7 @@ impl LedgerSnapshot<'_> {
             .filter(|it| state == TradeState::Pending && it.has_party(party, &self.context.names))
             && let Some(pending) = PENDING_REQUESTS.get(self.db, &record.requested_at)?
         {
-            in_flight = Some(pending.as_seen_by(party, self.db, self.context)?.into());
+            in_flight = Some(pending.as_seen_by(party, key, self.db, self.context)?.into());
         }
         Ok(TradeStatus { offset: self.offset, state, in_flight })
     }
@@ -88,10 +88,12 @@ impl LedgerSnapshot<'_> {
         let mut trades = Vec::new();
         for row in PENDING_REQUESTS.between(self.db, &oldest, &self.offset) {
             let (_, pending) = row?;
-            if let Some((key, legs)) = pending.part_of(party, self.context) {
-                trades.push((key, legs, pending.as_seen_by(party, self.db, self.context)?));
+            for (key, legs) in pending.parts_of(party, self.context) {
+                let in_flight = pending.as_seen_by(party, &key, self.db, self.context)?;
+                trades.push((key, legs, in_flight));
             }
-            if trades.len() == MAX_LISTED_FLIGHTS {
+            if trades.len() >= MAX_LISTED_FLIGHTS {
+                trades.truncate(MAX_LISTED_FLIGHTS);
                 break;
             }
         }
@@ -107,7 +109,7 @@ impl LedgerSnapshot<'_> {
         let Some((outcome, offset)) = record.outcome() else {
             return Ok(TradeState::Pending);
         };
-        self.decided(party, key, outcome, UpdatePlace { offset, requested_at: record.requested_at })
+        self.decided(party, key, outcome, UpdatePlace::first(offset, record.requested_at))
     }
 
     pub(crate) fn decided(
@@ -115,15 +117,16 @@ impl LedgerSnapshot<'_> {
         party: &Party,
         key: &TradeKey,
         outcome: Outcome,
-        place @ UpdatePlace { offset, requested_at }: UpdatePlace,
+        first @ UpdatePlace { offset, .. }: UpdatePlace,
     ) -> Answer<TradeState> {
         if self.pruned_through(party)? < offset {
-            let entry = self.entry(party, place)?;
+            let found = first.find(self.db, (party, key), &self.context.names)?;
+            let (place, entry) = found.ok_or_else(no_update)?;
             return Ok(TradeState::Decided(self.to_update(&entry, place)?));
         }
         Ok(TradeState::Decided(Update {
             offset,
-            requested_at,
+            requested_at: first.requested_at(),
             submitter: key.submitter.clone(),
             trade_id: key.id.clone(),
             outcome,
@@ -199,7 +202,7 @@ impl LedgerSnapshot<'_> {
         self.check_hosts(party)?;
         let (mut updates, mut bytes) = (Vec::new(), 0);
         let mut next = match from {
-            Some((offset, requested_at)) => Some(UpdatePlace { offset, requested_at }),
+            Some((offset, mark)) => Some(UpdatePlace { offset, mark }),
             None => LATEST_UPDATES.get(self.db, party)?,
         };
         let pruned = self.pruned_through(party)?;
@@ -217,7 +220,7 @@ impl LedgerSnapshot<'_> {
             bytes += rough_bytes(&update);
             updates.push(update);
         }
-        let next = next.map(|it| (it.offset, it.requested_at));
+        let next = next.map(|it| (it.offset, it.mark));
         Ok(UpdatePage { updates, next, pruned_through: None })
     }
 
@@ -239,6 +242,7 @@ impl LedgerSnapshot<'_> {
             bytes += rough_bytes(&update);
             updates.push(update);
         }
+        updates.reverse();
         sort(&mut updates);
         Ok(Some(updates))
     }
@@ -246,7 +250,7 @@ impl LedgerSnapshot<'_> {
     /// One that has not been pruned.
     fn entry(&self, party: &Party, place: UpdatePlace) -> Result<StoredUpdate, StoreError> {
         let entry = UPDATES.get(self.db, &(party.clone(), place))?;
-        entry.ok_or_else(|| StoreError::Damaged("a decided trade has no update".into()))
+        entry.ok_or_else(no_update)
     }
 
     fn to_update(&self, entry: &StoredUpdate, place: UpdatePlace) -> Result<Update, StoreError> {
@@ -254,8 +258,13 @@ impl LedgerSnapshot<'_> {
     }
 }
 
+fn no_update() -> StoreError {
+    StoreError::Damaged("a decided trade has no update".into())
+}
+
+/// The trades of one batch keep their order.
 fn sort(updates: &mut [Update]) {
-    updates.sort_unstable_by_key(|update| (update.offset, update.requested_at));
+    updates.sort_by_key(|update| (update.offset, update.requested_at));
 }
 
 pub(super) fn rough_bytes(update: &Update) -> usize {

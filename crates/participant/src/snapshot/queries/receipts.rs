@@ -10,29 +10,36 @@ use store::{Read, StoreError};
 
 use crate::CommitOffsets;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{ERAS, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
+use crate::state::schema::{ERAS, Names, TRADES, TradeRecord, UpdatePlace};
 
-/// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
-/// commit, has pruned some of it, or had a party in it that is not among `parties`.
+/// Returns all that this node was shown of each trade of a commit, with the mediator's signature. It leaves
+/// out a trade of which it has pruned some, or in which it had a party that is not among `parties`.
 pub fn stored_commit<'a>(
     db: &dyn Read,
     names: &Names,
     CommitOffsets { requested_at, committed_at }: CommitOffsets,
     parties: impl IntoIterator<Item = &'a Party>,
-) -> Result<Option<(Excerpt, Signature)>, StoreError> {
-    let place = UpdatePlace { offset: committed_at, requested_at };
-    let (mut found, mut legs) = (None, BTreeMap::new());
+) -> Result<Vec<(Excerpt, Signature)>, StoreError> {
+    let (mut proofs, mut legs) = (Vec::new(), BTreeMap::new());
     for party in parties {
-        let Some(entry) = UPDATES.get(db, &(party.clone(), place))? else { continue };
-        let Update { submitter, trade_id, legs: own, .. } = entry.to_update(place, names)?;
-        legs.extend(entry.places().into_iter().zip(own));
-        found = found.or(entry.proof.map(|it| (TradeKey { submitter, id: trade_id }, it)));
+        for found in UpdatePlace::first(committed_at, requested_at).entries(db, party) {
+            let (place, entry) = found?;
+            let Update { submitter, trade_id, legs: own, .. } = entry.to_update(place, names)?;
+            legs.extend(entry.places().into_iter().zip(own));
+            proofs.extend(entry.proof.map(|it| (TradeKey { submitter, id: trade_id }, it)));
+        }
     }
-    let Some((key, proof)) = found else { return Ok(None) };
-    let (authority, signature) = (proof.authority, proof.signature);
-    let tree = proof.into_tree(requested_at);
-    let is_whole = legs.len() == tree.leg_salts.len();
-    Ok(is_whole.then(|| (Excerpt::new(key, authority, legs, tree), signature)))
+    let trades = proofs.into_iter().filter_map(|(key, mut proof)| {
+        let (authority, signature, place) = (proof.authority, proof.signature, proof.batch.take());
+        let tree = proof.into_tree(requested_at);
+        let before = usize::from(place.as_ref().map_or(0, |it| it.legs_before));
+        let span = before + 1..before + tree.blinding.leaf_count();
+        let own =
+            Vec::from_iter(legs.extract_if(.., |index, _| span.contains(&usize::from(*index))));
+        let is_whole = own.len() == tree.leg_salts.len();
+        is_whole.then(|| (Excerpt::new(key, authority, own, tree).in_batch(place), signature))
+    });
+    Ok(trades.collect())
 }
 
 impl LedgerSnapshot<'_> {
@@ -60,8 +67,9 @@ impl LedgerSnapshot<'_> {
         // The neighbours' legs too, since their hashes are not stored.
         let parties = parties.iter().map(|number| names.parties.name(*number));
         let parties = parties.collect::<Result<Vec<_>, _>>()?;
+        let mut trades = stored_commit(self.db, names, offsets, &parties)?.into_iter();
         let (whole, signature) =
-            stored_commit(self.db, names, offsets, &parties)?.ok_or_else(lost)?;
+            trades.find(|(it, _)| it.header.value.key == *key).ok_or_else(lost)?;
 
         let directory = &self.context.directory;
         let trade = whole.narrow_to(party, directory).ok_or_else(lost)?;

@@ -219,7 +219,7 @@ impl LedgerSnapshot<'_> {
         else {
             return Ok(None);
         };
-        self.decided(party, key, outcome, UpdatePlace { offset, requested_at }).map(Some)
+        self.decided(party, key, outcome, UpdatePlace::first(offset, requested_at)).map(Some)
     }
 
     /// The state of the party's trade that decides the id, if there is one.

@@ -83,6 +83,7 @@ impl LedgerSnapshot<'_> {
         let (key, life) = (match_state.case.1.clone(), &match_state.life);
         let coordination =
             Coordination { key, sides: life.coordinates.iter().flatten().cloned().collect() };
+        let own = own.map(|side| (side, life.controls()));
         Ok(self.assemble(&coordination, life.term, own, rng)?.map(|request| {
             // The first has the id's own tag, so that it cannot cross a trade under mandates.
             let later =
@@ -107,7 +108,10 @@ impl LedgerSnapshot<'_> {
         };
         let notices = match self.release_of_part(match_state, rng)? {
             Some(notices) => notices,
-            None => vec![(self.context.me(), notice), self.contribute(side, term, rng)?],
+            None => vec![
+                (self.context.me(), notice),
+                self.contribute(side, (term, life.controls()), rng)?,
+            ],
         };
         let extended_at = life.control.as_ref().map_or(Offset::ZERO, |it| it.extended_at);
         let subject =

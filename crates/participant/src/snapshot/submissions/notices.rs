@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{Code, Controls, Instruction, Offset, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
-use seal::{Contribution, Release};
+use seal::{Contribution, Funding, Release};
 use stream::{MemberId, Submission};
 
 use crate::matching::may_release_at_once;
@@ -42,16 +42,11 @@ impl LedgerSnapshot<'_> {
         let (instruction, release) = (side.clone(), is_ready.then(|| self.release()));
         let notice = match controls.is_default() {
             true => Notice::Instruction { instruction, term, release },
-            false => Notice::ControlledInstruction {
-                instruction,
-                settle_by: term.end(),
-                controls,
-                release,
-            },
+            false => Notice::ControlledInstruction { instruction, term, controls, release },
         };
         let mut notices = vec![(self.context.me(), notice)];
         if is_ready {
-            notices.push(self.contribute(side, term, rng)?);
+            notices.push(self.contribute(side, (term, controls), rng)?);
         }
         Ok(self.notices(notices, &instruction_subject(&side.party, &side.key), term.end())?)
     }
@@ -68,22 +63,23 @@ impl LedgerSnapshot<'_> {
     pub(crate) fn contribute(
         &self,
         side: &Instruction,
-        term: Term,
+        terms: (Term, Controls),
         rng: &mut impl CryptoRng,
     ) -> Answer<(MemberId, Notice)> {
         let coordinator = self.context.directory.host(&side.key.submitter)?;
-        Ok((coordinator, Notice::Contribution(self.contribution(side, term, rng)?)))
+        Ok((coordinator, Notice::Contribution(self.contribution(side, terms, rng)?)))
     }
 
     pub(crate) fn contribution(
         &self,
         side: &Instruction,
-        term: Term,
+        (term, controls): (Term, Controls),
         rng: &mut impl CryptoRng,
     ) -> Answer<Contribution> {
         let (keyring, directory) = (&self.context.keyring, &self.context.directory);
         let release = term.retries().then(|| self.release());
-        Ok(Contribution::new(side, term.end(), release, keyring, directory, rng)?)
+        let terms = (term.end(), release, Funding::net_if(controls.net_funding));
+        Ok(Contribution::funded(side, terms, keyring, directory, rng)?)
     }
 
     /// The sequencer takes one such word about a trade in a second.

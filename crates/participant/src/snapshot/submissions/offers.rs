@@ -45,7 +45,7 @@ impl LedgerSnapshot<'_> {
                 self.offset,
             )? {
                 release = Some(self.release());
-                others.push(self.contribute(&side, term, rng)?);
+                others.push(self.contribute(&side, (term, offer.controls), rng)?);
             }
         }
         let made = (me, OfferNotice::Made { offer: offer.clone(), id, release }.into());
@@ -161,7 +161,7 @@ impl LedgerSnapshot<'_> {
             OfferNotice::Part { from: case.0.clone(), key: case.1.clone(), quantity, release }
                 .into()
         })?;
-        notices.push(self.contribute(&side, life.term, rng)?);
+        notices.push(self.contribute(&side, (life.term, life.controls()), rng)?);
         Ok(Some(notices))
     }
 }

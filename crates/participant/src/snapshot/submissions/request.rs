@@ -1,8 +1,9 @@
 //! From sealed views to the request that the sequencer gets.
 
-use ledger::{Code, Coordination, Instruction, Party, Problem, Term, TradeKey};
+use commit::Root;
+use ledger::{Code, Controls, Coordination, Instruction, Offset, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
-use seal::{Contribution, Draft, Opened, Sealed};
+use seal::{BatchDraft, BatchTrade, Contribution, Draft, Opened, Sealed};
 use store::StoreError;
 use stream::{Class, DedupKey, MemberId, Submission};
 
@@ -16,13 +17,13 @@ impl LedgerSnapshot<'_> {
         &self,
         coordination: &Coordination,
         term: Term,
-        own: Option<&Instruction>,
+        own: Option<(&Instruction, Controls)>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Option<Submission>> {
         let (mut sides, mut expires_at) = (Vec::new(), term.end());
         for party in &coordination.sides {
-            if let Some(own) = own.filter(|it| it.party == *party) {
-                sides.push(self.contribution(own, term, rng)?);
+            if let Some((own, controls)) = own.filter(|(it, _)| it.party == *party) {
+                sides.push(self.contribution(own, (term, controls), rng)?);
                 continue;
             }
             let side = contribution(self.db, &coordination.key, party, term, self.offset)?;
@@ -36,6 +37,23 @@ impl LedgerSnapshot<'_> {
         let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
         let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
         Ok(Some(request))
+    }
+
+    /// As the netting agent, it makes one request of these trades. Twins that have the same releases give it the same tag.
+    pub fn batch_request(
+        &self,
+        trades: &[BatchTrade],
+        expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Submission> {
+        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        let draft = BatchDraft::assemble(trades, keyring.me(), directory, rng)?;
+        let releases =
+            Vec::from_iter(trades.iter().flat_map(|it| &it.releases).map(|it| it.endorsement));
+        let expires_at = trades.iter().map(BatchTrade::expires_at).fold(expires_at, Offset::min);
+        let (sealed, once) =
+            (draft.encrypt(keyring, directory)?, self.dedup_key(&("batch", releases)));
+        Ok(self.request(&sealed, draft.blind.root(), once, self.send_by(expires_at))?)
     }
 
     pub(crate) fn encrypt(
@@ -57,17 +75,28 @@ impl LedgerSnapshot<'_> {
         if sealed.root.is_some_and(|it| it != view.root) {
             return Err(stale());
         }
+        let once = self.request_tag(&view.header.key);
+        Ok((self.request(&sealed, view.root, once, view.expires_at)?, view))
+    }
+
+    fn request(
+        &self,
+        sealed: &Sealed,
+        root: Root,
+        once: DedupKey,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
+        let keyring = &self.context.keyring;
         let parts = sealed.parts.iter().map(|(recipient, part)| {
-            Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
+            Ok((*recipient, root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
         });
-        let request = check_size(Submission {
+        check_size(Submission {
             class: Class::NewWork,
-            expires_at: view.expires_at,
-            once: Some(self.request_tag(&view.header.key)),
+            expires_at,
+            once: Some(once),
             common: sealed.common(),
             parts: parts.collect::<Result<_, Problem>>()?,
-        })?;
-        Ok((request, view))
+        })
     }
 
     /// Rival requests under one id have one tag, so that only one is sequenced.

@@ -140,6 +140,16 @@ impl LedgerSnapshot<'_> {
         expires_at: Offset,
         rng: &mut impl CryptoRng,
     ) -> Answer<TradeCommand> {
+        self.submit_with(trade, expires_at, false, rng)
+    }
+
+    pub fn submit_with(
+        &self,
+        trade: &Trade,
+        expires_at: Offset,
+        net_funding: bool,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<TradeCommand> {
         self.check_hosts(&trade.key.submitter)?;
         trade.check()?;
         let directory = &self.context.directory;
@@ -150,7 +160,10 @@ impl LedgerSnapshot<'_> {
             }
         }
         // No leg is hidden from this node, so the sealing key goes unused.
-        let draft = Draft::of_trade(trade, expires_at, directory, &Seed::random(rng), rng)?;
+        let mut draft = Draft::of_trade(trade, expires_at, directory, &Seed::random(rng), rng)?;
+        if net_funding {
+            draft.fund_net(self.context.protocol())?;
+        }
         self.submit_sealed(&trade.key.submitter, self.encrypt(&draft, rng)?)
     }
 

@@ -29,6 +29,8 @@ pub struct ControlRecord {
     pub high_needs: Vec<Shortfall>,
     /// The party's coordination was given with `netting`.
     pub coordinates_netting: bool,
+    /// This is the request of the netting batch that has it in flight.
+    pub batch: Option<Offset>,
 }
 
 /// What an allegement says of its sender's controls. A priority is never told.

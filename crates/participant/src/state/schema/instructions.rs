@@ -170,6 +170,15 @@ impl InstructionRecord {
         (self.term.end() <= read_through).then_some(InstructionState::Expired)
     }
 
+    /// Returns the request of the netting batch that has it in flight.
+    pub fn batch(&self) -> Option<Offset> {
+        self.control.as_ref()?.batch.filter(|_| self.state == InstructionState::InFlight)
+    }
+
+    pub fn has_open_attempt(&self) -> bool {
+        self.attempts.last().is_some_and(|it| it.outcome.is_none())
+    }
+
     pub fn has_both_roles(&self) -> bool {
         self.side.is_some() && self.coordinates.is_some()
     }

@@ -4,11 +4,12 @@ use base::FlatSet;
 use base::version::{Feature, Protocol};
 use commit::{Ballot, Decision, LeafSet, Reason, Root, SealedVerdict, Tagged, TradeSecret};
 use ledger::{Leg, Offset, Party, TradeKey};
-use seal::{Authority, CommandHash, Excerpt, SidesDigest, TreeProof};
+use seal::{Authority, BatchPlace, CommandHash, Excerpt, SidesDigest, TreeProof};
 use serde::{Deserialize, Serialize};
 use stream::Delivery;
 
 use crate::Context;
+use crate::state::schema::controls::trailing;
 use crate::state::schema::{MandateKey, Needs};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,6 +27,22 @@ pub struct PendingRequest {
     pub(crate) needs: Needs,
     /// What it has taken of mandates' total limits.
     pub(crate) draws: Vec<Draw>,
+    /// A netting batch has this in place of `trade` or `stray`. It must stay the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub(crate) batch: Option<Box<LocalBatch>>,
+}
+
+/// This node's part of a netting batch.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LocalBatch {
+    /// The agent's node may have none.
+    pub trades: Vec<LocalTrade>,
+    /// There is one for each of those trades.
+    pub places: Vec<BatchPlace>,
+    /// The agent's node has the ids of all the batch's trades here.
+    pub listed: Vec<TradeKey>,
+    /// It passed the node's checks, so no other request may have its ids until it is decided.
+    pub holds_ids: bool,
 }
 
 /// Only `Waiting` ever changes its vote.
@@ -54,7 +71,7 @@ pub struct LocalTrade {
     pub key: TradeKey,
     pub authority: Authority,
     pub terms: Option<CommandHash>,
-    /// Each with its place in the trade.
+    /// Each has its place in the request. A batch numbers its legs across its trades.
     pub legs: Vec<(u8, Leg)>,
     /// If this node hosts a side, and the instructions name the sides.
     pub sides: Option<SidesDigest>,
@@ -77,7 +94,11 @@ impl LocalTrade {
         self.attempt > 0
     }
 
-    pub fn legs(&self) -> impl Iterator<Item = &Leg> {
+    fn places(&self) -> impl Iterator<Item = usize> {
+        self.legs.iter().map(|(index, _)| usize::from(*index))
+    }
+
+    pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
         self.legs.iter().map(|(_, leg)| leg)
     }
 }
@@ -86,6 +107,10 @@ impl PendingRequest {
     pub(crate) fn ballot(&self, protocol: Protocol) -> Option<Ballot> {
         match self.local_verdict {
             LocalVerdict::Waiting | LocalVerdict::Abstained => None,
+            // The nodes of a batch's other trades must not learn what is wrong with this one.
+            LocalVerdict::Rejected(_) if self.batch.is_some() => {
+                Some(Ballot::Reject(Reason::Postponed))
+            }
             // The verdict goes to every node of the trade, and must not tell them that a party is short.
             LocalVerdict::Rejected(
                 Reason::InsufficientFunds
@@ -130,18 +155,40 @@ impl PendingRequest {
 
     /// Those that this node was shown.
     pub(crate) fn leaves(&self) -> LeafSet {
+        if let Some(batch) = &self.batch {
+            return batch.trades.iter().fold(LeafSet::default(), |set, trade| {
+                set.with_trade(trade.places(), trade.terms.is_some(), trade.sides.is_some())
+            });
+        }
         let Some(trade) = self.trade.as_ref().or(self.stray.as_ref()) else {
             return LeafSet::default();
         };
-        let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
-        LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some())
+        LeafSet::from_iter(trade.places().chain([0])).with_own_sides(trade.sides.is_some())
     }
 
-    /// What this node was shown, with the proof that ties it to its root.
-    pub(crate) fn excerpt(&self) -> Option<Excerpt> {
-        let trade = self.trade.as_ref().or(self.stray.as_ref())?;
-        let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
-        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof))
+    /// Returns the trades that this node was shown, and their places if they are a batch.
+    pub(crate) fn shown(&self) -> (&[LocalTrade], &[BatchPlace]) {
+        match (&self.batch, &self.trade) {
+            (Some(batch), _) => (&batch.trades, &batch.places),
+            (None, Some(_)) => (self.trade.as_slice(), &[]),
+            (None, None) => (self.stray.as_slice(), &[]),
+        }
+    }
+
+    /// Returns the trades whose ids it holds as a batch.
+    pub(crate) fn held(&self) -> &[LocalTrade] {
+        self.batch.as_ref().filter(|it| it.holds_ids).map_or(&[], |it| &it.trades)
+    }
+
+    /// What this node was shown, with the proofs that tie it to its root.
+    pub(crate) fn excerpts(&self) -> Vec<Excerpt> {
+        let (trades, places) = self.shown();
+        let excerpts = trades.iter().enumerate().map(|(index, trade)| {
+            let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
+            Excerpt::new(key, trade.authority, trade.legs.clone(), proof)
+                .in_batch(places.get(index).cloned())
+        });
+        excerpts.collect()
     }
 
     /// A pending request waits for half of its time at most. Or one that is stuck behind a paused node would

@@ -15,8 +15,8 @@ use crate::state::small_map::SmallMap;
 /// shortage is told before a receiver's.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Resource {
-    /// An account's balance. A credit counts only once it has committed, so one leg cannot spend
-    /// what another brings.
+    /// An account's balance. A credit counts only once it has committed, so one request cannot
+    /// spend what another brings.
     Funds(Account),
     /// A lot of this name and size: one, or none.
     Lot(Account, LotName, Amount),

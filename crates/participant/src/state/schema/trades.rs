@@ -3,10 +3,11 @@
 use commit::SealedVerdict;
 use envelope::Signature;
 use ledger::{Offset, Outcome, Party};
-use seal::{Authority, CommandHash, TreeProof};
+use seal::{Authority, BatchPlace, CommandHash, TreeProof};
 use serde::{Deserialize, Serialize};
 use tree::{Blinding, Hash, Salt};
 
+use crate::state::schema::controls::trailing;
 use crate::state::schema::{Names, Number};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,14 +56,31 @@ pub struct Proof {
     sides: Option<Hash>,
     /// The mediator's, on the verdict.
     pub signature: Signature,
+    /// This must stay the last field, and the proof the last field of its row.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+    pub batch: Option<BatchPlace>,
 }
 
 impl Proof {
-    pub fn new(authority: Authority, tree: &TreeProof, verdict: &SealedVerdict) -> Self {
+    pub fn new(
+        authority: Authority,
+        tree: &TreeProof,
+        batch: Option<BatchPlace>,
+        verdict: &SealedVerdict,
+    ) -> Self {
         let TreeProof { expires_at, header_salt, leg_salts, blinding, sides } = tree.clone();
         let expires_after_us = expires_at.0.wrapping_sub(verdict.requested_at.0);
         let signature = verdict.signature;
-        Self { authority, expires_after_us, header_salt, leg_salts, blinding, sides, signature }
+        Self {
+            authority,
+            expires_after_us,
+            header_salt,
+            leg_salts,
+            blinding,
+            sides,
+            signature,
+            batch,
+        }
     }
 
     pub fn into_tree(self, requested_at: Offset) -> TreeProof {

@@ -2,16 +2,17 @@
 //! leaves out whatever its key or its legs already say, has numbers for names, and has differences
 //! for offsets.
 
+use commit::MAX_BATCH_TRADES;
 use ledger::{
     Amount, ContractId, ContractRun, Leg, LegKind, LotName, Memo, Offset, Outcome, Party, TradeId,
-    Update,
+    TradeKey, Update,
 };
 use serde::{Deserialize, Serialize};
-use store::StoreError;
+use store::{Read, StoreError};
 
 use crate::Context;
 use crate::state::pool::Taken;
-use crate::state::schema::{LocalTrade, Lot, Names, Number, Proof};
+use crate::state::schema::{LocalTrade, Lot, Names, Number, Proof, UPDATES};
 use crate::state::table::Key;
 
 /// Whose entry it is, and which.
@@ -21,16 +22,70 @@ pub type UpdateKey = (Party, UpdatePlace);
 pub struct UpdatePlace {
     /// Of the outcome.
     pub offset: Offset,
-    pub requested_at: Offset,
+    /// This is the offset of the request, less one [`Self::STRIDE_US`] for each earlier update that the
+    /// party has of the same netting batch. A trade by itself thus pays nothing for batches.
+    pub mark: Offset,
 }
 
 impl UpdatePlace {
+    /// No request waits nearly so long for its outcome.
+    const STRIDE_US: u64 = 1 << 40;
+
+    /// Returns the place of a party's first update of a request.
+    pub fn first(offset: Offset, requested_at: Offset) -> Self {
+        Self { offset, mark: requested_at }
+    }
+
+    /// Returns the place of a party's next update of this request, given its `latest` of any.
+    pub fn after(self, latest: Option<Self>) -> Self {
+        let is_sibling = |it: &Self| Self::first(it.offset, it.requested_at()) == self;
+        latest.filter(is_sibling).map_or(self, Self::next)
+    }
+
+    fn next(self) -> Self {
+        Self::after_wait(self.offset, self.wait_us().wrapping_add(Self::STRIDE_US))
+    }
+
+    pub fn requested_at(self) -> Offset {
+        Offset(self.offset.0.wrapping_sub(self.wait_us() % Self::STRIDE_US))
+    }
+
+    /// Reads the party's updates of one request, from this place on.
+    pub fn entries(
+        self,
+        db: &dyn Read,
+        party: &Party,
+    ) -> impl Iterator<Item = Result<(Self, StoredUpdate), StoreError>> {
+        let places = std::iter::successors(Some(self), |it| Some(it.next())).take(MAX_BATCH_TRADES);
+        places.map_while(move |place| {
+            let entry = UPDATES.get(db, &(party.clone(), place)).transpose()?;
+            Some(entry.map(|entry| (place, entry)))
+        })
+    }
+
+    /// Finds the one of those that is of this trade.
+    pub fn find(
+        self,
+        db: &dyn Read,
+        (party, trade): (&Party, &TradeKey),
+        names: &Names,
+    ) -> Result<Option<(Self, StoredUpdate)>, StoreError> {
+        for found in self.entries(db, party) {
+            let (place, entry) = found?;
+            if entry.trade_id == trade.id && names.parties.name(entry.submitter)? == trade.submitter
+            {
+                return Ok(Some((place, entry)));
+            }
+        }
+        Ok(None)
+    }
+
     fn wait_us(self) -> u64 {
-        self.offset.0.wrapping_sub(self.requested_at.0)
+        self.offset.0.wrapping_sub(self.mark.0)
     }
 
     fn after_wait(offset: Offset, wait_us: u64) -> Self {
-        Self { offset, requested_at: Offset(offset.0.wrapping_sub(wait_us)) }
+        Self { offset, mark: Offset(offset.0.wrapping_sub(wait_us)) }
     }
 }
 
@@ -59,7 +114,7 @@ pub struct StoredUpdate {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Line {
-    /// The leg's place in its trade.
+    /// The leg's place in its request.
     place: u8,
     /// `None` for a transfer by amount.
     kind: Option<(LegKind, Option<LotName>)>,
@@ -71,7 +126,7 @@ struct Line {
     moves: Vec<Move>,
 }
 
-/// What a leg did to contracts. All of a sender's payments by amount go with the first of them.
+/// What a leg did to contracts. All of a sender's payments by amount in one request go with the first of them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Move {
     PaidOne(Aged, u64),
@@ -85,6 +140,8 @@ pub enum Move {
     Received,
     /// The receiver's lot of the same name, which only an issuer's stolen keys can bring about.
     Displaced(Aged, u64),
+    /// The receiver got one contract for this much, and the rest funded its payments in the same request.
+    ReceivedRest(Amount),
 }
 
 /// A contract's id, with its age at the commit in place of its offset.
@@ -115,7 +172,7 @@ impl Move {
     }
 
     fn owner(self, leg: &Leg) -> &Party {
-        if matches!(self, Self::Received | Self::Displaced(..)) {
+        if matches!(self, Self::Received | Self::ReceivedRest(_) | Self::Displaced(..)) {
             &leg.receiver
         } else {
             &leg.sender
@@ -179,7 +236,7 @@ impl StoredUpdate {
         let party = |number| names.parties.name(number);
         let mut update = Update {
             offset: place.offset,
-            requested_at: place.requested_at,
+            requested_at: place.requested_at(),
             submitter: party(self.submitter)?,
             trade_id: self.trade_id.clone(),
             outcome: self.outcome,
@@ -219,6 +276,7 @@ fn spell_out(moved: Move, place: u8, leg: &Leg, update: &mut Update) {
             update.consumed.push(run(it.id(offset), it.id(offset), 1, amount, leg.lot_received()));
         }
         Move::Change(amount) => update.created.push(run(new(1), new(1), 1, amount.get(), None)),
+        Move::ReceivedRest(rest) => update.created.push(run(new(0), new(0), 1, rest.get(), None)),
         Move::Received => {
             let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
             let (last, amount) = (new(count.saturating_sub(1)), leg.amount.get());

@@ -70,7 +70,7 @@ impl Frozen for Contents {
             indexes,
         };
         match today.clone() {
-            crate::Contents::Legs(legs) => Self::Legs(legs),
+            crate::Contents::Legs(legs) | crate::Contents::NetLegs(legs) => Self::Legs(legs),
             crate::Contents::Parcels { parcels, waits } => {
                 Self::Parcels { parcels: parcels.into_iter().map(freeze).collect(), waits }
             }
@@ -132,7 +132,8 @@ pub(crate) fn decrypt_parcel(
     let Parcel { sender, key, expires_at, released_as_of, legs } =
         decode_bounded(&reader.decrypt_from(author, PARCEL, ciphertext)?)?;
     require(key == *trade)?;
-    Ok(parcel::Parcel { sender, validity: Validity { expires_at, released_as_of }, legs })
+    let validity = Validity { expires_at, released_as_of };
+    Ok(parcel::Parcel { sender, validity, funding: crate::Funding::Gross, legs })
 }
 
 #[derive(Serialize, Deserialize)]
