@@ -56,6 +56,7 @@ pub struct CsvFile {
     /// Each heading, and the column that it names.
     header: Vec<(String, Option<Column>)>,
     header_line: u64,
+    delimiter: u8,
     row: ByteRecord,
 }
 
@@ -107,7 +108,7 @@ impl CsvFile {
         }
         let rest: Box<dyn Read + Send> = Box::new(text.chain(END));
         let (path, reader) = (path.to_owned(), parser(delimiter).from_reader(rest));
-        Ok(Self { path, reader, header, header_line, row: ByteRecord::new() })
+        Ok(Self { path, reader, header, header_line, delimiter, row: ByteRecord::new() })
     }
 
     /// The headings that name no column. One may be a misspelling, so tell the user.
@@ -175,6 +176,14 @@ impl CsvFile {
             self.error(format!("the {} {shown:?} cannot be read. {why}", column.names()[0]))
         };
         (!text.is_empty()).then(|| parse(&text).map_err(wrong)).transpose()
+    }
+
+    /// Returns the cell after a column's, if a comma parts the two and nothing reads it.
+    /// It may be the rest of a number that was written without quotes.
+    pub fn unread_after_comma(&self, column: Column) -> Option<String> {
+        let next = self.place_of(column)? + 1;
+        let is_unread = self.delimiter == b',' && self.header.get(next)?.1.is_none();
+        self.row.get(next).filter(|_| is_unread).map(text_of)
     }
 
     pub fn optional<T: FromStr<Err: Display>>(
