@@ -216,6 +216,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 [docs/performance.md](../docs/performance.md) has the current figures. These entries keep the earlier ones, with their commits.
 
 - [Runs on one machine](runs-on-one-machine.md) has the peak, overload and faults, and what the fixes of formats 2 to 4 cost.
+- [Three sites, on separate machines](three-sites-on-machines.md) has format 5 with six sequencers, a counterparty and a lost site.
 - [Runs on separate machines](runs-on-separate-machines.md) has the layouts, runs 19 to 46, and the faults on each role.
 - [Format 5 against format 4](format-5-against-format-4.md) has every run of the first comparison after the speed work.
 - [A day in an hour](a-day-in-an-hour.md) has two attempts at 72 million trades, which both fell short.

@@ -66,7 +66,7 @@ pub struct Consortium {
     /// Three to six.
     #[serde(rename = "sequencer")]
     pub sequencers: Vec<ServerPlan>,
-    /// Two.
+    /// Two, or three for three sites.
     #[serde(rename = "mediator")]
     pub mediators: Vec<MediatorPlan>,
     #[serde(rename = "participant")]
@@ -178,6 +178,9 @@ impl Consortium {
         })
     }
 
+    /// One at each of three sites, so that the leader always has one beside it.
+    const MAX_MEDIATORS: usize = 3;
+
     /// A consortium on this machine, at loopback addresses that no other cluster has.
     pub fn local(
         sequencers: usize,
@@ -201,6 +204,14 @@ impl Consortium {
             consortium.participants.push(ParticipantPlan { name, parties, replicas });
         }
         consortium.checked()
+    }
+
+    /// Gives a local consortium a mediator for each of so many sites, as far as it may have them.
+    pub fn add_local_mediators(&mut self, sites: usize) -> Result<(), ClusterError> {
+        for _ in self.mediators.len()..sites.min(Self::MAX_MEDIATORS) {
+            self.mediators.push(MediatorPlan { machine: None, health: Loopback::draw().take()? });
+        }
+        Ok(())
     }
 
     pub(crate) fn empty() -> Self {

@@ -24,7 +24,7 @@ const MACHINES: [(&str, &str, &str); 5] = [
     ("east-1", "east", r#"["sequencer", "mediator", "participant"]"#),
     ("east-2", "east", r#"["sequencer", "mediator", "participant"]"#),
     ("west-1", "west", r#"["sequencer", "mediator", "participant"]"#),
-    ("north-1", "north", r#"["sequencer", "objects"]"#),
+    ("north-1", "north", r#"["sequencer", "mediator", "objects"]"#),
     ("north-2", "north", r#"["objects"]"#),
 ];
 
@@ -256,7 +256,7 @@ fn replicas_are_in_different_sites_and_members_read_in_their_own() {
     };
     let sequencers: Vec<_> = estate.cluster.nodes_with(Role::Sequencer).map(site).collect();
     assert_eq!(BTreeSet::from_iter(&sequencers).len(), 3);
-    assert_eq!(BTreeSet::from_iter(estate.cluster.nodes_with(Role::Mediator).map(site)).len(), 2);
+    assert_eq!(BTreeSet::from_iter(estate.cluster.nodes_with(Role::Mediator).map(site)).len(), 3);
     assert_eq!(BTreeSet::from_iter(estate.cluster.replicas_of("p001").map(site)).len(), 2);
     for node in &estate.cluster.nodes {
         let nearest = match estate.node_file(&node.name).1 {

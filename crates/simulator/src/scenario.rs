@@ -433,7 +433,7 @@ impl Scenario {
         let segment_bytes = dice.pick(&[1 << 10, 3 << 10, 8 << 10, 8 << 10, 8 << 20]);
         let scenario = Self {
             sequencers: dice.pick(&[3, 3, 5]),
-            mediators: dice.between(1, 2),
+            mediators: dice.between(1, 3),
             twins: (0..participants).map(|_| 1 + u8::from(dice.chance(twin_percent))).collect(),
             parties: participants + dice.between(1, 3),
             instruments: dice.between(1, 3),

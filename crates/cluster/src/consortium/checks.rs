@@ -55,8 +55,8 @@ impl Consortium {
                 "there are {sequencers} sequencers. List from 3 to 6, and best 4 or 6."
             ));
         }
-        if mediators != 2 {
-            return Err(format!("there are {mediators} mediators. List 2."));
+        if !(2..=Self::MAX_MEDIATORS).contains(&mediators) {
+            return Err(format!("there are {mediators} mediators. List 2, or 3 for three sites."));
         }
         let most = usize::from(u16::MAX - MemberId::FIRST_PARTICIPANT.0);
         if !(1..=most).contains(&self.participants.len()) {

@@ -1,6 +1,6 @@
 //! Deals a consortium's nodes out to a list of machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::Path;
@@ -8,7 +8,8 @@ use std::path::Path;
 use serde::Deserialize;
 
 use crate::{
-    ClusterError, Consortium, Endpoint, Machine, ObjectStoreConfig, Role, ServerPlan, files,
+    ClusterError, Consortium, Endpoint, Machine, MediatorPlan, ObjectStoreConfig, Role, ServerPlan,
+    files,
 };
 
 /// The machines that there are to be had. `examples/machines.toml` shows the format.
@@ -53,7 +54,7 @@ impl Fleet {
     }
 
     /// Moves every node of `consortium` to one of these machines. The replicas of a node get
-    /// different sites, or failing that different machines. Participants go busiest first, by
+    /// different sites, or failing that different machines. Three sites get a mediator each. Participants go busiest first, by
     /// `traffic`, each to the machine that then has least for each core.
     pub fn spread(
         &self,
@@ -70,10 +71,11 @@ impl Fleet {
         let all: u64 = consortium.participants.iter().map(|plan| traffic(&plan.name)).sum();
         let seats = dealer.deal(Role::Sequencer, consortium.sequencers.len(), all / 20)?;
         consortium.sequencers = seats.into_iter().map(Seat::into_server).collect();
-        let seats = dealer.deal(Role::Mediator, consortium.mediators.len(), all / 20)?;
-        for (plan, seat) in consortium.mediators.iter_mut().zip(seats) {
-            (plan.machine, plan.health) = (Some(seat.machine), seat.health);
-        }
+        let sites = BTreeSet::from_iter(self.offers(Role::Mediator).map(|it| &it.site));
+        let mediators = sites.len().min(Consortium::MAX_MEDIATORS).max(consortium.mediators.len());
+        let seats = dealer.deal(Role::Mediator, mediators, all / 20)?.into_iter();
+        consortium.mediators =
+            seats.map(|it| MediatorPlan { machine: Some(it.machine), health: it.health }).collect();
         let servers = self.offers(Role::Objects).filter(|_| self.objects.is_none()).count();
         let seats = dealer.deal(Role::Objects, servers, 0)?;
         consortium.object_servers = seats.into_iter().map(Seat::into_server).collect();

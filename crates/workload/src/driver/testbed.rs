@@ -81,6 +81,7 @@ impl Testbed {
     ) -> Result<Self, ReplayError> {
         let mut consortium = consortium(world, sequencers)?;
         consortium.history_seconds = history_seconds.unwrap_or(consortium.history_seconds);
+        consortium.add_local_mediators(sites.map_or(1, |it| it.count.get().into()))?;
         let cluster = cluster::init(&consortium, dir)?;
         let keeper = Keeper::Driver(Box::new(Supervisor::new(binary, cluster.clone())));
         let mut testbed = Self::new(cluster, keeper);

@@ -78,7 +78,7 @@ pub struct Peak {
     /// The same seed and options give the same trace [default: a new one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Replicas of the main cash issuer's participant, p001
+    /// Replicas of the main cash issuer's participant, p001, and of the counterparty's
     #[arg(long, default_value_t = Self::default().replicas)]
     pub replicas: u8,
     /// Adds a fault, such as 20000:pause:p017:10000 or 20000:kill:busiest:60000. May be repeated

@@ -108,6 +108,7 @@ impl Market {
         }
         let counterparty = options.counterparty.then(|| {
             let party = add_member(&mut world, "ccp");
+            world.set_replicas(world[party].participant, options.replicas);
             let cash_agent = if options.counterparty_cash { party } else { CENTRAL_BANK };
             Counterparty { party, cash_agent }
         });
