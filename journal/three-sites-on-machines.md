@@ -9,3 +9,39 @@ One machine of 32 cores cannot answer these. There the nodes, the driver and the
 
 The smallest layout that answers them has a machine for each sequencer, one for the counterparty, one for each of the cash issuer's twins, four for the other participants,
 two for object servers and two for drivers. That is 17 machines with 128 cores.
+
+## The method
+
+The machines were virtual, and their traffic went through tunnels that took up to three quarters of one of their own cores. Their processors differ by up to a factor of two, and some lost
+a quarter of their time to their hosts. Drivers and object servers were 2 ms from every site. Each figure is from one run on a new ledger, with a new seed, 2 million contracts,
+`--replicas 2 --drivers 2`, and a build without link-time optimisation. Runs with a counterparty had `--counterparty --counterparty-cash --settle-within-ms 3000`.
+
+## The first runs, at `e3e5b222`
+
+These had two mediators, and the counterparty had no twin.
+
+| load | seconds | goodput | p50 and p99, ms | the busiest threads |
+| --- | --- | --- | --- | --- |
+| counterparty, 3,000/s | 40 | 2,950 | 134 and 196. Its deliveries had 193 and 632 | the leader's loop 58%, the counterparty's core 48%, the followers' loops 28 to 40% |
+| counterparty, 6,000/s | 40 | 2,178 | 1,955 and infinite | the counterparty's core 54 to 73%, the leader's loop 55% |
+| the usual mix, 20,000/s | 40 | 10,786 | 742 and infinite | the leader's loop 72%, the cash issuer's core 51% |
+
+**We expected a full thread, and over ten seconds none was.** At 6,000 a second the counterparty's core was idle for a third of the time, while 38% of the trades were refused. So the rules that
+hold work back did not keep the bottleneck fed across a round trip of 20 ms. The leader's loop was as busy at 3,000 as at 6,000, so its cost follows packets and wake-ups more than trades.
+With the mix, the leader's machine sent 366 MB/s for 40 MB/s of log, one follower fell seconds behind, and the object servers answered some uploads with 503.
+
+### The loss of a site
+
+The peak ran for 110 s, with three members that had never started. No commit was lost, and every guarantee held.
+
+| fault | longest gap between commits |
+| --- | --- |
+| The leader's site and the object store are cut off, and then lose power. | 0.45 s. A second election 0.3 s later cost another 0.27 s |
+| 20 s later, a surviving sequencer loses power, and is started after 1.4 s. | 3.7 s. It was ready 2.7 s after its start |
+| 20 s later, another loses power and its disk, and is started after 1.2 s. | 6.4 s. It was ready 4.9 s after its start |
+
+Commits resumed within half a second of each survivor's being ready. Between the faults, the longest wait in any 2 s was 153 to 270 ms, as in the calm before.
+Only 16% of the trades could settle, since the others needed a participant that had no replica outside the lost site.
+
+**The canary audit of this run is void.** We stopped the nodes first, object servers included, and it then failed on every machine but theirs. It counts backups that it cannot read as a failure.
+We kept only its last line, so that cause is inferred.
