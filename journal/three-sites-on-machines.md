@@ -28,7 +28,7 @@ These had two mediators, and the counterparty had no twin.
 
 **We expected a full thread, and over ten seconds none was.** At 6,000 a second the counterparty's core was idle for a third of the time, while 38% of the trades were refused. So the rules that
 hold work back did not keep the bottleneck fed across a round trip of 20 ms. The leader's loop was as busy at 3,000 as at 6,000, so its cost follows packets and wake-ups more than trades.
-With the mix, the leader's machine sent 366 MB/s for 40 MB/s of log, one follower fell seconds behind, and the object servers answered some uploads with 503.
+With the mix, the leader's tunnel was up to 83% busy, one follower fell seconds behind, and the drivers lost up to 30% of their time to their hosts. So that run measures the machines too.
 
 ### The loss of a site
 
