@@ -5,8 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, keys, member, own_votes, trade};
-use participant::{FollowUps, Participant};
+use harbourline_simulator::stage::{Stage, keys, member, offer, own_votes, trade};
+use ledger::InstructionState::{Expired, Settled};
+use ledger::{Amendment, Amount, Priority};
+use participant::{FollowUps, LookAhead, Participant};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use store::{MemoryStore, Read, Row};
 use stream::{Batch, DedupKey, MemberId, Position};
 
@@ -42,29 +46,79 @@ fn a_core_that_races_its_helpers_stores_the_rows_of_one_that_works_alone() {
     (0..50).for_each(|_| stage.pass_to(stage.now().plus(PERIOD)));
     assert_eq!(stage.balance("b", "EUR", "mint"), 450);
 
+    assert_helpers_change_nothing(&stage);
+}
+
+/// Few ids and little money make the calls meet each other, the timers and the commits in every order.
+#[test]
+fn helpers_change_no_row_however_calls_of_every_kind_are_mixed() {
+    for seed in 0..6 {
+        let (mut stage, mut rng) = (Stage::default(), ChaCha8Rng::seed_from_u64(seed));
+        stage.fund("a", "40 EUR");
+        stage.fund("b", "4 BOND");
+        stage.trust("b", "a", Amount::MAX);
+        for step in 0..600 {
+            let number = step / 8 + rng.random_range(0..4);
+            let name = format!("{}/t{number}", ["a", "a", "c"][number % 3]);
+            let text = ["a pays b 10 EUR, b pays a 1 BOND", "b pays a 20 EUR, a pays b 2 BOND"]
+                [number % 2];
+            let (side, within) =
+                (["a", "b"][rng.random_range(0..2)], PERIOD * rng.random_range(2..40));
+            let mut amendment = Amendment { hold: Some(rng.random()), ..Amendment::default() };
+            amendment.priority = (seed % 3 == 0).then_some(Priority::High);
+            let terms = ["b delivers a 1 BOND for 10 EUR", "a receives b 1 BOND for 10 EUR"];
+            // A call that is refused leaves nothing in the log.
+            match rng.random_range(0..40) {
+                0..17 => _ = stage.instruct_within(Some(within), side, trade(&name, text)),
+                17..26 => _ = stage.coordinate_within(Some(within), &name, &["a", "b"]),
+                26 => _ = stage.cancel(side, &name),
+                27 => _ = stage.amend(side, &name, amendment),
+                28 => _ = stage.submit(&trade(&name, text)),
+                29 => _ = stage.submit(&trade(&format!("a/s{step}"), text)),
+                30 => stage.make_offers([offer(&format!("o{step}"), terms[number % 2])]),
+                31 => stage.pause("mediator"),
+                32..35 => stage.wake("mediator"),
+                _ => stage.pass_to(stage.now().plus(PERIOD)),
+            }
+        }
+        let ends = Vec::from_iter(stage.changes("a").into_iter().map(|it| it.state));
+        assert!([Settled, Expired].iter().all(|it| ends.contains(it)), "seed {seed}");
+        assert_helpers_change_nothing(&stage);
+    }
+}
+
+fn assert_helpers_change_nothing(stage: &Stage) {
+    // A single helper is done before the core begins, so the core finds all its work. Several race it.
     let replay = |node, batch_size, helpers| {
         let (me, mut core) = (member(node), open(node, MemoryStore::default()));
-        let log = stage.log.iter();
+        let (log, mut touched, mut retractions) = (stage.log.iter(), Vec::new(), Vec::new());
         let slice = log.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
         for deliveries in Vec::from_iter(slice).chunks(batch_size) {
             let offset = deliveries.last().unwrap().timestamp;
             let through = Position { offset, ..Position::default() };
             let batch = Batch { deliveries: deliveries.to_vec(), through };
-            let work = (helpers > 0).then(|| core.look_ahead(&batch));
-            std::thread::scope(|threads| {
+            let mut work = (helpers > 0).then(|| core.look_ahead(&batch));
+            work.take_if(|_| helpers == 1).into_iter().for_each(LookAhead::run);
+            let effects = std::thread::scope(|threads| {
                 for work in work.into_iter().cycle().take(helpers) {
                     threads.spawn(|| work.run());
                 }
-                core.on_batch(&batch, &own_votes(&stage.log, me)).unwrap();
+                core.on_batch(&batch, &own_votes(&stage.log, me)).unwrap()
             });
+            touched.extend(effects.touched);
+            retractions.extend(effects.retractions);
             core.state().merge_layers();
         }
-        rows(&*core.state().snapshot())
+        core.state().flush().unwrap();
+        (rows(&*core.state().snapshot()), touched, retractions)
     };
-    for node in ["a", "b", "mint"] {
+    for node in ["a", "b", "c", "mint"] {
         let alone = replay(node, 1, 0);
-        for batch_size in [2, 7, 40, 1000] {
-            assert!(replay(node, batch_size, 3) == alone, "{node} in batches of {batch_size}");
+        for (size, helpers) in [2, 7, 40, 1000].into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+            assert!(
+                replay(node, size, helpers) == alone,
+                "{node}, batches of {size}, {helpers} helpers"
+            );
         }
     }
 }
