@@ -5,22 +5,25 @@
 use std::error::Error;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use cluster::{NodeFile, RoleConfig};
-use participant::{Participant, VotesUnread};
+use participant::{Participant, State, VotesUnread};
 use rustix::time::{ClockId, clock_gettime};
 use store::progress::OWN_ROWS;
-use store::{LsmStore, MemoryDisk};
+use store::{LsmStore, MemoryDisk, StoreError};
 use stream::{Batch, Position};
+use tokio::runtime::{Builder, Runtime};
+
+use self::Stage::{Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, Schedule};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const FLUSH_BYTES: usize = 12 << 20;
-const STAGES: [&str; 7] =
-    ["look ahead", "decide", "schedule", "follow up", "merge layers", "flush", "merge files"];
 
 #[derive(Parser)]
 struct Options {
@@ -34,19 +37,56 @@ struct Options {
     /// Leave out the stages that a busy node gives to its helpers, as a quiet node does
     #[arg(long)]
     quiet: bool,
+    /// Run the other stages on this many threads beside the core's, and not between its turns
+    #[arg(long, default_value_t = 0)]
+    helpers: usize,
 }
 
-/// The calling thread's processor time, by stage.
-#[derive(Default)]
-struct Stopwatch([Duration; STAGES.len()]);
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    LookAhead,
+    Decide,
+    Schedule,
+    FollowUp,
+    MergeLayers,
+    Flush,
+    MergeFiles,
+}
 
-impl Stopwatch {
-    fn time<T>(&mut self, stage: usize, work: impl FnOnce() -> T) -> T {
-        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (began, result) = (now(), work());
-        self.0[stage] += now() - began;
-        result
+/// The processor time of each stage, in nanoseconds.
+static SPENT: [AtomicU64; 7] = [const { AtomicU64::new(0) }; 7];
+
+fn time<T>(stage: Stage, work: impl FnOnce() -> T) -> T {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (began, result) = (now(), work());
+    SPENT[stage as usize].fetch_add((now() - began).as_nanos() as u64, Relaxed);
+    result
+}
+
+/// Without threads, it runs each job at once.
+struct Pool(Option<Runtime>);
+
+impl Pool {
+    fn new(threads: usize) -> std::io::Result<Self> {
+        let build = || Builder::new_current_thread().max_blocking_threads(threads).build();
+        (threads > 0).then(build).transpose().map(Self)
     }
+
+    fn run(&self, job: impl FnOnce() + Send + 'static) {
+        match &self.0 {
+            Some(threads) => drop(threads.spawn_blocking(job)),
+            None => job(),
+        }
+    }
+}
+
+fn tidy(state: &State, store: &LsmStore) -> Result<(), StoreError> {
+    if state.unflushed_bytes() >= FLUSH_BYTES {
+        time(Flush, || state.flush())?;
+        while time(MergeFiles, || store.maintain())? {}
+    }
+    time(MergeLayers, || state.merge_layers());
+    Ok(())
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -66,7 +106,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut core = Participant::open(config.member, keys, config.governance, store.clone())?;
     core.on_head(Default::default());
 
-    let (state, mut watch, mut outcomes) = (core.state().clone(), Stopwatch::default(), 0);
+    let (helpers, flusher) = (Pool::new(options.helpers)?, Pool::new(options.helpers.min(1))?);
+    let (began, mut outcomes, mut adopted) = (Instant::now(), 0, 0);
     for deliveries in stream.chunks(options.batch) {
         let offset = deliveries[deliveries.len() - 1].timestamp;
         let batch = Batch {
@@ -74,37 +115,41 @@ fn main() -> Result<(), Box<dyn Error>> {
             through: Position { offset, ..Position::default() },
         };
         if !options.quiet {
-            let work = watch.time(1, || core.look_ahead(&batch));
-            watch.time(0, || work.run());
+            let work = time(Decide, || core.look_ahead(&batch));
+            for work in std::iter::repeat_n(work, options.helpers.clamp(1, 4)) {
+                helpers.run(|| time(LookAhead, || work.run()));
+            }
         }
         let effects =
-            watch.time(1, || core.on_batch(&batch, &|_, _| Err(VotesUnread::Interrupted)))?;
-        outcomes += effects.outcomes.len();
-        let sets = if options.quiet {
-            Vec::new()
-        } else {
-            watch.time(2, || core.hand_out_follow_ups())?
-        };
-        watch.time(2, || core.follow_up(&mut rand::rng(), |_, _| Ok(())))?;
-        watch.time(3, || sets.into_iter().for_each(|it| it.run(&mut rand::rng(), |_, _| Ok(()))));
-        if state.unflushed_bytes() >= FLUSH_BYTES {
-            watch.time(5, || state.flush())?;
-            while watch.time(6, || store.maintain())? {}
+            time(Decide, || core.on_batch(&batch, &|_, _| Err(VotesUnread::Interrupted)))?;
+        (outcomes, adopted) = (outcomes + effects.outcomes.len(), adopted + effects.adopted);
+        if !options.quiet {
+            for set in time(Schedule, || core.hand_out_follow_ups())? {
+                helpers.run(|| time(FollowUp, || set.run(&mut rand::rng(), |_, _| Ok(()))));
+            }
         }
-        watch.time(4, || state.merge_layers());
+        time(Schedule, || core.follow_up(&mut rand::rng(), |_, _| Ok(())))?;
+        let (state, store) = (core.state().clone(), store.clone());
+        flusher.run(move || tidy(&state, &store).expect("a disk in memory does not fail"));
     }
+    let elapsed = began.elapsed();
+    drop((helpers, flusher));
 
     let mut hash = blake3::Hasher::new();
-    for row in state.snapshot().scan(vec![]..vec![OWN_ROWS]) {
+    for row in core.state().snapshot().scan(vec![]..vec![OWN_ROWS]) {
         hash.update(&commit::codec::encode(&row?));
     }
     println!(
-        "{} envelopes, {outcomes} outcomes, rows {}",
+        "{} envelopes in {elapsed:.2?}, {adopted} adopted, {outcomes} outcomes, rows {}",
         stream.len(),
         &hash.finalize().to_hex()[..16]
     );
-    for (stage, time) in STAGES.iter().zip(watch.0) {
-        println!("{stage:>12} {:6.1} µs an outcome", time.as_secs_f64() * 1e6 / outcomes as f64);
+    for stage in [LookAhead, Decide, Schedule, FollowUp, MergeLayers, Flush, MergeFiles] {
+        print!(
+            "{stage:?} {:.1}, ",
+            SPENT[stage as usize].load(Relaxed) as f64 / 1e3 / outcomes as f64
+        );
     }
+    println!("in µs for each outcome");
     Ok(())
 }

@@ -30,8 +30,8 @@ const MAX_MERGED_DELIVERIES: usize = 256;
 /// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
 const WORTH_LOOKING_AHEAD: usize = 16;
 /// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
-const DELIVERIES_PER_OPENER: usize = 96;
-const MAX_OPENERS: usize = 2;
+const DELIVERIES_PER_OPENER: usize = 32;
+const MAX_OPENERS: usize = 4;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node

@@ -19,14 +19,17 @@
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
 
+mod consequence;
 pub(crate) mod instruction;
 mod notices;
 pub(crate) mod offer;
 pub(crate) mod recovery;
 mod registry;
+mod speculation;
 mod step;
 pub(crate) mod trade;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +56,7 @@ use self::recovery::retractions::{Repetitions, WriteAhead};
 use self::recovery::retransmit::{Question, Retransmitter};
 pub use self::recovery::theft::{OwnVotes, Theft, VotesUnread};
 use self::recovery::waivers::GivenUp;
+use self::speculation::Watched;
 use self::step::Step;
 pub use self::trade::look_ahead::LookAhead;
 use self::trade::look_ahead::Results;
@@ -113,6 +117,8 @@ pub struct Effects {
     /// The node has read ahead and found what it lacked. Its stream must begin again at its
     /// [position](Participant::position), with a head.
     pub rewinds: bool,
+    /// For how many deliveries the core has taken over a helper's work.
+    pub adopted: usize,
 }
 
 pub struct Participant {
@@ -390,12 +396,12 @@ impl Participant {
     ) -> Result<Effects, Fault> {
         let (mut effects, mut questions) = (Effects::default(), Vec::new());
         let ahead = self.ahead.take();
-        self.spent = ahead.clone();
         if self.hold.is_none() {
             if let Some(effects) = self.search_for_key_fate(batch)? {
                 return Ok(effects);
             }
             effects = self.apply(batch, ahead.as_deref(), own_votes, journal, &mut questions)?;
+            self.spent = ahead.inspect(|it| it.close());
         }
         if let Some(hold) = &mut self.hold {
             hold.read_ahead(batch, &self.governance, &mut questions)?;
@@ -455,25 +461,28 @@ impl Participant {
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
         let own_votes = &recovery::theft::reading_ahead(own_votes, batch.through.offset);
+        let flag = &Cell::new(false);
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
-            flushed: self.state.flushed(),
+            flushed: Watched(self.state.flushed(), flag),
             context: &mut self.context,
-            pending_requests: &mut self.pending_requests,
-            queues: &mut self.queues,
-            cache: &mut self.cache,
-            expiries: &mut self.expiries,
-            scheduler: &mut self.scheduler,
-            reminders: &mut self.reminders,
+            pending_requests: Watched(&mut self.pending_requests, flag),
+            queues: Watched(&mut self.queues, flag),
+            cache: Watched(&mut self.cache, flag),
+            expiries: Watched(&mut self.expiries, flag),
+            scheduler: Watched(&mut self.scheduler, flag),
+            reminders: Watched(&mut self.reminders, flag),
             ahead,
             opened: None,
-            own_votes,
+            speculation: None,
+            postponed: None,
+            own_votes: Watched(own_votes, flag),
             last_theft: &mut self.last_theft,
-            recovered: &self.recovered,
-            given_up: &self.given_up,
-            key_fates: &self.key_fates,
+            recovered: Watched(&self.recovered, flag),
+            given_up: Watched(&self.given_up, flag),
+            key_fates: Watched(&self.key_fates, flag),
             gap: None,
-            questions,
+            questions: Watched(questions, flag),
             changed: BTreeSet::new(),
             changed_instructions: BTreeSet::new(),
             effects: Effects::default(),

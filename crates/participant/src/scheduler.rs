@@ -112,10 +112,10 @@ impl Kind {
     }
 }
 
-impl Scheduler {
-    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
-        Ok(Self {
-            waitlists: Waitlists::load(db)?,
+impl Default for Scheduler {
+    fn default() -> Self {
+        Self {
+            waitlists: Waitlists::new(),
             appointments: HashMap::new(),
             by_due: Default::default(),
             parking: Parking::default(),
@@ -130,7 +130,13 @@ impl Scheduler {
             reporter: Reporter::default(),
             sets_out: 0,
             reports: channel(),
-        })
+        }
+    }
+}
+
+impl Scheduler {
+    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+        Ok(Self { waitlists: Waitlists::load(db)?, ..Self::default() })
     }
 
     /// The case has changed, and next has something to send at that offset, if at all.

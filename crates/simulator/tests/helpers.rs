@@ -88,8 +88,9 @@ fn helpers_change_no_row_however_calls_of_every_kind_are_mixed() {
 }
 
 fn assert_helpers_change_nothing(stage: &Stage) {
+    let (mut prepared, mut adopted) = (0, 0);
     // A single helper is done before the core begins, so the core finds all its work. Several race it.
-    let replay = |node, batch_size, helpers| {
+    let mut replay = |node, batch_size, helpers| {
         let (me, mut core) = (member(node), open(node, MemoryStore::default()));
         let (log, mut touched, mut retractions) = (stage.log.iter(), Vec::new(), Vec::new());
         let slice = log.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
@@ -105,6 +106,9 @@ fn assert_helpers_change_nothing(stage: &Stage) {
                 }
                 core.on_batch(&batch, &own_votes(&stage.log, me)).unwrap()
             });
+            if helpers == 1 {
+                (prepared, adopted) = (prepared + deliveries.len(), adopted + effects.adopted);
+            }
             touched.extend(effects.touched);
             retractions.extend(effects.retractions);
             core.state().merge_layers();
@@ -121,6 +125,7 @@ fn assert_helpers_change_nothing(stage: &Stage) {
             );
         }
     }
+    assert!(3 * adopted > prepared, "the core has adopted only {adopted} of {prepared}");
 }
 
 /// A coordinator starts with [`READY`] attempts to make. In each of 30 periods, `choose` takes the

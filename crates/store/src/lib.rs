@@ -5,10 +5,10 @@
 //! reason a [`Transaction`] may wait in a [`StagedStore`], and be written with many others.
 
 mod disk;
+mod draft;
 pub mod lsm;
 mod memory;
 mod overlay;
-mod prefetched;
 pub mod progress;
 mod staged;
 mod transaction;
@@ -16,12 +16,13 @@ mod transaction;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 pub use disk::{Disk, Folder, MemoryDisk};
+pub use draft::Draft;
 pub use lsm::LsmStore;
 pub use memory::MemoryStore;
 pub use overlay::Overlay;
-pub use prefetched::Prefetched;
 pub use staged::StagedStore;
 pub use transaction::Transaction;
 
@@ -54,8 +55,22 @@ pub struct ScanLimits {
     pub tombstones: usize,
 }
 
+/// It reads a quantity from a row, or returns `None` if the row makes no sense.
+pub type Measure = fn(&[u8]) -> Option<u128>;
+
+/// A row that is absent has none of the quantity.
+fn reaches(row: Option<Cow<[u8]>>, measure: Measure, least: u128) -> Result<bool, StoreError> {
+    let quantity = row.map_or(Some(0), |row| measure(&row));
+    Ok(least <= quantity.ok_or_else(|| StoreError::Damaged("a row cannot be decoded".into()))?)
+}
+
 pub trait Read {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError>;
+
+    /// Whether the row has at `least` so much. A [`Draft`] that asks only this outlasts most changes to the row.
+    fn has_at_least(&self, key: &[u8], measure: Measure, least: u128) -> Result<bool, StoreError> {
+        reaches(self.get(key)?, measure, least)
+    }
 
     /// The rows in a range, in ascending order of key.
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_>;
@@ -68,6 +83,24 @@ pub trait Read {
         _: ScanLimits,
     ) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(None)
+    }
+}
+
+impl<R: Read + ?Sized> Read for Arc<R> {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        R::get(self, key)
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        R::scan(self, keys)
+    }
+
+    fn scan_limit(
+        &self,
+        keys: Range<Vec<u8>>,
+        limits: ScanLimits,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        R::scan_limit(self, keys, limits)
     }
 }
 

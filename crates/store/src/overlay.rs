@@ -110,7 +110,7 @@ impl Overlay {
         let mut merged = Self::default();
         merged.reserve(latest.len(), bytes.sum());
         for (change, Self { bytes, .. }, is_new) in latest {
-            merged.set_hashed(change.hash, change.key(bytes), change.value(bytes), is_new);
+            merged.set(change.hash, change.key(bytes), change.value(bytes), is_new);
         }
         merged
     }
@@ -130,11 +130,15 @@ impl Overlay {
         self.changes.len()
     }
 
-    pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
-        self.set_hashed(hash(key), key, value, is_new);
+    pub(crate) fn capacity(&self) -> usize {
+        self.changes.capacity()
     }
 
-    fn set_hashed(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, is_new: bool) {
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = u64> {
+        self.changes.iter().map(|it| it.hash)
+    }
+
+    pub(crate) fn set(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, is_new: bool) {
         let length = |bytes: &[u8]| u32::try_from(bytes.len()).expect("no row comes near 4 GiB");
         let change = Change {
             hash,
@@ -166,7 +170,7 @@ impl Overlay {
     pub(crate) fn absorb(&mut self, later: &Self) {
         for change in &later.changes {
             let (key, value) = (change.key(&later.bytes), change.value(&later.bytes));
-            self.set_hashed(change.hash, key, value, change.is_new);
+            self.set(change.hash, key, value, change.is_new);
         }
     }
 

@@ -2,7 +2,7 @@
 //! it hosts.
 
 use base::version::Feature;
-use ledger::{Controls, Term};
+use ledger::{Controls, Term, TradeKey};
 use store::StoreError;
 use stream::Delivery;
 
@@ -29,10 +29,27 @@ impl OpenedNotices {
         );
         Self(notices)
     }
+
+    /// The trade that they are about, if they are of a kind that every trade may bring.
+    pub fn trade(&self) -> Option<&TradeKey> {
+        Some(match self.0.first()? {
+            Notice::Instruction { instruction, .. }
+            | Notice::ControlledInstruction { instruction, .. } => &instruction.key,
+            Notice::Coordination { coordination, .. } => &coordination.key,
+            Notice::Contribution(side) => &side.key,
+            Notice::Turn { key, .. }
+            | Notice::Allegement { key, .. }
+            | Notice::RevisedAllegement { key, .. } => key,
+            _ => return None,
+        })
+    }
 }
 
 impl Step<'_> {
     pub(super) fn on_notices(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
+        if self.adopt()?.is_some() {
+            return Ok(());
+        }
         let opened = match self.opened.take() {
             Some(Opened::Notices(opened)) => opened,
             _ => OpenedNotices::new(delivery, self.context),
@@ -42,7 +59,11 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn file_notices(&mut self, notices: &[Notice], delivery: &Delivery) -> Result<(), StoreError> {
+    pub(super) fn file_notices(
+        &mut self,
+        notices: &[Notice],
+        delivery: &Delivery,
+    ) -> Result<(), StoreError> {
         let (now, has_controls) =
             (delivery.timestamp, self.context.protocol().allows(Feature::Controls));
         for notice in notices {

@@ -22,12 +22,14 @@ use store::{Overlay, Read, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OverloadMark};
 
 use super::{Effects, Fault, OwnVotes};
+use crate::core::consequence::Postponed;
 use crate::core::instruction::expiries::Expiries;
 use crate::core::instruction::reminders::Reminders;
 use crate::core::recovery::missing_legs::Gap;
 use crate::core::recovery::retransmit::Question;
 use crate::core::recovery::waivers::GivenUp;
-use crate::core::trade::look_ahead::{Opened, Prepared, Results};
+use crate::core::speculation::{Speculation, Watched};
+use crate::core::trade::look_ahead::{Opened, Results};
 use crate::core::trade::pending_requests::PendingRequests;
 use crate::core::trade::queues::Queues;
 use crate::scheduler::Scheduler;
@@ -39,29 +41,33 @@ use crate::{Context, overload};
 
 const CHANGES_PER_DELIVERY: usize = 6;
 
+/// Whatever a rule can read here, beside the rows and the context, must be [`Watched`].
 pub struct Step<'a> {
     pub db: Transaction<'static>,
     /// The disk alone, without what is staged in front of it.
-    pub flushed: Box<dyn Read>,
+    pub flushed: Watched<'a, Box<dyn Read>>,
     pub context: &'a mut Context,
-    pub pending_requests: &'a mut PendingRequests,
-    pub queues: &'a mut Queues,
-    pub cache: &'a mut Cache,
-    pub expiries: &'a mut Expiries,
-    pub scheduler: &'a mut Scheduler,
-    pub reminders: &'a mut Reminders,
+    pub pending_requests: Watched<'a, &'a mut PendingRequests>,
+    pub queues: Watched<'a, &'a mut Queues>,
+    pub cache: Watched<'a, &'a mut Cache>,
+    pub expiries: Watched<'a, &'a mut Expiries>,
+    pub scheduler: Watched<'a, &'a mut Scheduler>,
+    pub reminders: Watched<'a, &'a mut Reminders>,
     pub ahead: Option<&'a Results>,
     /// What a helper has made of the delivery that is being read.
     pub opened: Option<Opened>,
-    pub own_votes: OwnVotes<'a>,
+    pub speculation: Option<&'a Speculation>,
+    /// Only a helper has this list.
+    pub postponed: Option<Postponed>,
+    pub own_votes: Watched<'a, OwnVotes<'a>>,
     /// As [`LAST_THEFT`](crate::state::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
-    pub recovered: &'a BTreeMap<Offset, Vec<Excerpt>>,
-    pub given_up: &'a [GivenUp],
-    pub key_fates: &'a [KeyFate],
+    pub recovered: Watched<'a, &'a BTreeMap<Offset, Vec<Excerpt>>>,
+    pub given_up: Watched<'a, &'a [GivenUp]>,
+    pub key_fates: Watched<'a, &'a [KeyFate]>,
     /// A commit that cannot be applied yet. The step ends there, and none of it is written.
     pub gap: Option<Gap>,
-    pub questions: &'a mut Vec<Question>,
+    pub questions: Watched<'a, &'a mut Vec<Question>>,
     /// Resources whose waiters are due another look.
     pub changed: BTreeSet<Resource>,
     /// Those that may belong to offers, which have yet to follow them.
@@ -71,8 +77,11 @@ pub struct Step<'a> {
 
 impl Step<'_> {
     pub fn read_batch(&mut self, batch: &Batch, governance: &PublicKeys) -> Result<(), Fault> {
-        self.refile_key_fates()?;
         self.db.reserve(CHANGES_PER_DELIVERY * batch.deliveries.len());
+        if self.ahead.is_some() {
+            self.db.expect_drafts();
+        }
+        self.refile_key_fates()?;
         for (index, delivery) in batch.deliveries.iter().enumerate() {
             // It speaks for the time since the entry before it, so it comes ahead of what ends in that time.
             if let Some(mark) = OverloadMark::of(delivery) {
@@ -109,12 +118,10 @@ impl Step<'_> {
     ) -> Result<(), Fault> {
         self.opened = None;
         let Some(ahead) = self.ahead else { return self.read(delivery, governance) };
-        let Prepared { opened, rows } = ahead.take(index, self.context);
-        let none = self.db.swap_prefetched(rows);
-        self.opened = opened;
+        (self.opened, self.speculation) = ahead.take(index, self.context);
         self.read(delivery, governance)?;
-        let (opened, rows) = (self.opened.take(), self.db.swap_prefetched(none));
-        ahead.give_back(index, Prepared { opened, rows });
+        self.speculation = None;
+        ahead.give_back(index, self.opened.take());
         Ok(())
     }
 

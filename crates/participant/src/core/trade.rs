@@ -9,7 +9,6 @@ pub(crate) mod look_ahead;
 pub(crate) mod mandates;
 pub(crate) mod needs;
 pub(crate) mod pending_requests;
-pub(crate) mod prefetch;
 pub(crate) mod queues;
 pub(crate) mod reserve;
 pub(crate) mod unsolicited;

@@ -146,7 +146,7 @@ pub fn lacks(
             Priority::High => 0,
             _ => high_needs::sum(db, context, &resource, now)?,
         };
-        if resource.stored_supply(db)? < need + kept {
+        if !resource.covers(db, need + kept)? {
             lacks.push((resource, need));
         }
     }

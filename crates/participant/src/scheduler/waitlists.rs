@@ -87,9 +87,8 @@ pub struct Waitlists {
 }
 
 impl Waitlists {
-    /// Reads one row of each list.
-    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
-        let mut this = Self {
+    pub(super) fn new() -> Self {
+        Self {
             lists: BTreeMap::new(),
             dates: BTreeSet::new(),
             calendar_changes_at: Some(Offset::ZERO),
@@ -100,7 +99,12 @@ impl Waitlists {
             delay: Delay::default(),
             review_at: Offset::ZERO,
             full_since: None,
-        };
+        }
+    }
+
+    /// Reads one row of each list.
+    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+        let mut this = Self::new();
         let mut next = None;
         while let Some(row) = WAITLISTS.resume(db, &(), next.as_ref()).next() {
             let ((resource, least), ()) = row?;

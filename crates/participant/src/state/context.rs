@@ -39,6 +39,13 @@ impl Context {
         self.keyring.protocol()
     }
 
+    /// Whether every rule is sure to decide alike under the two. The other fields change with these, or decide nothing.
+    pub(crate) fn decides_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.keyring, &other.keyring)
+            && Arc::ptr_eq(&self.directory, &other.directory)
+            && self.may_have_high_needs == other.may_have_high_needs
+    }
+
     pub(crate) fn replica_count(&self) -> usize {
         self.keyring.roster().certificates.get(&self.me()).map_or(1, Vec::len)
     }

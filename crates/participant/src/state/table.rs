@@ -8,7 +8,7 @@ use commit::codec::{decode, encode, with_encoded};
 use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use store::{Change, Prefetched, Read, StoreError, Transaction};
+use store::{Change, Measure, Read, StoreError, Transaction};
 use stream::{DedupKey, MemberId};
 
 use crate::state::schema::{Bottleneck, Resource};
@@ -38,15 +38,15 @@ impl<K: Key, V: Row> Table<K, V> {
         value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
     }
 
-    /// It returns a function that decodes the row, if that has been added just now.
-    pub fn prefetch<'a>(
+    /// See [`Read::has_at_least`].
+    pub fn has_at_least(
         &self,
         db: &dyn Read,
         key: &K,
-        into: &'a mut Prefetched,
-    ) -> Result<impl FnOnce() -> Option<V> + use<'a, K, V>, StoreError> {
-        let added = self.with_key(key, |key| into.fetch(db, key))?;
-        Ok(move || decode(added?).ok())
+        measure: Measure,
+        least: u128,
+    ) -> Result<bool, StoreError> {
+        self.with_key(key, |key| db.has_at_least(key, measure, least))
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {

@@ -9,6 +9,7 @@ use store::StoreError;
 
 use crate::Topic;
 use crate::core::Step;
+use crate::core::consequence::Consequence;
 use crate::matching::{needs_under, window};
 use crate::state::high_needs;
 use crate::state::schema::{
@@ -113,7 +114,7 @@ impl Step<'_> {
     ) -> Result<bool, StoreError> {
         high_needs::catch_up(&mut self.db, resource, now)?;
         let kept = high_needs::sum(&self.db, self.context, resource, now)?.saturating_sub(served);
-        let supply = resource.supply(&self.db, self.cache)?;
+        let supply = resource.supply(&self.db, &mut self.cache)?;
         let taken = self.queues.granted(resource) + need;
         Ok(kept > 0 && (supply < kept + taken || self.queues.has_waiters(resource)))
     }
@@ -128,7 +129,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if let Some((resource, place)) = life.place(key) {
-            self.scheduler.waitlists.leave(&resource, &place);
+            self.in_order(Consequence::LeaveWaitlist(resource.clone(), place.clone()));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.delete(&mut self.db, &(resource, (place.need, place.key))),
                 false => RANKED_WAITLISTS.delete(&mut self.db, &(resource, place)),
@@ -143,7 +144,7 @@ impl Step<'_> {
             self.count_high_needs(control, 1, now)?;
         }
         if let Some((resource, place)) = life.place(key) {
-            self.scheduler.waitlists.join(resource.clone(), place.clone());
+            self.in_order(Consequence::JoinWaitlist(resource.clone(), place.clone()));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
                 false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),

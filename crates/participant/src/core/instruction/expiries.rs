@@ -9,6 +9,7 @@ use ledger::Offset;
 use store::{Read, StoreError};
 
 use crate::core::Step;
+use crate::core::consequence::Consequence;
 use crate::state::head::Head;
 use crate::state::schema::{EXPIRIES, EXPIRY_CLOCK, Expiry, Timer};
 
@@ -30,12 +31,12 @@ pub fn load(db: &dyn Read, position: Offset) -> Result<Expiries, StoreError> {
 impl Step<'_> {
     pub(crate) fn set_expiry(&mut self, expiry: Expiry) {
         EXPIRIES.insert(&mut self.db, &expiry, &());
-        self.expiries.insert(expiry);
+        self.in_order(Consequence::SetTimer(expiry));
     }
 
     pub(crate) fn clear_expiry(&mut self, expiry: &Expiry) {
         EXPIRIES.delete(&mut self.db, expiry);
-        self.expiries.remove(expiry);
+        self.in_order(Consequence::ClearTimer(expiry.clone()));
     }
 
     pub(crate) fn expire(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {

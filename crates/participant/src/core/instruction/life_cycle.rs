@@ -23,14 +23,15 @@ use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
+use crate::core::consequence::Consequence;
 use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
 use crate::notice::{CoordinatorSignal, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
-    CHANGES, DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord,
-    LocalTrade, OfferLink, REFUSALS, Role, Side, TRADES, Timer, Timing,
+    DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
+    OfferLink, REFUSALS, Role, Side, TRADES, Timer, Timing,
 };
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
@@ -180,12 +181,13 @@ impl Step<'_> {
         if let InstructionRecord { control, lack: Some(lack), .. } = &match_state.life
             && release.is_some()
         {
-            self.scheduler.waitlists.on_release(
-                case,
-                lack,
-                control.as_ref().map(|it| it.rank),
+            let rank = control.as_ref().map(|it| it.rank);
+            self.in_order(Consequence::Released {
+                case: case.clone(),
+                lack: lack.clone().into(),
+                rank,
                 now,
-            );
+            });
         }
         self.assess(match_state, true, now)
     }
@@ -316,7 +318,7 @@ impl Step<'_> {
                 claims.is_postponed |= self.must_give_way(party, &life, trade, now)?;
                 life.attempts.push(Attempt { requested_at: now, outcome: None });
                 life.released = None;
-                self.scheduler.waitlists.on_attempt(&case);
+                self.in_order(Consequence::Attempted(case.clone()));
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             }
         }
@@ -392,7 +394,7 @@ impl Step<'_> {
             };
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
-            self.scheduler.waitlists.on_outcome(&case, requested_at, now);
+            self.in_order(Consequence::Decided { case: case.clone(), requested_at, now });
             let is_used_up = life.attempts.len() >= MAX_ATTEMPTS.into() && self.shares_expiry();
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
@@ -521,10 +523,8 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
-            let number = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
-            self.cache.change_counts.set(&mut self.db, party, Some(number + 1));
             let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
-            CHANGES.put(&mut self.db, &(party.clone(), number), &change);
+            self.add_change(party, &change)?;
             self.effects.touched.push(Topic::Instructions(party.clone()));
             (life.state, life.waiting_for) = (state, change.waiting_for);
         }
@@ -532,7 +532,7 @@ impl Step<'_> {
         if state.is_final() {
             life.needed_members.clear();
         }
-        self.scheduler.set(case, next.map(|(due, _)| due.max(now)));
+        self.in_order(Consequence::Due(case.clone(), next.map(|(due, _)| due.max(now))));
         self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {

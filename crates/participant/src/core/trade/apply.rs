@@ -58,7 +58,7 @@ impl Step<'_> {
             _ => pending.read_verdict(verdict, delivery, self.context),
         };
         let Some((tagged, decision)) = read else { return Ok(()) };
-        let pending = self.land(verdict.requested_at);
+        let (pending, speculation) = (self.land(verdict.requested_at), self.speculation.take());
         let (requested_at, at) = (pending.requested_at, delivery.timestamp);
         if let Some(gap) = self.check_own_approval(&pending, decision, tagged, verdict, delivery)? {
             self.commit_unseen(&pending, gap)?;
@@ -68,6 +68,7 @@ impl Step<'_> {
         let is_reserved = pending.local_verdict == LocalVerdict::Approved;
         match (decision, &pending.trade) {
             (Decision::Commit, Some(trade)) if is_reserved => {
+                self.speculation = speculation;
                 self.commit((slice::from_ref(trade), &[]), verdict, at, Cover::Reserved)?;
             }
             (Decision::Commit, None) if is_reserved && pending.batch.is_some() => {
@@ -357,18 +358,33 @@ impl Step<'_> {
             UPDATES.put(&mut self.db, &key, &entry);
             self.effects.touched.push(Topic::Updates(party.clone()));
         }
+        match self.adopt()? {
+            Some(_) => Ok(()),
+            None => self.close_id(trade, &parties, outcome, requested_at, at),
+        }
+    }
+
+    /// Gives the id its outcome, and ends the instructions under it.
+    pub(crate) fn close_id(
+        &mut self,
+        trade: &LocalTrade,
+        parties: &FlatSet<Party>,
+        outcome: Outcome,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
         // A commit out of turn may meet an instruction that its request never did.
         if trade.authority == Authority::Instructions
             || trade.meets_instruction
             || self.last_theft.is_some()
         {
-            self.end_attempt(trade, &parties, outcome, true, requested_at, at)?;
+            self.end_attempt(trade, parties, outcome, true, requested_at, at)?;
         }
         let decided = Some((outcome, at.0 - requested_at.0));
         let record = TradeRecord {
             requested_at,
             decided,
-            parties: self.numbers(&parties),
+            parties: self.numbers(parties),
             terms: trade.terms,
             attempts: trade.attempt,
         };

@@ -6,7 +6,7 @@
 
 use base::FlatSet;
 use commit::Reason;
-use ledger::{Offset, Sides};
+use ledger::Sides;
 use seal::{Authority, SideTags};
 use store::Read;
 
@@ -14,17 +14,16 @@ use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
 use crate::core::trade::confirm::{CheckError, Conditions};
-use crate::state::schema::{Draw, INSTRUCTIONS, LocalTrade, WITHDRAWALS};
+use crate::state::schema::{INSTRUCTIONS, LocalTrade, WITHDRAWALS};
 
 impl Step<'_> {
-    /// Returns what the trade must draw on mandates, if it is approved.
+    /// It checks all but the mandates, which are [counted](Self::check_mandates) in the log's order.
     pub(crate) fn check_authority(
-        &mut self,
+        &self,
         trade: &LocalTrade,
         claims: &Claims,
         conditions: &Conditions,
-        at: Offset,
-    ) -> Result<Vec<Draw>, CheckError> {
+    ) -> Result<(), CheckError> {
         if conditions.is_suspended {
             return Err(Reason::Suspended.into());
         }
@@ -32,7 +31,7 @@ impl Step<'_> {
             return Err(Reason::InstructionMismatch.into());
         }
         match trade.authority {
-            Authority::Mandates => self.check_mandates(trade, at),
+            Authority::Mandates => Ok(()),
             Authority::Instructions => {
                 check_instructions(
                     trade,
@@ -41,7 +40,7 @@ impl Step<'_> {
                     self.context,
                     &self.db,
                 )?;
-                if claims.is_postponed { Err(Reason::Postponed.into()) } else { Ok(Vec::new()) }
+                if claims.is_postponed { Err(Reason::Postponed.into()) } else { Ok(()) }
             }
         }
     }

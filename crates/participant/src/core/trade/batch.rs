@@ -55,10 +55,6 @@ impl OpenedBatch {
             batch,
         })
     }
-
-    pub fn trades(&self) -> &[LocalTrade] {
-        &self.batch.trades
-    }
 }
 
 impl Step<'_> {
@@ -88,7 +84,7 @@ impl Step<'_> {
                 return Err(Reason::Expired.into());
             }
             let claims = self.judge_in_batch(trade, &conditions.parties, &mut sides, now)?;
-            self.check_authority(trade, &claims, &conditions, now)?;
+            self.check_authority(trade, &claims, &conditions)?;
         }
         if self.must_postpone_batch(&batch.trades, &sides, &opened.needs, now)? {
             return Err(Reason::Postponed.into());

@@ -8,13 +8,14 @@ use std::slice;
 use base::FlatSet;
 use commit::{Reason, Root, TradeSecret, Vouched};
 use ledger::{Offset, Party};
-use seal::SideTags;
+use seal::{Authority, SideTags};
 use store::StoreError;
 use stream::Delivery;
 
 use crate::Context;
 use crate::core::Step;
 use crate::core::instruction::life_cycle::Claims;
+use crate::core::speculation::Conclusion;
 use crate::core::trade::batch::OpenedBatch;
 use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::needs;
@@ -56,13 +57,6 @@ impl OpenedRequest {
             false => OpenedTrade::new(&part, context).map(Self::Trade),
         }
     }
-
-    pub fn trades(&self) -> &[LocalTrade] {
-        match self {
-            Self::Trade(it) => slice::from_ref(&it.trade),
-            Self::Batch(it) => it.trades(),
-        }
-    }
 }
 
 /// What a trade is judged by beside its legs, whether it comes alone or in a batch.
@@ -100,9 +94,16 @@ impl Conditions {
     }
 }
 
+/// What a request's id and its parties' instructions say to it, before any account is looked at.
+#[derive(Clone, Copy)]
+pub struct Judgement {
+    has_taken_id: bool,
+    consent: Result<(), Reason>,
+}
+
 pub struct OpenedTrade {
     tree: (Root, TradeSecret),
-    trade: LocalTrade,
+    pub trade: LocalTrade,
     conditions: Conditions,
     is_from_submitter: bool,
     needs: Needs,
@@ -185,34 +186,58 @@ impl Step<'_> {
             Some(Opened::Request(opened)) => *opened,
             _ => OpenedRequest::new(request, self.context)?,
         };
-        let opened = match opened {
+        let mut opened = match opened {
             OpenedRequest::Trade(trade) => trade,
             OpenedRequest::Batch(batch) => return self.check_batch(batch, pending),
         };
         let is_held = self.pending_requests.is_held_by_batch(&opened.trade.key);
-        let earlier = TRADES.get(&self.db, &opened.trade.key)?;
+        let adopted = if is_held { None } else { self.adopt()? };
+        let judgement = match adopted {
+            Some(Conclusion::Judged(judgement)) => judgement,
+            _ => self.judge_request(&mut opened, is_held, request)?,
+        };
         pending.tree = Some(opened.tree);
-        let is_new = opened.check_is_new_trade(earlier.as_ref(), is_held, request.timestamp);
-        // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
-        let met = earlier.map_or(0, |it| it.attempts);
-        let attempt = opened.conditions.released_as_of.map_or(0, |_| met.saturating_add(1));
-
-        let place = if is_new.is_ok() { &mut pending.trade } else { &mut pending.stray };
-        let trade = place.insert(LocalTrade { attempt, ..opened.trade });
-        is_new?;
-        let claims = self.take_id(trade, &opened.conditions.parties, request)?;
-        trade.meets_instruction = claims.is_open;
-
-        // An attempt that crosses a batch still counts, as it does at any node that has rejected that batch.
-        if is_held {
-            return Err(Reason::Postponed.into());
-        }
-        let draws = self.check_authority(trade, &claims, &opened.conditions, request.timestamp)?;
+        let place = if judgement.has_taken_id { &mut pending.trade } else { &mut pending.stray };
+        let trade = place.insert(opened.trade);
+        judgement.consent?;
+        let draws = match trade.authority {
+            Authority::Mandates => self.check_mandates(trade, request.timestamp)?,
+            Authority::Instructions => Vec::new(),
+        };
         let local_verdict = self.reserve(request.timestamp, Some(trade), &opened.needs)?;
         self.draw(&draws)?;
         pending.draws = draws;
         pending.needs = opened.needs;
         Ok(local_verdict)
+    }
+
+    /// These checks read only the rows of the request's own id. They fill in which attempt it is.
+    pub(crate) fn judge_request(
+        &mut self,
+        opened: &mut OpenedTrade,
+        is_held: bool,
+        request: &Delivery,
+    ) -> Result<Judgement, StoreError> {
+        let earlier = TRADES.get(&self.db, &opened.trade.key)?;
+        let is_new = opened.check_is_new_trade(earlier.as_ref(), is_held, request.timestamp);
+        let OpenedTrade { trade, conditions, .. } = opened;
+        // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
+        let met = earlier.map_or(0, |it| it.attempts);
+        trade.attempt = conditions.released_as_of.map_or(0, |_| met.saturating_add(1));
+        trade.meets_instruction = false;
+        if is_new.is_err() {
+            return Ok(Judgement { has_taken_id: false, consent: is_new });
+        }
+        let claims = self.take_id(trade, &conditions.parties, request)?;
+        trade.meets_instruction = claims.is_open;
+        let consent = match self.check_authority(trade, &claims, conditions) {
+            Err(CheckError::Store(error)) => return Err(error),
+            // An attempt that crosses a batch still counts, as it does at any node that has rejected that batch.
+            _ if is_held => Err(Reason::Postponed),
+            Err(CheckError::Reject(reason)) => Err(reason),
+            Ok(()) => Ok(()),
+        };
+        Ok(Judgement { has_taken_id: true, consent })
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.
@@ -230,7 +255,7 @@ impl Step<'_> {
             attempts: trade.attempt,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
-        if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
+        if trade.authority == Authority::Instructions && request.sender == self.context.me() {
             self.forget_contributions(&trade.key)?;
         }
         self.begin_attempt(trade, parties, request.timestamp)

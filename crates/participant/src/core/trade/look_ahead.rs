@@ -1,28 +1,34 @@
-//! The pipeline's first stage: helpers open a batch's envelopes, and fetch the rows that those name, while
-//! the core takes them in order.
+//! The pipeline's first stage: helpers open a batch's envelopes and [speculate](crate::core::speculation) on
+//! them, while the core takes them in order.
 //!
 //! **Invariant:** it changes no vote and no state. It holds because opening is a function of the
 //! envelope and the registry, and the core uses a result only if the batch has not changed the registry.
-//! Rows are fetched as they were before the batch, and the batch's own changes hide them.
-//! The core never waits: what is not ready, it opens itself.
+//! The core never waits: what is not ready, it does itself.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::hash::BuildHasher;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use commit::codec::decode;
 use commit::{Decision, Message, Tagged};
+use hashbrown::DefaultHashBuilder;
+use ledger::{Offset, Outcome, TradeKey};
 use parking_lot::Mutex;
-use store::{Prefetched, Read};
+use store::{Read, StoreError};
 use stream::{Batch, Delivery};
 
 use crate::Context;
+use crate::core::Step;
 use crate::core::notices::OpenedNotices;
+use crate::core::speculation::{Conclusion, Speculation, with_scratch_step};
 use crate::core::trade::confirm::OpenedRequest;
-use crate::core::trade::prefetch::Prefetch;
-use crate::state::schema::PENDING_REQUESTS;
+use crate::state::schema::{LocalTrade, PENDING_REQUESTS};
 
-/// A helper leaves this many deliveries to the core, which would reach them before they were open.
-const LEAD: usize = 3;
+/// A thread claims this many deliveries at a time.
+const CHUNK: usize = 4;
+/// A speculation reads through the earlier ones of its trade, so one batch has only so many of those.
+const MAX_LINEAGE: usize = 8;
 
 pub enum Opened {
     Request(Box<OpenedRequest>),
@@ -30,29 +36,88 @@ pub enum Opened {
     Notices(OpenedNotices),
 }
 
-/// What a helper has made of one delivery.
-#[derive(Default)]
-pub struct Prepared {
-    pub opened: Option<Opened>,
-    pub rows: Prefetched,
-}
-
 /// The work on one batch, which any number of threads may share, at any time or never.
 #[derive(Clone)]
 pub struct LookAhead {
-    deliveries: Arc<[Delivery]>,
-    db: Arc<dyn Read + Send + Sync>,
     results: Arc<Results>,
     /// The core has no time to free the results of the batch before, so a helper does.
     _spent: Option<Arc<Results>>,
 }
 
 pub struct Results {
-    context: Context,
-    /// The first delivery that nobody has begun to open.
+    pub context: Context,
+    /// The rows as they were before the batch. They are let go once the core has applied it.
+    db: Mutex<Option<Arc<dyn Read + Send + Sync>>>,
+    deliveries: Vec<Delivery>,
+    /// The first delivery that nobody has claimed.
     next: AtomicUsize,
-    /// There is one for each delivery of the batch.
-    slots: Vec<Mutex<Prepared>>,
+    /// There is one of each of these two for each delivery.
+    slots: Vec<OnceLock<Prepared>>,
+    /// A hash of the delivery's trade, once that is known. It only guides which draft is laid over which.
+    trades: Vec<AtomicU32>,
+    hasher: DefaultHashBuilder,
+}
+
+#[derive(Default)]
+struct Prepared {
+    opened: Mutex<Option<Opened>>,
+    speculation: Option<Speculation>,
+}
+
+/// A delivery that a helper has opened.
+struct Task {
+    index: usize,
+    opened: Opened,
+    /// The trade that a verdict commits, and the offset of its request.
+    committed: Option<(LocalTrade, Offset)>,
+}
+
+impl Task {
+    fn open(index: usize, delivery: &Delivery, db: &dyn Read, context: &Context) -> Option<Self> {
+        let mut committed = None;
+        let opened = match decode(&delivery.common).ok()? {
+            Message::Request => Opened::Request(OpenedRequest::new(delivery, context).ok()?.into()),
+            Message::Verdict(verdict) => {
+                let pending = PENDING_REQUESTS.get(db, &verdict.requested_at).ok()??;
+                let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
+                committed = pending
+                    .trade
+                    .zip((decision == Decision::Commit).then_some(verdict.requested_at));
+                Opened::Verdict(tagged, decision)
+            }
+            Message::Notice if !delivery.is_copied() => {
+                Opened::Notices(OpenedNotices::new(delivery, context))
+            }
+            _ => return None,
+        };
+        Some(Self { index, opened, committed })
+    }
+
+    /// It returns `None` if there is nothing to speculate on.
+    fn trade(&self) -> Option<&TradeKey> {
+        match &self.opened {
+            Opened::Request(request) => match &**request {
+                OpenedRequest::Trade(it) => Some(&it.trade.key),
+                OpenedRequest::Batch(_) => None,
+            },
+            Opened::Verdict(..) => self.committed.as_ref().map(|(trade, _)| &trade.key),
+            Opened::Notices(notices) => notices.trade(),
+        }
+    }
+
+    fn work(&mut self, delivery: &Delivery, step: &mut Step) -> Result<Conclusion, StoreError> {
+        if let Opened::Notices(notices) = &self.opened {
+            step.file_notices(&notices.0, delivery)?;
+        } else if let Opened::Request(request) = &mut self.opened
+            && let OpenedRequest::Trade(trade) = &mut **request
+        {
+            return step.judge_request(trade, false, delivery).map(Conclusion::Judged);
+        } else if let Some((trade, requested_at)) = &self.committed {
+            let parties = trade.hosted_parties(step.context);
+            step.close_id(trade, &parties, Outcome::Committed, *requested_at, delivery.timestamp)?;
+        }
+        Ok(Conclusion::Done)
+    }
 }
 
 impl LookAhead {
@@ -62,64 +127,107 @@ impl LookAhead {
         context: Context,
         spent: Option<Arc<Results>>,
     ) -> (Self, Arc<Results>) {
-        let slots = batch.deliveries.iter().map(|_| Mutex::default()).collect();
-        let results = Arc::new(Results { context, next: 0.into(), slots });
-        let deliveries = batch.deliveries[..].into();
-        (Self { deliveries, db: db.into(), results: results.clone(), _spent: spent }, results)
+        let results = Arc::new(Results {
+            context,
+            db: Mutex::new(Some(db.into())),
+            deliveries: batch.deliveries.clone(),
+            next: 0.into(),
+            slots: batch.deliveries.iter().map(|_| OnceLock::new()).collect(),
+            trades: batch.deliveries.iter().map(|_| 0.into()).collect(),
+            hasher: DefaultHashBuilder::default(),
+        });
+        (Self { results: results.clone(), _spent: spent }, results)
     }
 
     pub fn run(self) {
-        let Results { context, next, slots } = &*self.results;
-        loop {
-            let index = next.fetch_add(1, Ordering::Relaxed);
-            let Some(delivery) = self.deliveries.get(index) else { return };
-            let mut prefetch = Prefetch { db: &*self.db, context, rows: Prefetched::default() };
-            let opened = open(delivery, &mut prefetch);
-            *slots[index].lock() = Prepared { opened, rows: prefetch.rows };
-        }
-    }
-}
-
-/// Whatever goes wrong here, the core meets again and deals with.
-fn open(delivery: &Delivery, prefetch: &mut Prefetch) -> Option<Opened> {
-    let context = prefetch.context;
-    match decode(&delivery.common).ok()? {
-        Message::Request => {
-            let request = OpenedRequest::new(delivery, context).ok()?;
-            request.trades().iter().try_for_each(|it| prefetch.for_request(it)).ok()?;
-            Some(Opened::Request(request.into()))
-        }
-        Message::Verdict(verdict) => {
-            let pending = PENDING_REQUESTS.get(prefetch.db, &verdict.requested_at).ok()??;
-            let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-            pending.shown().0.iter().try_for_each(|it| prefetch.for_outcome(it)).ok()?;
-            Some(Opened::Verdict(tagged, decision))
-        }
-        Message::Notice if !delivery.is_copied() => {
-            let opened = OpenedNotices::new(delivery, context);
-            opened.0.iter().try_for_each(|it| prefetch.for_notice(it)).ok()?;
-            Some(Opened::Notices(opened))
-        }
-        _ => None,
+        self.results.prepare_while(|| true);
     }
 }
 
 impl Results {
     /// `context` is the core's, as of the delivery with this index.
-    pub fn take(&self, index: usize, context: &Context) -> Prepared {
-        if self.next.load(Ordering::Relaxed) < index + LEAD {
-            self.next.fetch_max(index + LEAD, Ordering::Relaxed);
+    pub fn take(&self, index: usize, context: &Context) -> (Option<Opened>, Option<&Speculation>) {
+        let slot = &self.slots[index];
+        if !context.decides_as(&self.context) {
+            self.next.store(self.slots.len(), Relaxed);
+            return (None, None);
         }
-        let is_current = Arc::ptr_eq(&self.context.keyring, &context.keyring)
-            && Arc::ptr_eq(&self.context.directory, &context.directory);
-        let slot = self.slots[index].try_lock().filter(|_| is_current);
-        slot.map(|mut it| std::mem::take(&mut *it)).unwrap_or_default()
+        // While a helper is at work on this one, the core prepares later ones.
+        if slot.get().is_none() && self.next.fetch_max(index + 1, Relaxed) > index {
+            self.prepare_while(|| slot.get().is_none());
+        }
+        slot.get().map_or((None, None), |it| (it.opened.lock().take(), it.speculation.as_ref()))
     }
 
     /// Keeps what the core has done with, for a helper to free.
-    pub fn give_back(&self, index: usize, spent: Prepared) {
-        if let Some(mut slot) = self.slots[index].try_lock() {
-            *slot = spent;
+    pub fn give_back(&self, index: usize, spent: Option<Opened>) {
+        if let Some(prepared) = self.slots[index].get() {
+            *prepared.opened.lock() = spent;
         }
+    }
+
+    /// The core is done with the batch.
+    pub fn close(&self) {
+        self.db.lock().take();
+    }
+
+    fn prepare_while(&self, goes_on: impl Fn() -> bool) {
+        let count = self.slots.len();
+        let Some(db) = self.db.lock().clone().filter(|_| self.next.load(Relaxed) < count) else {
+            return;
+        };
+        with_scratch_step(&db, &self.context, |step| {
+            let mut tasks = Vec::new();
+            while goes_on()
+                && let first = self.next.fetch_add(CHUNK, Relaxed)
+                && first < count
+            {
+                tasks
+                    .extend((first..count.min(first + CHUNK)).filter_map(|it| self.open(it, &*db)));
+                // One whose trade another thread is at work on gets a second chance with the next chunk.
+                for task in std::mem::take(&mut tasks) {
+                    let may_wait = task.index >= first;
+                    tasks.extend(self.prepare(task, step, may_wait));
+                }
+            }
+            tasks.into_iter().for_each(|task| _ = self.prepare(task, step, false));
+        });
+    }
+
+    fn open(&self, index: usize, db: &dyn Read) -> Option<Task> {
+        let task = Task::open(index, &self.deliveries[index], db, &self.context);
+        match task.as_ref().and_then(Task::trade) {
+            Some(trade) => self.trades[index].store(self.hasher.hash_one(trade) as u32, Relaxed),
+            None => {
+                let opened = task.map(|it| it.opened).into();
+                self.slots[index].get_or_init(|| Prepared { opened, speculation: None });
+                return None;
+            }
+        }
+        task
+    }
+
+    /// It gives the task back if that `may_wait`, and an earlier delivery of its trade is not ready.
+    fn prepare(&self, mut task: Task, step: &mut Step, may_wait: bool) -> Option<Task> {
+        let (index, trade) = (task.index, self.trades[task.index].load(Relaxed));
+        let before = self.trades[..index].iter().rposition(|it| it.load(Relaxed) == trade);
+        let footing = match before.map(|it| self.slots[it].get()) {
+            None => Some(None),
+            Some(None) if may_wait => return Some(task),
+            Some(Some(Prepared { speculation: Some(it), .. }))
+                if it.draft.lineage().count() < MAX_LINEAGE =>
+            {
+                Some(Some(it.draft.clone()))
+            }
+            Some(_) => None,
+        };
+        let speculation = footing.and_then(|earlier| {
+            step.speculate(&self.context, (index as u32, earlier), |it| {
+                task.work(&self.deliveries[index], it)
+            })
+        });
+        self.slots[index]
+            .get_or_init(|| Prepared { opened: Some(task.opened).into(), speculation });
+        None
     }
 }

@@ -49,7 +49,7 @@ impl Step<'_> {
     ) -> Result<LocalVerdict, CheckError> {
         let (mut supplies, mut abstains) = (Vec::new(), false);
         for (resource, need) in needs.iter() {
-            let supply = resource.supply(&self.db, self.cache)?;
+            let supply = resource.supply(&self.db, &mut self.cache)?;
             if *need > supply && !trade.is_some_and(|it| resource.is_confidential(it, self.context))
             {
                 return Err(resource.shortage().into());
@@ -84,7 +84,7 @@ impl Step<'_> {
                 continue;
             }
             for (resource, need) in movement.receivers_needs(&account) {
-                if need > resource.supply(&self.db, self.cache)?
+                if need > resource.supply(&self.db, &mut self.cache)?
                     && self.may_give(&trade.key.submitter, &account, movement.received(), at)?
                 {
                     return Err(resource.shortage().into());
@@ -155,7 +155,7 @@ impl Step<'_> {
             if !self.queues.has_waiters(&resource) {
                 continue;
             }
-            let supply = resource.supply(&self.db, self.cache)?;
+            let supply = resource.supply(&self.db, &mut self.cache)?;
             for waiter in self.queues.review(&resource, supply) {
                 let pending = self
                     .pending_requests
@@ -175,12 +175,12 @@ impl Step<'_> {
     /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
     /// as they are at a start. An approval cannot be taken back, and its pending request keeps its place.
     pub(crate) fn requeue(&mut self) -> Result<(), StoreError> {
-        *self.queues = queue_up(self.pending_requests, &self.db, self.cache)?;
+        *self.queues = queue_up(&self.pending_requests, &self.db, &mut self.cache)?;
         for requested_at in Vec::from_iter(self.pending_requests.iter().map(|it| it.requested_at)) {
             let pending = self.pending_requests.get(requested_at).expect("none lands meanwhile");
             let mut shortage = None;
             for (resource, need) in pending.needs.iter() {
-                if *need > resource.supply(&self.db, self.cache)? {
+                if *need > resource.supply(&self.db, &mut self.cache)? {
                     shortage.get_or_insert(self.refusal(requested_at, resource));
                 }
             }

@@ -1,6 +1,7 @@
 //! What a trade reserves.
 
 use commit::Reason;
+use commit::codec::decode;
 use ledger::{Amount, Instrument, LotLabel, LotName};
 use seal::Authority;
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,15 @@ impl Resource {
     /// It is for a reader without the core's cache.
     pub fn stored_supply(&self, db: &dyn Read) -> Result<u128, StoreError> {
         self.supply_given(db, |account| HOLDINGS.get(db, account))
+    }
+
+    /// Whether there is at `least` so much. Unlike a busy account's balance, that seldom changes.
+    pub fn covers(&self, db: &dyn Read, least: u128) -> Result<bool, StoreError> {
+        let balance = |row: &[u8]| Some(decode::<Holding>(row).ok()?.pooled.amount);
+        match self {
+            Self::Funds(account) => HOLDINGS.has_at_least(db, account, balance, least),
+            _ => Ok(least <= self.stored_supply(db)?),
+        }
     }
 
     fn supply_given(

@@ -1,0 +1,89 @@
+//! What the life of one instruction does to the core's memory, which all trades share.
+//!
+//! None of it gives an answer. So a helper can put it on a list, which the core works through in the log's order.
+
+use ledger::{InstructionChange, Offset, Party};
+use store::StoreError;
+
+use crate::core::Step;
+use crate::state::schema::{CHANGES, Expiry, InstructionKey, Rank, Resource, Shortfall, WaitKey};
+
+pub enum Consequence {
+    SetTimer(Expiry),
+    ClearTimer(Expiry),
+    /// The case next has something to send at that offset, if at all.
+    Due(InstructionKey, Option<Offset>),
+    JoinWaitlist(Resource, WaitKey),
+    LeaveWaitlist(Resource, WaitKey),
+    Released {
+        case: InstructionKey,
+        lack: Box<Shortfall>,
+        rank: Option<Rank>,
+        now: Offset,
+    },
+    Attempted(InstructionKey),
+    Decided {
+        case: InstructionKey,
+        requested_at: Offset,
+        now: Offset,
+    },
+}
+
+/// What a helper has left for the core to do.
+#[derive(Default)]
+pub struct Postponed {
+    consequences: Vec<Consequence>,
+    changes: Vec<(Party, InstructionChange)>,
+}
+
+impl Step<'_> {
+    pub(crate) fn in_order(&mut self, consequence: Consequence) {
+        match &mut self.postponed {
+            Some(postponed) => postponed.consequences.push(consequence),
+            None => self.bring_about(&consequence),
+        }
+    }
+
+    /// Gives the change the next number in the party's stream.
+    pub(crate) fn add_change(
+        &mut self,
+        party: &Party,
+        change: &InstructionChange,
+    ) -> Result<(), StoreError> {
+        if let Some(postponed) = &mut self.postponed {
+            postponed.changes.push((party.clone(), change.clone()));
+            return Ok(());
+        }
+        let number = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+        self.cache.change_counts.set(&mut self.db, party, Some(number + 1));
+        CHANGES.put(&mut self.db, &(party.clone(), number), change);
+        Ok(())
+    }
+
+    pub(super) fn make_up_for(&mut self, postponed: &Postponed) -> Result<(), StoreError> {
+        postponed.consequences.iter().for_each(|it| self.bring_about(it));
+        postponed.changes.iter().try_for_each(|(party, change)| self.add_change(party, change))
+    }
+
+    fn bring_about(&mut self, consequence: &Consequence) {
+        let scheduler = &mut *self.scheduler;
+        match consequence {
+            Consequence::SetTimer(expiry) => self.expiries.insert(expiry.clone()),
+            Consequence::ClearTimer(expiry) => self.expiries.remove(expiry),
+            Consequence::Due(case, due) => scheduler.set(case, *due),
+            Consequence::JoinWaitlist(resource, place) => {
+                scheduler.waitlists.join(resource.clone(), place.clone())
+            }
+            Consequence::LeaveWaitlist(resource, place) => {
+                scheduler.waitlists.leave(resource, place)
+            }
+            Consequence::Released { case, lack, rank, now } => {
+                scheduler.waitlists.on_release(case, lack, *rank, *now)
+            }
+            Consequence::Attempted(case) => scheduler.waitlists.on_attempt(case),
+            Consequence::Decided { case, requested_at, now } => {
+                scheduler.waitlists.on_outcome(case, *requested_at, *now)
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Speculative execution: a helper does a delivery's work on its own trade, and the core adopts the result.
+//!
+//! The helper runs the core's own code, on a [`Step`] whose rows are a [`Draft`] and whose memory is empty.
+//!
+//! **Invariant:** adopting a speculation is the same as doing its work at that moment. It holds because the work
+//! is a function of the delivery, the rows, the context and the core's memory. The store validates the rows, and
+//! [`Step::adopt`] the context. A speculation that has so much as looked at the memory is thrown away. So a new rule
+//! need not know of any of this: at worst, the core does its work itself.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::Outcome;
+use store::{Draft, Read, StoreError, Transaction};
+
+use crate::core::consequence::Postponed;
+use crate::core::instruction::expiries::Expiries;
+use crate::core::trade::confirm::Judgement;
+use crate::core::{Effects, Step, VotesUnread};
+use crate::scheduler::Scheduler;
+use crate::state::schema::InstructionKey;
+use crate::{Context, Topic};
+
+/// A reference to some of the core's memory, which raises a flag when it is followed.
+pub struct Watched<'a, P>(pub P, pub &'a Cell<bool>);
+
+impl<P: Deref> Deref for Watched<'_, P> {
+    type Target = P::Target;
+
+    fn deref(&self) -> &P::Target {
+        self.1.set(true);
+        &self.0
+    }
+}
+
+impl<P: DerefMut> DerefMut for Watched<'_, P> {
+    fn deref_mut(&mut self) -> &mut P::Target {
+        self.1.set(true);
+        &mut self.0
+    }
+}
+
+/// What the work has returned.
+#[derive(Clone, Copy)]
+pub enum Conclusion {
+    Done,
+    Judged(Judgement),
+}
+
+pub struct Speculation {
+    pub draft: Arc<Draft>,
+    conclusion: Conclusion,
+    postponed: Postponed,
+    touched: Vec<Topic>,
+    outcomes: Vec<(Outcome, Duration)>,
+    changed_instructions: BTreeSet<InstructionKey>,
+}
+
+/// Lends out a step on which to [speculate](Step::speculate).
+pub fn with_scratch_step(
+    db: &Arc<dyn Read + Send + Sync>,
+    context: &Context,
+    work: impl FnOnce(&mut Step),
+) {
+    let flag = &Cell::new(false);
+    work(&mut Step {
+        db: Transaction::new(Box::new(db.clone())),
+        flushed: Watched(Box::new(db.clone()), flag),
+        context: &mut context.clone(),
+        pending_requests: Watched(&mut Default::default(), flag),
+        queues: Watched(&mut Default::default(), flag),
+        cache: Watched(&mut Default::default(), flag),
+        expiries: Watched(&mut Expiries::new(None), flag),
+        scheduler: Watched(&mut Scheduler::default(), flag),
+        reminders: Watched(&mut Default::default(), flag),
+        ahead: None,
+        opened: None,
+        speculation: None,
+        postponed: None,
+        own_votes: Watched(&|_, _| Err(VotesUnread::Interrupted), flag),
+        last_theft: &mut None,
+        recovered: Watched(&BTreeMap::new(), flag),
+        given_up: Watched(&[], flag),
+        key_fates: Watched(&[], flag),
+        gap: None,
+        questions: Watched(&mut Vec::new(), flag),
+        changed: BTreeSet::new(),
+        changed_instructions: BTreeSet::new(),
+        effects: Effects::default(),
+    });
+}
+
+impl Step<'_> {
+    /// It is for a scratch step that was made with this `context`. `index` is the delivery's place in its batch.
+    /// Whatever goes wrong here, the core meets again and deals with.
+    pub(crate) fn speculate(
+        &mut self,
+        context: &Context,
+        (index, earlier): (u32, Option<Arc<Draft>>),
+        work: impl FnOnce(&mut Self) -> Result<Conclusion, StoreError>,
+    ) -> Option<Speculation> {
+        self.db.begin_draft(earlier);
+        self.postponed = Some(Postponed::default());
+        let (conclusion, draft) = (work(self), self.db.end_draft(index));
+        let Effects {
+            touched,
+            outcomes,
+            votes,
+            thefts,
+            retractions,
+            withdraws_all,
+            statements,
+            notices,
+            rewinds,
+            adopted: _,
+        } = take(&mut self.effects);
+        let has_strayed = [
+            self.queues.1.take(),
+            !self.context.decides_as(context),
+            self.last_theft.take().is_some(),
+            self.gap.take().is_some(),
+            !take(&mut self.changed).is_empty(),
+            votes.len() + thefts.len() + retractions.len() + statements.len() + notices.len() > 0,
+            withdraws_all.is_some() || rewinds,
+        ];
+        let changed_instructions = take(&mut self.changed_instructions);
+        if has_strayed.contains(&true) {
+            self.context.clone_from(context);
+            return None;
+        }
+        let (conclusion, postponed) = conclusion.ok().zip(self.postponed.take())?;
+        Some(Speculation {
+            draft: draft.into(),
+            conclusion,
+            postponed,
+            touched,
+            outcomes,
+            changed_instructions,
+        })
+    }
+
+    /// Takes over what a helper has done for the delivery that is being read. If it returns `None`, the caller
+    /// must do that work.
+    pub(crate) fn adopt(&mut self) -> Result<Option<Conclusion>, StoreError> {
+        let Some((done, ahead)) = self.speculation.take().zip(self.ahead) else { return Ok(None) };
+        if !(self.last_theft.is_none()
+            && self.context.decides_as(&ahead.context)
+            && self.db.adopt(&done.draft))
+        {
+            return Ok(None);
+        }
+        self.make_up_for(&done.postponed)?;
+        self.effects.touched.extend_from_slice(&done.touched);
+        self.effects.outcomes.extend_from_slice(&done.outcomes);
+        self.changed_instructions.extend(done.changed_instructions.iter().cloned());
+        self.effects.adopted += 1;
+        Ok(Some(done.conclusion))
+    }
+}
