@@ -29,6 +29,9 @@ def tamper(receipt, rng):
         return forged, "a leg left out"
     message, name = rng.choice(list(_fields(forged)))
     value = getattr(message, name)
+    if message.DESCRIPTOR.fields_by_name[name].is_repeated:
+        value[-1:] = [rng.randbytes(32)]
+        return forged, name
     if isinstance(value, bytes):
         value = value[:-1] + bytes([value[-1] ^ 1]) if value else b"x"
     elif isinstance(value, str):

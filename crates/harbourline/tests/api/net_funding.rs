@@ -24,7 +24,7 @@ async fn a_back_to_back_settles_by_each_way_in_but_only_with_net_funding() {
     run("submit --as bank-a --net-funding", &legs);
     run("instruct --as bank-a --coordinator bank-c --id t --no-wait --net-funding", &legs);
     run("instruct --as bank-b --coordinator bank-c --id t --no-wait", &legs);
-    let status = run("coordinate --as bank-c --id t --sides bank-a,bank-b", &[]);
+    let status = run("coordinate --as bank-c --id t bank-a bank-b", &[]);
     let offset = Offset(status["offset"].as_u64().unwrap());
     assert_eq!(balance(test.cluster(), "bank-a", "XS0001", offset).await, 4);
 }
