@@ -445,3 +445,40 @@ fn when_a_round_is_long_new_work_does_not_wait_for_earlier_rounds_to_end() {
     let longest = stamped.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
     assert!(longest < Duration::from_millis(SYNC_MS / 3), "nothing was stamped for {longest:?}");
 }
+
+#[test]
+fn in_a_busy_log_an_echo_waits_briefly_for_its_senders_next_envelope() {
+    let mut world = World::new(3, Retention::default(), 0);
+    let [sender, peer, busy] = [2, 3, 4].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(sender, "first");
+    let mut delay_ms = |name: &str, bytes_per_ms, is_answered| {
+        let pass_1_ms = |world: &mut World| {
+            world.send(busy, submission(Class::NewWork, "x".repeat(bytes_per_ms), &[4]));
+            world.run_ms(1);
+        };
+        (0..300).for_each(|_| pass_1_ms(&mut world));
+        // An envelope of its own puts the sender's next heartbeat off.
+        world.send(sender, submission(Class::NewWork, "own".to_owned(), &[2]));
+        (0..20).for_each(|_| pass_1_ms(&mut world));
+        world.send(sender, submission(Class::NewWork, name.to_owned(), &[2, 3]));
+        let sent_at = world.now;
+        while !world.members[peer].has_read(name) {
+            pass_1_ms(&mut world);
+        }
+        let trip = world.now - sent_at;
+        if is_answered {
+            world.send(peer, submission(Class::NewWork, "answer".to_owned(), &[2]));
+        }
+        while !world.members[sender].has_read(name) {
+            pass_1_ms(&mut world);
+        }
+        assert_eq!(world.members[sender].has_read("answer"), is_answered);
+        (world.now - sent_at - trip).as_millis()
+    };
+    let delays = [
+        delay_ms("quiet", 1, false),
+        delay_ms("alone", 7_000, false),
+        delay_ms("answered", 7_000, true),
+    ];
+    assert!(matches!(delays, [0..5, 15..30, 0..15]), "{delays:?}");
+}
