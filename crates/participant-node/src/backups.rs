@@ -209,7 +209,7 @@ async fn back_up(
             keeper.follow_log(serving.link.archived_through(), serving.link.pruned_through());
         }
         // It is read before the flush, so that the backup is at least as late as it is.
-        let Context { keyring, abandoned, .. } = serving.state.context();
+        let Context { keyring, abandoned, .. } = Context::clone(&serving.state.context());
         if !keeper.is_midway() {
             decided_through = reports.send()?;
             if keyring.protocol() > named {

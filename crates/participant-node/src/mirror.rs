@@ -128,7 +128,7 @@ impl Mirror {
 
     /// Ends if it has to compare the journal with the object store again.
     async fn mirror(&self, config: &Config, serving: &Serving) -> Result<(), Failure> {
-        let keyring = || serving.state.context().keyring;
+        let keyring = || serving.state.context().keyring.clone();
         let opened = open_backup_store(config, keyring().keychain()).await?;
         let backup_store = || with_keys(opened.clone(), &keyring());
         self.catch_up(&backup_store(), config).await?;

@@ -52,7 +52,7 @@ pub const GROWING_TABLES: &[u8] = &[
 pub struct State {
     store: Arc<StagedStore>,
     /// It is there from when the core has opened the store.
-    context: RwLock<Option<Context>>,
+    context: RwLock<Option<Arc<Context>>>,
     decided_through: AtomicU64,
     changed_at: AtomicU64,
 }
@@ -79,7 +79,7 @@ impl State {
         }
         let mut published = self.context.write();
         self.store.stage(changes);
-        *published = Some(context.clone());
+        *published = Some(context.clone().into());
         drop(published);
         self.decided_through.store(decided_through.0, Ordering::Release);
     }
@@ -111,16 +111,16 @@ impl State {
 
     /// For a change to the context that leaves the registry as the last batch made it.
     pub(crate) fn set_context(&self, context: &Context) {
-        *self.context.write() = Some(context.clone());
+        *self.context.write() = Some(context.clone().into());
     }
 
     /// As of the last whole batch. To read rows by it, take a [view](Self::view).
-    pub fn context(&self) -> Context {
+    pub fn context(&self) -> Arc<Context> {
         self.context.read().clone().expect("the core sets it when it opens the store")
     }
 
     /// The rows and the context as of the last whole batch, which is what a [`LedgerSnapshot`](crate::LedgerSnapshot) needs.
-    pub fn view(&self) -> (Box<dyn Read + Send>, Context) {
+    pub fn view(&self) -> (Box<dyn Read + Send>, Arc<Context>) {
         let context = self.context.read();
         (self.snapshot(), context.clone().expect("the core sets it when it opens the store"))
     }

@@ -27,8 +27,8 @@ pub struct StagedStore {
 
 #[derive(Clone)]
 struct Snapshot {
-    /// The oldest comes first.
-    overlays: Vec<Arc<Overlay>>,
+    /// The oldest comes first. The list is shared, so that readers on many threads do not contend for each layer's count.
+    overlays: Arc<Vec<Arc<Overlay>>>,
     flushed: Arc<Flushed>,
 }
 
@@ -52,7 +52,7 @@ impl Flushed {
 impl StagedStore {
     /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
     pub fn new(disk: Arc<dyn Store>) -> Self {
-        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk) };
+        let current = Snapshot { overlays: Arc::default(), flushed: Flushed::of(&disk) };
         Self { disk, current: current.into(), flushing: Mutex::default() }
     }
 
@@ -63,11 +63,15 @@ impl StagedStore {
 
     /// Without what is staged, and so cheap to scan.
     pub fn flushed(&self) -> Box<dyn Read> {
-        Box::new(Snapshot { overlays: Vec::new(), flushed: lock(&self.current).flushed.clone() })
+        Box::new(Snapshot {
+            overlays: Arc::default(),
+            flushed: lock(&self.current).flushed.clone(),
+        })
     }
 
     pub fn stage(&self, changes: Overlay) {
-        let overlays = &mut lock(&self.current).overlays;
+        let mut current = lock(&self.current);
+        let overlays = Arc::make_mut(&mut current.overlays);
         let mut newest = changes;
         while newest.count() < LARGE_CHANGES
             && let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some())
@@ -99,7 +103,7 @@ impl StagedStore {
         let due = layers.len().saturating_sub(count)..layers.len();
         if due.len() > 1 {
             let merged = Overlay::merged(layers[due.clone()].iter().map(Arc::as_ref));
-            lock(&self.current).overlays.splice(due, [merged.into()]);
+            Arc::make_mut(&mut lock(&self.current).overlays).splice(due, [merged.into()]);
         }
     }
 
@@ -130,7 +134,7 @@ impl StagedStore {
         self.disk.write_sorted(&changes)?;
         let mut flushed = Flushed::of(&self.disk);
         let mut current = lock(&self.current);
-        current.overlays.drain(..due.len());
+        Arc::make_mut(&mut current.overlays).drain(..due.len());
         // So that the old one is released outside the lock.
         std::mem::swap(&mut current.flushed, &mut flushed);
         Ok(())
