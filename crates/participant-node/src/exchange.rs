@@ -4,6 +4,7 @@
 //! than the places that it holds, and its budget for unsent answers. When the stream breaks, its calls are dropped.
 
 use std::collections::HashMap;
+use std::future::ready;
 use std::pin::Pin;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tonic::{Status, Streaming};
 
 use crate::call_ages::CallAges;
 use crate::metrics::refused;
+use crate::pairing::Pairing;
 use crate::places::Purpose;
 use crate::service::{Caller, Service, admit_outcome};
 
@@ -58,7 +60,7 @@ impl Exchange {
             }
             let answer = tokio::select! {
                 biased;
-                Some(done) = calls.tasks.join_next() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
+                Some(done) = calls.tasks.join_next(), if !calls.pairing.is_open() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
                     calls.unanswered.remove(&answer.number);
                 }),
                 request = requests.message(), if end.is_none() => {
@@ -74,8 +76,13 @@ impl Exchange {
                     *end = Some(opener.claims.check_live().map_err(api::to_status));
                     None
                 }
+                () = ready(()), if calls.pairing.is_open() => {
+                    calls.pairing.close();
+                    None
+                }
             };
             if answer.is_some() {
+                calls.pairing.close();
                 return Ok(answer);
             }
         }
@@ -87,6 +94,7 @@ struct Calls {
     /// An answer is counted by itself until the stream takes it.
     tasks: JoinSet<(ExchangeResponse, Unsent)>,
     unanswered: HashMap<u64, AbortHandle>,
+    pairing: Pairing,
     ages: CallAges,
     time_next_at: Duration,
 }
@@ -125,7 +133,8 @@ impl Calls {
             Ok(caller) => caller,
             Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
         };
-        caller.is_patient = patient;
+        (caller.is_patient, caller.is_brief) = (patient, brief);
+        let half = request.call.as_ref().and_then(|call| self.pairing.half_for(call));
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
         let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {
@@ -135,7 +144,7 @@ impl Calls {
         // The future is large, and spawning would otherwise copy it several times.
         let task = Box::pin(async move {
             made_at.inspect(|it| service.shared.note_call(*it));
-            let whole = answer(&service, number, service.take(caller, request.call, brief).await);
+            let whole = answer(&service, number, service.take(caller, request.call, half).await);
             match admit_outcome(&unsent, &whole) {
                 Ok(()) => (whole, unsent),
                 Err(problem) => (answer(&service, number, Err(problem)), unsent),

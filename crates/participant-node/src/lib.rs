@@ -30,6 +30,7 @@ mod inspect;
 mod merger;
 mod metrics;
 mod mirror;
+mod pairing;
 mod placement;
 mod places;
 mod reader;

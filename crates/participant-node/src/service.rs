@@ -50,6 +50,8 @@ pub struct Caller {
     pub unsent: Unsent,
     /// The client has agreed that work which can wait is held for long.
     pub is_patient: bool,
+    /// The client wants an outcome without its legs and contracts.
+    pub is_brief: bool,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -145,7 +147,14 @@ impl Service {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;
-        Ok(Caller { claims, account, unsent, is_patient: false, _place: Arc::new(place) })
+        Ok(Caller {
+            claims,
+            account,
+            unsent,
+            is_patient: false,
+            is_brief: false,
+            _place: Arc::new(place),
+        })
     }
 
     fn admit<T>(&self, request: &mut Request<T>, bytes: fn(&T) -> usize) -> Result<Caller, Status> {
@@ -222,11 +231,13 @@ impl Ledger for Service {
     }
 
     async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, submit::instruct).await
+        self.change(request, |shared, caller, body| submit::instruct(shared, caller, body, None))
+            .await
     }
 
     async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
-        self.change(request, submit::coordinate).await
+        self.change(request, |shared, caller, body| submit::coordinate(shared, caller, body, None))
+            .await
     }
 
     type ExchangeStream = exchange::Answers;

@@ -33,7 +33,7 @@ pub use commands::{
     Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
-pub use notice::{CommitOffsets, CoordinatorSignal, Notice, SharedLegs, SurveyId};
+pub use notice::{CommitOffsets, CoordinatorSignal, Notice, Rider, SharedLegs, SurveyId};
 pub use offer_notice::OfferNotice;
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,

@@ -98,6 +98,21 @@ pub enum Notice {
     NettingCoordination { coordination: Coordination, settle_by: Offset },
     /// This takes the place of [`Self::Legs`] if the commit was a netting batch.
     BatchLegs(Vec<(Excerpt, seal::BatchPlace)>),
+    /// This stands for a coordinator's own instruction, followed by its coordination.
+    CoordinatedInstruction {
+        instruction: Instruction,
+        settle_by: Offset,
+        controls: Controls,
+        release: Option<Release>,
+        rider: Rider,
+    },
+}
+
+/// What a coordination adds to its coordinator's own instruction, which has the same id and settle-by time.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rider {
+    pub sides: BTreeSet<Party>,
+    pub netting: bool,
 }
 
 /// A hash of a survey's commits. An answer to another list, which a thief may have sent, must not count for it.

@@ -35,6 +35,8 @@ pub struct LedgerSnapshot<'a> {
     offset: Offset,
     /// History up to here counts as pruned, although the store may keep it for a twin.
     own_horizon: Offset,
+    /// A trade's state comes without its legs and contracts, which saves reading its update.
+    is_brief: bool,
 }
 
 /// Why the ledger snapshot has no answer.
@@ -52,7 +54,13 @@ type Answer<T> = Result<T, CallError>;
 impl<'a> LedgerSnapshot<'a> {
     pub fn new(snapshot: &'a dyn Read, context: &'a Context) -> Answer<Self> {
         let (_, position) = POSITION.get(snapshot, &())?.ok_or(Problem::from(Code::NotReady))?;
-        Ok(Self { db: snapshot, context, offset: position.offset, own_horizon: Offset::ZERO })
+        Ok(Self {
+            db: snapshot,
+            context,
+            offset: position.offset,
+            own_horizon: Offset::ZERO,
+            is_brief: false,
+        })
     }
 
     /// Answers as if a sweep had pruned the history up to `horizon`.

@@ -25,6 +25,8 @@ pub enum Feature {
     SharedExpiry,
     /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
     HeldCoordinations,
+    /// A coordinator that is also a side may log both of its roles in one notice.
+    CoordinatedInstructions,
     /// A participant closes an id through the log before it refuses a call that gave no expiry.
     RecordedRefusals,
     /// Requests, parcels and notices have their compact forms. The earlier forms are still read.
@@ -49,6 +51,7 @@ impl Feature {
             Self::Netting => Version(5),
             Self::StoredProtocol => Version(5),
             Self::RecordedRefusals => Version(5),
+            Self::CoordinatedInstructions => Version(5),
             Self::HeldCoordinations => Version(5),
             Self::ConcurrentProposals => Version(5),
             Self::DirectoryRows => Version(5),

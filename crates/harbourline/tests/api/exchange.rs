@@ -129,3 +129,66 @@ async fn an_instruction_is_cancelled_on_the_stream_only_by_its_own_party() {
     let (2, Answer::Instruction(status)) = exchange.answer().await else { panic!("it failed") };
     assert_eq!(status.state(), v1::instruction_status::State::Cancelled);
 }
+
+#[tokio::test]
+async fn a_coordinators_two_calls_share_a_notice_and_each_has_its_own_answer() {
+    let test = market().await;
+    let (mut exchange, other) =
+        (Exchange::open(test.profile("bank-a")).await, test.client("bank-b").await);
+    let settle_by = other.now().await.unwrap().plus(Duration::from_secs(3600)).0;
+    let instruct = |party: &str, id: &str, settle_by| {
+        Call::Instruct(v1::InstructRequest {
+            party: party.into(),
+            coordinator: "bank-a".into(),
+            trade_id: id.into(),
+            legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
+            settle_by,
+            ..Default::default()
+        })
+    };
+    let coordinate = |side: &str, id: &str, settle_by, wait| {
+        Call::Coordinate(v1::CoordinateRequest {
+            coordinator: "bank-a".into(),
+            trade_id: id.into(),
+            sides: vec!["bank-a".into(), side.into()],
+            settle_by,
+            wait,
+            ..Default::default()
+        })
+    };
+    let mut together = async |calls: [Call; 2]| {
+        (1..).zip(calls).for_each(|(number, call)| exchange.send(number, call));
+        let mut answers = [exchange.answer().await, exchange.answer().await];
+        answers.sort_by_key(|it| it.0);
+        answers.map(|(_, answer)| match answer {
+            Answer::Status(it) => Ok(it.status()),
+            Answer::Problem(it) => Err(ledger::Problem::from(it)),
+            other => panic!("{other:?}"),
+        })
+    };
+
+    for (id, shift) in [("instruction-first", 0), ("coordination-first", 1)] {
+        let mut calls =
+            [instruct("bank-a", id, settle_by), coordinate("bank-b", id, settle_by, false)];
+        calls.rotate_left(shift);
+        assert_eq!(together(calls).await, [Ok(v1::Status::Pending), Ok(v1::Status::Pending)]);
+        // A repeat with another time is told when its role was filed.
+        let later = settle_by + 1;
+        let repeats =
+            together([instruct("bank-a", id, later), coordinate("bank-b", id, later, false)]).await;
+        let [first, second] = repeats.map(|it| it.unwrap_err().standing_deadline.unwrap());
+        assert_eq!(first, second);
+
+        let others = Exchange::open(test.profile("bank-b")).await;
+        others.send(1, instruct("bank-b", id, settle_by));
+        let [_, outcome] = together([
+            instruct("bank-a", id, settle_by),
+            coordinate("bank-b", id, settle_by, true),
+        ])
+        .await;
+        assert_eq!(outcome, Ok(v1::Status::Committed));
+    }
+    let calls = [instruct("bank-a", "t", settle_by), coordinate("nobody", "t", settle_by, false)];
+    let answers = together(calls).await.map(|it| it.map_err(|problem| problem.code));
+    assert_eq!(answers, [Ok(v1::Status::Pending), Err(ledger::Code::UnknownParty)]);
+}

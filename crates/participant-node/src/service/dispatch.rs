@@ -4,6 +4,7 @@ use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeState, TradeStatus};
 
+use crate::pairing::Half;
 use crate::service::{Caller, Service, instructions, offers, submit};
 
 impl Service {
@@ -11,10 +12,10 @@ impl Service {
         &self,
         caller: Caller,
         call: Option<Call>,
-        brief: bool,
+        half: Option<Half>,
     ) -> Result<Answer, Problem> {
         let (shared, _keeps_its_place) = (&self.shared, caller.clone());
-        let directory_size = shared.directory_size();
+        let (directory_size, brief) = (shared.directory_size(), caller.is_brief);
         let trade = |mut status: TradeStatus| {
             if brief && let TradeState::Decided(update) = &mut status.state {
                 (update.legs, update.consumed, update.created) = Default::default();
@@ -29,8 +30,10 @@ impl Service {
             Some(Call::SubmitSealed(it)) => {
                 submit::submit_sealed(shared, caller, it).await.map(trade)
             }
-            Some(Call::Instruct(it)) => submit::instruct(shared, caller, it).await.map(trade),
-            Some(Call::Coordinate(it)) => submit::coordinate(shared, caller, it).await.map(trade),
+            Some(Call::Instruct(it)) => submit::instruct(shared, caller, it, half).await.map(trade),
+            Some(Call::Coordinate(it)) => {
+                submit::coordinate(shared, caller, it, half).await.map(trade)
+            }
             Some(Call::AmendInstruction(it)) => {
                 Box::pin(instructions::amend_instruction(shared, caller, it)).await.map(instruction)
             }

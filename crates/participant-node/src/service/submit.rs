@@ -10,6 +10,7 @@ use participant::{PendingCommand, SubmitCommand, Topic, TradeCommand};
 use seal::Sealed;
 
 use crate::coordinations::OpenCoordination;
+use crate::pairing::{Half, Release};
 use crate::service::{Caller, Taken};
 use crate::shared::Shared;
 
@@ -21,7 +22,7 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     let expires_at = expiry(given, shared)?;
     let trade_command = shared
         .ask(|snapshot| snapshot.submit_with(&trade, expires_at, net_funding, &mut rand::rng()))?;
-    run(shared, caller, trade_command, waits, given == 0, None).await
+    run(shared, caller, command(shared, trade_command, waits, given == 0)?, None, None).await
 }
 
 pub async fn submit_sealed(
@@ -33,10 +34,15 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(caller.terms(), || None, |_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
-    run(shared, caller, trade_command, body.wait, false, None).await
+    run(shared, caller, command(shared, trade_command, body.wait, false)?, None, None).await
 }
 
-pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
+pub async fn instruct(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::InstructRequest,
+    half: Option<Half>,
+) -> Taken {
     caller.acting_for(&body.party)?;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let controls = match (body.settle_from, body.hold, body.priority) {
@@ -50,15 +56,24 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     let outline = |context: &_| admission::of_instruction(&instruction, term, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
     let term = or_default(term, shared)?;
-    let trade_command =
+    let mut trade_command =
         shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
-    run(shared, caller, trade_command, waits, given == (0, 0), None).await
+    let mut release = None;
+    if let Some(Half::Instruction(carrier)) = half
+        && let Some((rider, waiting)) = carrier.pick_up().await
+    {
+        trade_command.carry(rider);
+        release = Some(waiting);
+    }
+    let command = command(shared, trade_command, waits, given == (0, 0))?;
+    run(shared, caller, command, None, release).await
 }
 
 pub async fn coordinate(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::CoordinateRequest,
+    half: Option<Half>,
 ) -> Taken {
     caller.acting_for(&body.coordinator)?;
     let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
@@ -80,23 +95,36 @@ pub async fn coordinate(
     }
     let trade_command =
         shared.ask(|snapshot| snapshot.coordinate_with(coordination, term, netting))?;
-    run(shared, caller, trade_command, waits, given == (0, 0), entry).await
+    let rider = half.as_ref().and_then(|_| trade_command.as_rider());
+    let mut command = command(shared, trade_command, waits, given == (0, 0))?;
+    if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
+        command = command.carried_if(carried.ride(rider).await);
+    }
+    run(shared, caller, command, entry, None).await
+}
+
+fn command(
+    shared: &Shared,
+    trade_command: TradeCommand,
+    waits: bool,
+    has_default_expiry: bool,
+) -> Result<SubmitCommand, Problem> {
+    // A sealed trade has its expiry inside, so this is the first place that all four calls share.
+    shared.timeline()?.deadline("The expiry or settle-by time", trade_command.expires_at())?;
+    let command = SubmitCommand::new(trade_command, waits);
+    Ok(if has_default_expiry { command.with_default_expiry() } else { command })
 }
 
 async fn run(
     shared: &Arc<Shared>,
     caller: Caller,
-    trade_command: TradeCommand,
-    waits: bool,
-    has_default_expiry: bool,
+    command: SubmitCommand,
     entry: Option<OpenCoordination>,
+    release: Option<Release>,
 ) -> Taken {
-    // A sealed trade has its expiry inside, so this is the first place that all four calls share.
-    shared.timeline()?.deadline("The expiry or settle-by time", trade_command.expires_at())?;
-    let command = SubmitCommand::new(trade_command, waits);
-    let command = if has_default_expiry { command.with_default_expiry() } else { command };
-    let mut command = PendingCommand::new(command, shared.uptime());
+    let mut command = PendingCommand::new(command.brief_if(caller.is_brief), shared.uptime());
     let answer = shared.drive(&caller.account, &mut command).await;
+    release.into_iter().for_each(|it| it.tell(command.has_sent_rider()));
     if answer.as_ref().is_err_and(|it| it.code == Code::Cancelled) {
         Box::pin(shared.keep_retractions()).await?;
     }

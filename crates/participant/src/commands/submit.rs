@@ -35,6 +35,8 @@ pub struct SubmitCommand {
     /// This is what admission control has held back. It is as good as a send that is slow on its way, and
     /// making it again would cost most when there is least to spare.
     held: Option<Box<Progress>>,
+    /// Another call may have sent it, as a [rider](TradeCommand::carry).
+    was_carried: bool,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -61,7 +63,7 @@ impl SubmitCommand {
             false if trade_command.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { trade_command, until, refusal_sent_at: None, held: None }
+        Self { trade_command, until, refusal_sent_at: None, held: None, was_carried: false }
     }
 
     /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
@@ -80,6 +82,17 @@ impl SubmitCommand {
         self.trade_command.has_default_expiry = true;
         self
     }
+
+    /// For a caller that needs no legs and no contracts in its answer.
+    pub fn brief_if(mut self, is_brief: bool) -> Self {
+        self.trade_command.is_brief = is_brief;
+        self
+    }
+
+    /// For a coordination that an instruction [may have sent](PendingCommand::has_sent_rider).
+    pub fn carried_if(self, was_carried: bool) -> Self {
+        Self { was_carried, ..self }
+    }
 }
 
 impl Command for SubmitCommand {
@@ -94,6 +107,28 @@ impl Command for SubmitCommand {
     }
 
     fn step(
+        &mut self,
+        node: &mut impl Node,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<SubmitResult>, Problem> {
+        self.go_on(node, age, rng).map_err(|problem| match problem.code {
+            Code::NotReady | Code::Overloaded | Code::QuotaExceeded | Code::NodeSilent
+                if self.was_carried =>
+            {
+                let what = "The node could not go on after this had gone out with the instruction";
+                Problem {
+                    retry_after: problem.retry_after,
+                    ..Problem::new(Code::Unavailable, what)
+                }
+            }
+            _ => problem,
+        })
+    }
+}
+
+impl SubmitCommand {
+    fn go_on(
         &mut self,
         node: &mut impl Node,
         age: Duration,
@@ -161,6 +196,11 @@ impl Command for SubmitCommand {
 }
 
 impl PendingCommand<SubmitCommand> {
+    /// Whether the coordination that it was to [carry](TradeCommand::carry) is in the log, or may yet get there.
+    pub fn has_sent_rider(&self) -> bool {
+        self.command.trade_command.has_sent_rider()
+    }
+
     /// What the node must still do after this answer. A call that does not wait is answered before its
     /// request is in the log, and a coordination even before its sides have instructed. A send lapses
     /// after ten seconds of the log, counted from how far the node had read. So the node sees the request
@@ -171,10 +211,8 @@ impl PendingCommand<SubmitCommand> {
             retry_at: Some(now),
             ..Self::new(
                 SubmitCommand {
-                    trade_command,
                     until: Until::Sequenced,
-                    refusal_sent_at: None,
-                    held: None,
+                    ..SubmitCommand::new(trade_command, false)
                 },
                 now,
             )

@@ -34,7 +34,8 @@ impl OpenedNotices {
     pub fn trade(&self) -> Option<&TradeKey> {
         Some(match self.0.first()? {
             Notice::Instruction { instruction, .. }
-            | Notice::ControlledInstruction { instruction, .. } => &instruction.key,
+            | Notice::ControlledInstruction { instruction, .. }
+            | Notice::CoordinatedInstruction { instruction, .. } => &instruction.key,
             Notice::Coordination { coordination, .. } => &coordination.key,
             Notice::Contribution(side) => &side.key,
             Notice::Turn { key, .. }
@@ -111,6 +112,24 @@ impl Step<'_> {
                         && self.context.protocol().allows(Feature::Netting) =>
                 {
                     self.file_coordination(coordination, *settle_by, true, now)?;
+                }
+                Notice::CoordinatedInstruction {
+                    instruction,
+                    settle_by,
+                    controls,
+                    release,
+                    rider,
+                } if is_own(&instruction.party)
+                    && instruction.party == instruction.key.submitter
+                    && self.context.protocol().allows(Feature::CoordinatedInstructions) =>
+                {
+                    self.file_both_roles(
+                        instruction,
+                        rider,
+                        *settle_by,
+                        (*controls, *release),
+                        now,
+                    )?;
                 }
                 Notice::CoordinationHeld { key, until } if is_own(&key.submitter) => {
                     self.on_coordination_held(key, *until, delivery.timestamp)?;

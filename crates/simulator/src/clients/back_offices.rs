@@ -140,6 +140,17 @@ impl Chore {
     }
 }
 
+/// The coordination that a back office may hand in together with this instruction.
+fn partner_of<'a>(chore: &Chore, all: &'a [Chore]) -> Option<&'a Coordination> {
+    let Task::Instruct(_, own @ Term::SettleBy(_)) = &chore.task else { return None };
+    let mut open =
+        all.iter().filter(|it| (it.plan, it.party) == (chore.plan, chore.party) && !it.is_done);
+    open.find_map(|it| match &it.task {
+        Task::Coordinate(coordination, term) if term == own => Some(coordination),
+        _ => None,
+    })
+}
+
 impl ChoreCall {
     fn process(&self) -> ProcessId {
         match self {
@@ -331,6 +342,7 @@ impl Clients {
         index: usize,
     ) -> Checked {
         let BackOffices { plans, chores } = &mut self.back_offices;
+        let partner = partner_of(&chores[index], chores).filter(|_| env.dice.chance(60)).cloned();
         let chore = &mut chores[index];
         let plan = &mut plans[chore.plan];
         let ending = (plan.is_cancelled, plan.is_over, plan.was_too_late);
@@ -342,7 +354,15 @@ impl Clients {
             let party = env.consortium.names.party(chore.party);
             let begin = |snapshot: &LedgerSnapshot| {
                 let trade_command = match &chore.task {
-                    Task::Instruct(side, term) => snapshot.instruct(side.clone(), *term)?,
+                    Task::Instruct(side, term) => {
+                        let mut own = snapshot.instruct(side.clone(), *term)?;
+                        let other = partner.map(|it| snapshot.coordinate(it, *term)).transpose()?;
+                        if let Some(rider) = other.and_then(|it| it.as_rider()) {
+                            env.tally.count(Group::Calls, "instructions with their coordinations");
+                            own.carry(rider);
+                        }
+                        own
+                    }
                     Task::Coordinate(sides, term) => snapshot.coordinate(sides.clone(), *term)?,
                     Task::Submit(trade, expires_at) => {
                         let (registry, key) = (snapshot.registry()?, &self.sealing_key);

@@ -27,7 +27,7 @@ use crate::core::consequence::Consequence;
 use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
-use crate::notice::{CoordinatorSignal, SharedLegs};
+use crate::notice::{CoordinatorSignal, Rider, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
     DEADLINES, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, LocalTrade,
@@ -62,10 +62,7 @@ impl Step<'_> {
         let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
             return Ok(());
         };
-        life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
-        life.filed_at = now;
-        self.file_controls(&mut life, instruction, controls);
-        note_release(&mut life, release);
+        self.add_side(&mut life, instruction, (controls, release), now);
         let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
         match is_first {
             true => INSTRUCTIONS.insert(&mut self.db, &case, &side),
@@ -89,19 +86,70 @@ impl Step<'_> {
         let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
             return Ok(());
         };
-        life.coordinates = Some(sides.iter().cloned().collect());
-        if netting {
-            life.control.get_or_insert_default().coordinates_netting = true;
-        }
-        life.must_recall = self.shares_expiry()
-            || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
-        self.adopt_contributions(key, &life)?;
+        self.add_coordination(&mut life, key, (sides, netting), now)?;
         if life.side.is_none() {
             life.filed_at = now;
             INSTRUCTIONS.insert(&mut self.db, &case, &None);
         }
         self.effects.touched.push(Topic::Trade(key.clone()));
         self.carry_on(&case, life, now)
+    }
+
+    /// It ends as the two filings would, but a new id is claimed, assessed and written only once.
+    pub(crate) fn file_both_roles(
+        &mut self,
+        instruction @ Instruction { party, key, .. }: &Instruction,
+        Rider { sides, netting }: &Rider,
+        settle_by: Offset,
+        (controls, release): (Controls, Option<Release>),
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let (case, term) = ((party.clone(), key.clone()), Term::SettleBy(settle_by));
+        let claimed = match REFUSALS.get(&self.db, &(case.clone(), Role::Submitter))? {
+            None => self.claim(&case, term, now, |_| true)?,
+            Some(_) => None,
+        };
+        let Some(mut life) = claimed else {
+            self.file_instruction(instruction, term, controls, release, now)?;
+            let coordination = Coordination { key: key.clone(), sides: sides.clone() };
+            return self.file_coordination(&coordination, settle_by, *netting, now);
+        };
+        self.add_side(&mut life, instruction, (controls, release), now);
+        self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
+        self.add_coordination(&mut life, key, (sides, *netting), now)?;
+        let side = Some(instruction.clone());
+        INSTRUCTIONS.insert(&mut self.db, &case, &side);
+        self.effects.touched.push(Topic::Trade(key.clone()));
+        self.assess(MatchState::of(&self.db, case, life, side)?, false, now)
+    }
+
+    fn add_side(
+        &self,
+        life: &mut InstructionRecord,
+        instruction: &Instruction,
+        (controls, release): (Controls, Option<Release>),
+        now: Offset,
+    ) {
+        life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
+        life.filed_at = now;
+        self.file_controls(life, instruction, controls);
+        note_release(life, release);
+    }
+
+    fn add_coordination(
+        &mut self,
+        life: &mut InstructionRecord,
+        key: &TradeKey,
+        (sides, netting): (&BTreeSet<Party>, bool),
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        life.coordinates = Some(sides.iter().cloned().collect());
+        if netting {
+            life.control.get_or_insert_default().coordinates_netting = true;
+        }
+        life.must_recall = self.shares_expiry()
+            || !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
+        self.adopt_contributions(key, life)
     }
 
     /// The first stands. A coordination that waits has another tag, so the log's order decides between the two.

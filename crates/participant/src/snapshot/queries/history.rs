@@ -119,7 +119,8 @@ impl LedgerSnapshot<'_> {
         outcome: Outcome,
         first @ UpdatePlace { offset, .. }: UpdatePlace,
     ) -> Answer<TradeState> {
-        if self.pruned_through(party)? < offset {
+        let is_pruned = offset <= self.pruned_through(party)?;
+        if !is_pruned && !self.is_brief {
             let found = first.find(self.db, (party, key), &self.context.names)?;
             let (place, entry) = found.ok_or_else(no_update)?;
             return Ok(TradeState::Decided(self.to_update(&entry, place)?));
@@ -133,7 +134,7 @@ impl LedgerSnapshot<'_> {
             legs: Vec::new(),
             consumed: Vec::new(),
             created: Vec::new(),
-            is_pruned: true,
+            is_pruned,
         }))
     }
 

@@ -227,7 +227,9 @@ impl LedgerSnapshot<'_> {
         let record = TRADES
             .get(self.db, key)?
             .filter(|it| it.is_conclusive() && it.has_party(party, &self.context.names));
-        record.map(|record| self.state(party, key, &record)).transpose()
+        // A late instruction is compared with the trade's legs.
+        let whole = Self { is_brief: false, ..*self };
+        record.map(|record| whole.state(party, key, &record)).transpose()
     }
 }
 

@@ -9,7 +9,7 @@ use stream::{MemberId, Submission};
 
 use crate::matching::may_release_at_once;
 use crate::snapshot::{Answer, LedgerSnapshot, check_size};
-use crate::{CoordinatorSignal, Notice};
+use crate::{CoordinatorSignal, Notice, Rider};
 
 /// A cancellation or a revocation, as alternatives under one tag. They must be sent in this order.
 pub struct Withdrawal {
@@ -35,14 +35,19 @@ impl LedgerSnapshot<'_> {
         side: &Instruction,
         term: Term,
         controls: Controls,
+        rider: Option<Rider>,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
         let is_ready =
             may_release_at_once(self.db, self.context, side, (term, controls), self.offset)?;
         let (instruction, release) = (side.clone(), is_ready.then(|| self.release()));
-        let notice = match controls.is_default() {
-            true => Notice::Instruction { instruction, term, release },
-            false => Notice::ControlledInstruction { instruction, term, controls, release },
+        let notice = match rider {
+            Some(rider) => {
+                let settle_by = term.end();
+                Notice::CoordinatedInstruction { instruction, settle_by, controls, release, rider }
+            }
+            None if controls.is_default() => Notice::Instruction { instruction, term, release },
+            None => Notice::ControlledInstruction { instruction, term, controls, release },
         };
         let mut notices = vec![(self.context.me(), notice)];
         if is_ready {

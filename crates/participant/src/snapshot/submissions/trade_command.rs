@@ -22,7 +22,7 @@ use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{CONTRIBUTORS, HELD_COORDINATIONS, InstructionKey, Role};
-use crate::{CoordinatorSignal, Notice, overload};
+use crate::{CoordinatorSignal, Notice, Rider, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
 const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
@@ -36,6 +36,12 @@ pub struct TradeCommand {
     task: Task,
     /// Until the node has read past this, what the trade command last sent may yet be sequenced.
     sent_until: Option<Offset>,
+    /// The coordination that an instruction takes along if it can.
+    rider: Option<Rider>,
+    /// What it last made for the log had the rider.
+    has_carried: bool,
+    /// The caller wants the outcome without its legs and contracts.
+    pub(crate) is_brief: bool,
 }
 
 enum Task {
@@ -67,6 +73,23 @@ impl TradeCommand {
     /// Or the settle-by time.
     pub fn expires_at(&self) -> Offset {
         self.expires_at
+    }
+
+    /// Returns a coordination in the form that its coordinator's instruction can [carry](Self::carry).
+    pub fn as_rider(&self) -> Option<Rider> {
+        let Task::Coordinate(it, Term::SettleBy(_), netting) = &self.task else { return None };
+        Some(Rider { sides: it.sides.clone(), netting: *netting })
+    }
+
+    /// Has a coordinator's own instruction take a coordination to the log, under its own id and settle-by time.
+    /// The coordination's call must still be made, since the instruction may lose to a rival or leave it behind.
+    pub fn carry(&mut self, rider: Rider) {
+        let waits = matches!(self.task, Task::Instruct(_, Term::SettleBy(_), _));
+        self.rider = (waits && self.is_of_the_coordinator()).then_some(rider);
+    }
+
+    pub(crate) fn has_sent_rider(&self) -> bool {
+        self.has_carried && self.was_sent()
     }
 
     pub(crate) fn key(&self) -> &TradeKey {
@@ -128,7 +151,16 @@ impl TradeCommand {
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
-        Self { key: key.clone(), expires_at, has_default_expiry: false, task, sent_until: None }
+        Self {
+            key: key.clone(),
+            expires_at,
+            has_default_expiry: false,
+            task,
+            sent_until: None,
+            rider: None,
+            has_carried: false,
+            is_brief: false,
+        }
     }
 }
 
@@ -258,20 +290,21 @@ impl LedgerSnapshot<'_> {
         trade_command: &mut TradeCommand,
         rng: &mut impl CryptoRng,
     ) -> Answer<Progress> {
+        let this = Self { is_brief: trade_command.is_brief, ..*self };
         let standing = match &trade_command.task {
             Task::Submit { terms, .. } => {
-                self.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
+                this.standing_of_request(&trade_command.key, *terms, Authority::Mandates)?
             }
-            Task::Coordinate(it, Term::Once(_), _) => self.standing_of_request(
+            Task::Coordinate(it, Term::Once(_), _) => this.standing_of_request(
                 &it.key,
                 seal::coordination_terms(it),
                 Authority::Instructions,
             )?,
             Task::Coordinate(it, Term::SettleBy(_), netting) => {
-                self.standing_of_coordination(it, *netting)?
+                this.standing_of_coordination(it, *netting)?
             }
             Task::Instruct(it, term, controls) => {
-                self.standing_of_instruction(it, *term, *controls)?
+                this.standing_of_instruction(it, *term, *controls)?
             }
         };
         let waits = matches!(trade_command.task, Task::Coordinate(_, Term::SettleBy(_), _));
@@ -331,7 +364,12 @@ impl LedgerSnapshot<'_> {
                 Some(request.clone())
             }
             Task::Instruct(it, term, controls) => {
-                Some(self.instruction_notice(it, *term, *controls, rng)?)
+                let rider = trade_command.rider.clone().filter(|_| {
+                    self.context.protocol().allows(Feature::CoordinatedInstructions)
+                        && self.check_backlog(term.end(), rng).is_ok()
+                });
+                trade_command.has_carried = rider.is_some();
+                Some(self.instruction_notice(it, *term, *controls, rider, rng)?)
             }
             &Task::Coordinate(ref it, Term::SettleBy(settle_by), netting) => {
                 self.check_backlog(settle_by, rng)?;

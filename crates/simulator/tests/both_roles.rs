@@ -1,0 +1,98 @@
+//! A coordinator that is also a side logs both of its roles in one notice.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::Protocol;
+use harbourline_simulator::stage::{Stage, key, legs, member, party};
+use ledger::{Code, Coordination, Instruction, InstructionState, Problem, Term};
+use participant::{PendingCommand, SubmitCommand, TradeCommand};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn instruction(stage: &Stage, name: &str, term: Term) -> TradeCommand {
+    let (key, legs) = (key("a/t"), legs("a pays b 10 EUR"));
+    let side = Instruction { party: party(name), key, legs, sides: None };
+    stage.ask(&party(name), |snapshot| snapshot.instruct(side, term)).unwrap()
+}
+
+fn coordination(stage: &Stage, sides: &[&str], term: Term) -> TradeCommand {
+    let it = Coordination { key: key("a/t"), sides: sides.iter().copied().map(party).collect() };
+    stage.ask(&party("a"), |snapshot| snapshot.coordinate(it, term)).unwrap()
+}
+
+fn both_roles(stage: &Stage, term: Term) -> TradeCommand {
+    let mut own = instruction(stage, "a", term);
+    own.carry(coordination(stage, &["a", "b"], term).as_rider().unwrap());
+    own
+}
+
+/// Returns whether the call has sent a rider.
+fn give(
+    stage: &mut Stage,
+    name: &str,
+    make: impl FnOnce(&Stage) -> TradeCommand,
+) -> Result<bool, Problem> {
+    let mut call = PendingCommand::new(SubmitCommand::new(make(stage), false), Duration::ZERO);
+    stage.poll_at(member(name), &mut call, Duration::ZERO)?;
+    stage.pass_to(stage.now());
+    Ok(call.has_sent_rider())
+}
+
+fn state(stage: &Stage) -> InstructionState {
+    stage.instruction("a", "a/t").unwrap().state
+}
+
+#[test]
+fn one_notice_settles_as_two_would_whichever_side_and_the_funds_come_first() {
+    for order in ["fab", "fba", "abf", "baf"] {
+        let mut stage = Stage::default();
+        let term = Term::SettleBy(stage.now().plus(HOUR));
+        for step in order.chars() {
+            match step {
+                'f' => stage.fund("a", "10 EUR"),
+                'a' => assert!(give(&mut stage, "a", |it| both_roles(it, term)).unwrap()),
+                _ => assert!(!give(&mut stage, "b", |it| instruction(it, "b", term)).unwrap()),
+            }
+        }
+        stage.pass_to(stage.now().plus(Duration::from_secs(1)));
+        assert_eq!(state(&stage), InstructionState::Settled, "{order}");
+    }
+}
+
+#[test]
+fn each_role_of_one_notice_keeps_its_terms_and_its_time() {
+    let mut stage = Stage::default();
+    let [term, later] = [1, 2].map(|hours| Term::SettleBy(stage.now().plus(hours * HOUR)));
+    give(&mut stage, "a", |it| both_roles(it, term)).unwrap();
+    let repeats = [
+        give(&mut stage, "a", |it| coordination(it, &["a", "b", "c"], term)),
+        give(&mut stage, "a", |it| coordination(it, &["a", "b"], later)),
+        give(&mut stage, "a", |it| instruction(it, "a", later)),
+    ];
+    assert_eq!(repeats.map(|it| it.unwrap_err().code), [Code::IdConflict; 3]);
+    assert_eq!(give(&mut stage, "a", |it| both_roles(it, term)), Ok(false));
+}
+
+#[test]
+fn a_rider_does_not_replace_an_earlier_coordination() {
+    let mut stage = Stage::default();
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    give(&mut stage, "a", |it| coordination(it, &["a", "b", "c"], term)).unwrap();
+    give(&mut stage, "a", |it| both_roles(it, term)).unwrap();
+    let status = stage.instruction("a", "a/t").unwrap();
+    assert_eq!((status.sides.len(), status.legs.len()), (3, 1));
+}
+
+#[test]
+fn an_instruction_leaves_its_rider_behind_until_the_ledger_is_upgraded() {
+    let mut stage = Stage::founded_under(Protocol::OLDEST);
+    let term = Term::SettleBy(stage.now().plus(HOUR));
+    stage.fund("a", "10 EUR");
+    assert_eq!(give(&mut stage, "a", |it| both_roles(it, term)), Ok(false));
+    give(&mut stage, "a", |it| coordination(it, &["a", "b"], term)).unwrap();
+    give(&mut stage, "b", |it| instruction(it, "b", term)).unwrap();
+    assert_eq!(state(&stage), InstructionState::Settled);
+}
