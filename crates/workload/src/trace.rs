@@ -89,8 +89,6 @@ pub struct Trace {
     pub trade_count: usize,
     /// When the last trade line is due, or 0 if there is none.
     pub length_ms: f64,
-    /// The fields in use that the ledger has no feature for, each with its first line in the file.
-    unsupported: BTreeMap<&'static str, Option<u64>>,
     source: Arc<dyn Source>,
     /// The labels of the trades' lots, if those of the world have been changed.
     relabelled: BTreeMap<LotName, LotName>,
@@ -108,19 +106,6 @@ impl Trace {
 
     pub fn find(&self, id: &str) -> Option<TradeIndex> {
         self.source.find(id)
-    }
-
-    /// Refuses a trace that asks for a feature which the ledger lacks. A replay that dropped the
-    /// field would measure other business than the trace describes.
-    pub fn check_replayable(&self) -> Result<(), TraceError> {
-        let Some(&line) = self.unsupported.values().min() else { return Ok(()) };
-        let fields = Vec::from_iter(self.unsupported.keys().map(|field| format!("`{field}`")));
-        let message = format!(
-            "the trace uses {}, which this version of the ledger cannot honour. Replay a trace \
-             without that.",
-            fields.join(", ")
-        );
-        Err(TraceError { code: TraceCode::Unsupported, line, message })
     }
 
     /// Gives every lot a label that starts with `tag`.

@@ -84,26 +84,72 @@ impl<'a> Books<'a> {
         }))
     }
 
-    /// Adds to `suspects` what it consumes that is not live.
-    pub fn apply(&mut self, commit: &Commit, suspects: &mut Vec<Suspect>) {
-        let (world, legs) = (self.world, &commit.legs);
-        let at = Seen { id: &commit.id, offset: commit.offset, name: &world[self.party].name };
-        let (consumed, created) = (commit.consumed.to_vec(), commit.created.to_vec());
-        // All debits come before any credit: no leg may spend what another one brings.
-        let lots_sent = legs.iter().filter_map(|leg| self.debit(leg, at)).collect();
-        let lots_received = legs.iter().filter_map(|leg| self.credit(leg, at)).collect();
-        self.compare_lots(lots_sent, &consumed, at);
-        self.compare_lots(lots_received, &created, at);
+    /// Applies the trades that one verdict has committed, and adds to `suspects` what they consume that is not live.
+    /// The contracts of a batch add up only as a whole.
+    pub fn apply(&mut self, commits: &[&Commit], suspects: &mut Vec<Suspect>) {
+        if commits.len() > 1 && !commits.iter().any(|it| it.netting) {
+            return commits.iter().for_each(|it| self.apply(&[it], suspects));
+        }
+        let name = &self.world[self.party].name;
+        let each = || commits.iter().map(|it| (*it, Seen { id: &it.id, offset: it.offset, name }));
+        for (_, at) in each().filter(|(it, _)| commits.len() > 1 && !it.netting) {
+            report!(self.findings, OutOfOrder, "{at}: it shares a verdict, but allows no netting");
+        }
+        // All debits come before any credit. Unless a trade is funded net, no leg may spend what another one brings.
+        let (mut lots_sent, is_net) = (Vec::new(), |it: &Commit| it.net_funding || it.netting);
+        for (commit, at) in each() {
+            let debit = |leg| {
+                let lot = self.debit(leg, at);
+                if !is_net(commit) {
+                    self.check_cover(std::slice::from_ref(leg), at);
+                }
+                lot
+            };
+            lots_sent.push(commit.legs.iter().filter_map(debit).collect());
+        }
+        let mut moved = Vec::new();
+        for ((commit, at), lots_sent) in each().zip(lots_sent) {
+            let (consumed, created) = (commit.consumed.to_vec(), commit.created.to_vec());
+            let lots_received = commit.legs.iter().filter_map(|leg| self.credit(leg, at)).collect();
+            self.compare_lots(lots_sent, &consumed, at);
+            self.compare_lots(lots_received, &created, at);
+            moved.push((commit, at, consumed, created));
+        }
+        each().filter(|(it, _)| is_net(it)).for_each(|(it, at)| self.check_cover(&it.legs, at));
 
-        if !well_formed(commit.offset, &consumed, &created) {
-            report!(self.findings, Unbalanced, "{at}: a contract is empty, or its id is not new");
-            return;
+        let mut all_created = Vec::new();
+        for (commit, at, consumed, created) in &moved {
+            all_created.extend_from_slice(created);
+            if !well_formed(commit.offset, consumed, &all_created) {
+                report!(
+                    self.findings,
+                    Unbalanced,
+                    "{at}: a contract is empty, or its id is not new"
+                );
+                return;
+            }
         }
         // A later leg may pay with an earlier one's change. The amounts were judged above.
-        created.iter().for_each(|run| self.create(run, commit.only_issues));
-        consumed.iter().for_each(|run| self.consume(run, at, suspects));
-        for key in touched(legs, &consumed, &created) {
-            self.reconcile(key, at);
+        for (commit, _, _, created) in &moved {
+            created.iter().for_each(|run| self.create(run, commit.only_issues));
+        }
+        for (_, at, consumed, _) in &moved {
+            consumed.iter().for_each(|run| self.consume(run, *at, suspects));
+        }
+        for (commit, at, consumed, created) in &moved {
+            for key in touched(&commit.legs, consumed, created) {
+                self.reconcile(key, *at);
+            }
+        }
+    }
+
+    fn check_cover(&mut self, legs: &[Leg], at: Seen) {
+        for leg in legs.iter().filter(|leg| leg.kind != LegKind::Issue && leg.lot.is_none()) {
+            let key = (leg.from, leg.instrument);
+            if let Some(position) = self.positions.get(&key).filter(|it| it.amount < 0) {
+                let (short, position) = (-position.amount, self.world.describe(key));
+                report!(self.findings, Overdraft, "{at}: {position} is short by {short}");
+            }
         }
     }
 
@@ -114,13 +160,7 @@ impl<'a> Books<'a> {
         }
         let position = self.kept(key).filter(|_| leg.kind != LegKind::Issue)?;
         position.book(leg, -1);
-        let Some(lot) = &leg.lot else {
-            if position.amount < 0 {
-                let (short, position) = (-position.amount, world.describe(key));
-                report!(self.findings, Overdraft, "{at}: {position} is short by {short}");
-            }
-            return None;
-        };
+        let lot = leg.lot.as_ref()?;
         match self.lots.insert((key, lot.clone()), None) {
             Some(Some(amount)) if amount == leg.amount => {}
             Some(None) => report!(self.findings, DoubleSpend, "{at}: the lot {lot} was won before"),

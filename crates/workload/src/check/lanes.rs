@@ -40,6 +40,8 @@ pub(super) struct Commit {
     /// As the client sent them, but for their memos.
     pub legs: Vec<Leg>,
     pub only_issues: bool,
+    pub net_funding: bool,
+    pub netting: bool,
     pub consumed: Runs,
     pub created: Runs,
 }
@@ -58,6 +60,8 @@ impl Commit {
             outcome: update.outcome,
             legs: trade.legs.iter().filter(matters).map(bare).collect(),
             only_issues: trade.legs.iter().all(|leg| leg.kind == LegKind::Issue),
+            net_funding: trade.controls.net_funding,
+            netting: trade.controls.netting,
             consumed: update.consumed.clone(),
             created: update.created.clone(),
         })
@@ -66,15 +70,25 @@ impl Commit {
 
 impl Entry {
     pub fn bucket(&self) -> u64 {
-        let (offset, .., party) = self.order();
+        let (offset, _, party, _) = self.order();
         bucket(party, offset.unwrap_or(0))
     }
 
+    fn committed(&self) -> Option<&Commit> {
+        let Self::Commit(commit) = self else { return None };
+        Some(commit).filter(|it| it.outcome == Outcome::Committed)
+    }
+
+    /// Whether both are updates of one party at one offset.
+    fn goes_with(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Commit(a), Self::Commit(b)) if (a.offset, a.party) == (b.offset, b.party))
+    }
+
     /// A read reflects the commits at its own offset.
-    fn order(&self) -> (Option<u64>, bool, TradeIndex, PartyId) {
+    fn order(&self) -> (Option<u64>, bool, PartyId, TradeIndex) {
         match self {
-            Self::Commit(commit) => (Some(commit.offset), false, commit.trade, commit.party),
-            Self::Read(read) => (read.call.offset, true, TradeIndex(0), read.party),
+            Self::Commit(commit) => (Some(commit.offset), false, commit.party, commit.trade),
+            Self::Read(read) => (read.call.offset, true, read.party, TradeIndex(0)),
         }
     }
 }
@@ -123,16 +137,15 @@ fn replay_lane(world: &World, lane: &Lane, scratch: &Scratch) -> (Findings, Last
     for bucket in lane.values() {
         let mut entries = Vec::from_iter(bucket.iter());
         entries.sort_by_cached_key(Entry::order);
-        for entry in entries {
-            let (.., party) = entry.order();
+        for together in entries.chunk_by(Entry::goes_with) {
+            let (_, _, party, _) = together[0].order();
             let books = all_books.entry(party).or_insert_with(|| Books::new(world, party, scratch));
-            match entry {
-                Entry::Commit(commit) if commit.outcome == Outcome::Committed => {
-                    books.apply(&commit, &mut suspects);
-                    last_commits.insert(party, commit.offset);
-                }
-                Entry::Commit(_) => {}
-                Entry::Read(read) => reads::check(world, books, &read, &mut findings),
+            let commits = Vec::from_iter(together.iter().filter_map(Entry::committed));
+            if let Entry::Read(read) = &together[0] {
+                reads::check(world, books, read, &mut findings);
+            } else if let Some(first) = commits.first() {
+                books.apply(&commits, &mut suspects);
+                last_commits.insert(party, first.offset);
             }
         }
         if suspects.len() >= MAX_SUSPECTS {

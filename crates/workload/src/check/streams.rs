@@ -13,14 +13,20 @@ pub(super) struct Progress {
     /// The party's node has said that there is nothing else up to this offset.
     pub complete_to: u64,
     latest: u64,
-    latest_commit: u64,
+    /// This has its offset, and that of its request.
+    latest_commit: (u64, u64),
 }
 
 /// How an update was out of order. It is reported with its trade, whose id is not at hand before.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Disorder {
     After(u64),
-    InBatch { after: u64, up_to: u64 },
+    /// This is in order if the trade allows netting.
+    SharedVerdict,
+    InBatch {
+        after: u64,
+        up_to: u64,
+    },
 }
 
 impl Progress {
@@ -28,15 +34,20 @@ impl Progress {
     pub fn show(&mut self, update: &Update, up_to: u64) -> Option<Disorder> {
         let (offset, is_commit) = (update.offset, update.outcome == Outcome::Committed);
         // A timeout may share its offset with something else, but each verdict has its own.
-        let disorder = if offset < self.latest || (is_commit && offset == self.latest_commit) {
+        let shares_offset = is_commit && offset == self.latest_commit.0;
+        let disorder = if offset < self.latest
+            || shares_offset && update.requested_at != self.latest_commit.1
+        {
             Some(Disorder::After(self.latest))
         } else {
             let after = self.complete_to;
-            (offset <= after || offset > up_to).then_some(Disorder::InBatch { after, up_to })
+            let misplaced =
+                (offset <= after || offset > up_to).then_some(Disorder::InBatch { after, up_to });
+            misplaced.or(shares_offset.then_some(Disorder::SharedVerdict))
         };
         self.latest = offset;
         if is_commit {
-            self.latest_commit = offset;
+            self.latest_commit = (offset, update.requested_at);
         }
         disorder
     }
@@ -60,6 +71,10 @@ pub(super) fn check(world: &World, case: Case, histories: &Histories, findings: 
             let name = &world[party].name;
             match seen.disorder {
                 None => {}
+                Some(Disorder::SharedVerdict) if case.trade.controls.netting => {}
+                Some(Disorder::SharedVerdict) => {
+                    report!(findings, OutOfOrder, "{name} was shown {id} and another at {offset}");
+                }
                 Some(Disorder::After(latest)) => {
                     report!(
                         findings,

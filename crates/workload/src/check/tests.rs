@@ -70,6 +70,25 @@ fn a_clean_record_passes() {
 }
 
 #[test]
+fn a_batch_passes_only_if_all_of_it_allows_netting_and_it_is_funded_net() {
+    for (back, netting, expected) in [
+        (400, [true, true], &[][..]),
+        (400, [true, false], &[Overdraft, OutOfOrder]),
+        (399, [true, true], &[Overdraft, Unbalanced, StaleRead]),
+    ] {
+        let mut trades = [ISSUE, TOO_DEAR, UNSENT].map(|it| TRADES[it].clone());
+        let [_, out, home] = &mut trades;
+        (out.legs[0].amount, home.legs[0].amount) = (500, back);
+        (home.legs[0].from, home.legs[0].to) = (BOB, ALICE);
+        [out.controls.netting, home.controls.netting] = netting;
+        let mut ledger = Honest::new(&WORLD, &trades);
+        ledger.settle(0);
+        ledger.commit_net(1, 2);
+        assert_finds(&ledger.close(), expected);
+    }
+}
+
+#[test]
 fn what_failing_nodes_may_honestly_say_passes() {
     damaged(&[], |record| {
         record.tell(PAYMENT, Submit, Said::Lost, None);

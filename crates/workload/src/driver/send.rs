@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use client::Wait;
+use client::{Order, Wait};
 use futures::future::{OptionFuture, join, join_all};
 use ledger::{
     Code, Controls, Coordination, Instruction, Offset, Problem, Term, TradeState, TradeStatus,
@@ -49,7 +49,9 @@ impl Sending<'_> {
         };
         if !trade.blind {
             let whole = ledger::Trade { key: names.key(trade), legs: legs(&|_| true) };
-            return Some(self.sealed(trade.submitter, whole).await);
+            return Some(
+                self.sealed_with(trade.submitter, whole, trade.controls.net_funding).await,
+            );
         }
 
         let (sides, client) = (trade.sides(), |party| &self.context.host(party).any.client);
@@ -100,16 +102,32 @@ impl Sending<'_> {
         join(instructions, OptionFuture::from(coordination)).await.1
     }
 
-    /// Seals once, however often it has to send, unless keys are rotated meanwhile.
     pub async fn sealed(self, submitter: PartyId, trade: ledger::Trade) -> Sent {
+        self.sealed_with(submitter, trade, false).await
+    }
+
+    /// Seals once, however often it has to send, unless keys are rotated meanwhile.
+    async fn sealed_with(
+        self,
+        submitter: PartyId,
+        trade: ledger::Trade,
+        net_funding: bool,
+    ) -> Sent {
         let client = &self.context.host(submitter).any.client;
         let once = tokio::sync::OnceCell::new();
         let send = || async {
-            let sealed = once.get_or_try_init(|| client.seal(&trade, self.expires_at)).await?;
+            let sealed = once
+                .get_or_try_init(|| client.seal_with(&trade, self.expires_at, net_funding))
+                .await?;
             match client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await {
                 Err(Problem { code: Code::StaleRegistry, .. }) => {
                     // This is rare, so it must not add to the size of every call.
-                    Box::pin(client.submit_sealed(&trade, self.expires_at, Wait::ForOutcome)).await
+                    Box::pin(async {
+                        let order = Order::Sealed(trade.clone());
+                        let order = if net_funding { Order::net_funded(order) } else { order };
+                        client.send(&order, self.expires_at, Wait::ForOutcome).await
+                    })
+                    .await
                 }
                 answer => answer,
             }

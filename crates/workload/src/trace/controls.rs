@@ -48,15 +48,9 @@ impl Controls {
         Err(TraceError::new(TraceCode::Malformed, message))
     }
 
-    /// Names the fields that are set, and that the ledger cannot honour.
-    pub(super) fn unsupported(self) -> impl Iterator<Item = &'static str> {
-        Self { settle_from_ms: None, priority: None, ..self }.fields()
-    }
-
-    /// Names the fields that are set, as a trace spells them.
+    /// Names the fields that are set and need a deadline, as a trace spells them.
     fn fields(self) -> impl Iterator<Item = &'static str> {
         let fields = [
-            ("net_funding", self.net_funding),
             ("settle_from_ms", self.settle_from_ms.is_some()),
             ("priority", self.priority.is_some()),
             ("netting", self.netting),

@@ -45,7 +45,6 @@ pub enum TraceCode {
     OutOfOrder,
     IdReused,
     BadOptions,
-    Unsupported,
 }
 
 impl TraceCode {
@@ -63,7 +62,6 @@ impl TraceCode {
             Self::OutOfOrder => "TRACE_OUT_OF_ORDER",
             Self::IdReused => "TRACE_ID_REUSED",
             Self::BadOptions => "TRACE_BAD_OPTIONS",
-            Self::Unsupported => "TRACE_UNSUPPORTED",
         }
     }
 }

@@ -205,13 +205,11 @@ impl Peak {
         for holding in &world.holdings {
             generated.supply[holding.instrument.index()] += holding.amount;
         }
-        let unsupported = ["netting", "netting_agent"].into_iter().filter(|_| self.netting);
         Ok(Trace {
             faults: faults::schedule(self, &world, &generated, length_ms, rng(Part::Faults))?,
             world,
             trade_count: generated.trade_count as usize,
             length_ms: last_ms,
-            unsupported: unsupported.map(|field| (field, None)).collect(),
             source: Arc::new(generated),
             relabelled: Default::default(),
         })

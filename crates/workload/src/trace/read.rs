@@ -1,7 +1,6 @@
 //! Reads a trace file, and refuses a broken one before anything is started on its behalf.
 
 use std::{
-    collections::BTreeMap,
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
@@ -111,9 +110,6 @@ fn read_lines(source: impl BufRead, scratch: &Scratch) -> Result<Trace, TraceErr
     for (_, number, bytes) in world_lines {
         let declared = Line::parse(&bytes).and_then(|line| reader.declare(&line));
         declared.map_err(|error| error.on_line(number))?;
-        if reader.world.netting_agent.is_some() {
-            reader.unsupported.entry("netting_agent").or_insert(Some(number));
-        }
     }
     if reader.world.participants().is_empty() {
         let message = "no participant comes before the first event. Start with the world.";
@@ -138,17 +134,9 @@ fn read_lines(source: impl BufRead, scratch: &Scratch) -> Result<Trace, TraceErr
     }
     let spool = spooler.finish();
     scratch.check().map_err(|message| TraceError::new(TraceCode::Unreadable, message))?;
-    let (spool, Reader { world, faults, length_ms, unsupported, .. }) = (spool?, reader);
+    let (spool, Reader { world, faults, length_ms, .. }) = (spool?, reader);
     let (trade_count, source) = (spool.trade_count(), Arc::new(spool));
-    Ok(Trace {
-        world,
-        faults,
-        trade_count,
-        length_ms,
-        unsupported,
-        source,
-        relabelled: Default::default(),
-    })
+    Ok(Trace { world, faults, trade_count, length_ms, source, relabelled: Default::default() })
 }
 
 enum Event {
@@ -162,7 +150,6 @@ struct Reader {
     faults: Vec<Fault>,
     lots: FxHashMap<String, usize>,
     opening: FxHashMap<(PartyId, InstrumentId), u64>,
-    unsupported: BTreeMap<&'static str, Option<u64>>,
     latest_ms: f64,
     length_ms: f64,
 }
@@ -305,9 +292,6 @@ impl Reader {
             Event::Fault(fault) => self.faults.push(fault),
             Event::Trade(trade) => {
                 self.length_ms = at_ms;
-                for field in trade.controls.unsupported() {
-                    self.unsupported.entry(field).or_insert(Some(line));
-                }
                 spooler.push(line, trade);
             }
         }

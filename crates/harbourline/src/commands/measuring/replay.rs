@@ -79,7 +79,6 @@ pub fn replay(
     setting: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
-    trace.check_replayable()?;
     let Setting {
         cluster,
         sequencers,

@@ -68,7 +68,7 @@ impl<'a> Honest<'a> {
     /// A commit takes whatever the senders have, even if that is too little.
     pub fn decide(&mut self, index: usize, outcome: Outcome) {
         self.now += STEP;
-        let (world, trade, offset) = (self.record.world, self.record.trades[index], self.now);
+        let (trade, offset) = (self.record.trades[index], self.now);
         let (mut consumed, mut created) = (Vec::new(), Vec::new());
         if outcome == Outcome::Committed {
             for (number, leg) in (1..).zip(&trade.legs) {
@@ -76,6 +76,35 @@ impl<'a> Honest<'a> {
                 self.pay(leg, first, &mut consumed, &mut created);
             }
         }
+        self.publish(index, outcome, consumed, created);
+    }
+
+    /// Commits two opposite payments at one offset. Only their difference moves, in the first, which is the larger.
+    pub fn commit_net(&mut self, larger: usize, smaller: usize) {
+        self.now += STEP;
+        let [out, back] = [larger, smaller].map(|it| &self.record.trades[it].legs[0]);
+        let difference = Leg { amount: out.amount - back.amount, ..out.clone() };
+        let (mut consumed, mut created) = (Vec::new(), Vec::new());
+        self.pay(
+            &difference,
+            ContractId { offset: self.now, leg: 1, serial: 0 },
+            &mut consumed,
+            &mut created,
+        );
+        self.publish(larger, Outcome::Committed, consumed, created);
+        self.publish(smaller, Outcome::Committed, Vec::new(), Vec::new());
+        for stream in &mut self.record.streams {
+            if let [.., first, second] = &mut stream.batches[..]
+                && first.offset == second.offset
+            {
+                first.updates = [&*first.updates, &*second.updates].concat().into();
+                stream.batches.pop();
+            }
+        }
+    }
+
+    fn publish(&mut self, index: usize, outcome: Outcome, consumed: Vec<Run>, created: Vec<Run>) {
+        let (world, trade, offset) = (self.record.world, self.record.trades[index], self.now);
         for run in &created {
             let count = u64::from(run.count);
             let contracts = (0..run.count).map(|place| Contract {

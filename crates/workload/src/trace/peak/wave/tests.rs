@@ -4,7 +4,7 @@ use indicatif::ProgressBar;
 use rand::SeedableRng;
 
 use super::*;
-use crate::trace::{Funding, Position, TraceCode, tests::Whole};
+use crate::trace::{Funding, Position, tests::Whole};
 
 type Balances = BTreeMap<Position, i64>;
 
@@ -119,7 +119,6 @@ fn a_wave_survives_its_file_and_with_netting_no_optimal_trade_is_unpayable() {
     let mut bytes = Vec::new();
     trace.write(&mut bytes, &ProgressBar::hidden()).unwrap();
     assert!(Whole::read(&bytes[..]).unwrap() == trace);
-    assert_eq!(trace.check_replayable().unwrap_err().code, TraceCode::Unsupported);
     for (trade, funding) in trace.trades.iter().zip(trace.funding()) {
         assert_ne!((trade.optimal, funding), (Some(true), Funding::Unpayable));
         assert_ne!((trade.optimal, funding), (None, Funding::Contingent));
