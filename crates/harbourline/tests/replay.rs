@@ -224,15 +224,25 @@ fn sites_are_a_round_trip_apart_and_a_lost_site_takes_all_of_its_running_nodes()
 }
 
 #[test]
-fn a_trace_with_a_field_that_the_ledger_cannot_honour_is_refused_by_its_name() {
+fn trades_that_cannot_be_paid_gross_settle_with_net_funding_and_with_netting() {
     let dir = scratch();
-    let net = with(trade(0, "t1", "a", &[pay("a", "b", "EUR", 1)]), "net_funding", true);
-    let trace = write_trace(dir.path(), &[world(&["EUR"]), vec![net]].concat());
-    let out = dir.path().join("out");
-    let error = could_not_run(&mut replay(&trace, &out));
-    assert_eq!(error["code"], "TRACE_UNSUPPORTED");
-    assert!(error["message"].as_str().unwrap().contains("line 10: the trace uses `net_funding`"));
-    assert!(!out.exists());
+    let mut lines = world(&["EUR"]);
+    lines.insert(0, json!({"type": "participant", "name": "p-agent", "netting_agent": true}));
+    lines.extend(["a", "b", "broker"].map(|owner| holding(owner, "EUR", 99, 1)));
+    let back_to_back =
+        |id| trade(0, id, "a", &[pay("a", "b", "EUR", 500), pay("b", "a", "EUR", 500)]);
+    let net = |id| with(back_to_back(id), "net_funding", true);
+    lines.extend([back_to_back("gross"), net("whole"), with(net("blind"), "blind", true)]);
+    for (from, to) in [("a", "b"), ("b", "broker"), ("broker", "a")] {
+        let payment = with(trade(0, from, from, &[pay(from, to, "EUR", 100)]), "blind", true);
+        lines.push(with(with(payment, "settle_by_ms", 15_000), "netting", true));
+    }
+    let results =
+        Results::of(&mut replay(&write_trace(dir.path(), &lines), dir.path()), dir.path());
+    for id in ["whole", "blind", "a", "b", "broker"] {
+        assert_eq!(results.fate(id), "committed", "{id}");
+    }
+    assert_ne!(results.fate("gross"), "committed");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod commands;
 mod core;
 mod inspect;
 mod matching;
+mod netting;
 mod notice;
 mod offer_notice;
 mod overload;
@@ -33,6 +34,9 @@ pub use commands::{
     Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
+pub use netting::{
+    Answer as NettingAnswer, NettingNotice, ProposalId, Question as NettingQuestion,
+};
 pub use notice::{CommitOffsets, CoordinatorSignal, Notice, Rider, SharedLegs, SurveyId};
 pub use offer_notice::OfferNotice;
 pub use reconcile::{

@@ -96,6 +96,8 @@ pub enum Notice {
     Offer(Box<crate::OfferNotice>),
     /// In place of a coordination that allows netting.
     NettingCoordination { coordination: Coordination, settle_by: Offset },
+    /// Between a participant and the netting agent. It changes nothing that is stored.
+    Netting(crate::NettingNotice),
     /// This takes the place of [`Self::Legs`] if the commit was a netting batch.
     BatchLegs(Vec<(Excerpt, seal::BatchPlace)>),
     /// This stands for a coordinator's own instruction, followed by its coordination.

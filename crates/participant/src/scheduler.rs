@@ -17,6 +17,7 @@ mod deferred;
 mod delay;
 mod line;
 mod look;
+mod netting_order;
 mod parking;
 mod waitlist;
 mod waitlists;
@@ -38,6 +39,7 @@ use self::look::{Finding, Look, Report, Reports, Scene, TRY_AGAIN_AFTER};
 use self::parking::Parking;
 use self::waitlists::Waitlists;
 use crate::matching::MatchState;
+use crate::netting::{Netting, Surroundings};
 use crate::overload::Reporter;
 use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
@@ -64,6 +66,7 @@ const WARN_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Scheduler {
     pub waitlists: Waitlists,
+    pub netting: Netting,
     /// It is never iterated.
     appointments: HashMap<InstructionKey, (Offset, Kind)>,
     by_due: [BTreeSet<(Offset, InstructionKey)>; QUEUES],
@@ -116,6 +119,7 @@ impl Default for Scheduler {
     fn default() -> Self {
         Self {
             waitlists: Waitlists::new(),
+            netting: Netting::default(),
             appointments: HashMap::new(),
             by_due: Default::default(),
             parking: Parking::default(),
@@ -177,6 +181,7 @@ impl Scheduler {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.sets_out > 0
             || self.waitlists.is_due(now)
+            || self.netting.is_due(now)
             || self.deferred.is_due(now, &self.reporter.congestion)
             || (self.wants_rescan || self.rescan_from.is_some() || !self.line.is_empty())
                 && self.period_ends <= now
@@ -260,6 +265,16 @@ impl Scheduler {
                 }
             }
         }
+        if self.netting.is_due(now) {
+            while let Some(resource) = self.netting.book.pop_lapsed_earmark(now) {
+                self.waitlists.stir(&resource);
+            }
+            let (congestion, promised) =
+                (&self.reporter.congestion, &|it: &_| self.waitlists.promised(it));
+            let surroundings = Surroundings { db, snapshot: &snapshot, congestion, promised };
+            self.netting.follow_up(&surroundings, rng, &mut send)?;
+            self.wants_rescan |= self.netting.book.take_wants_rescan();
+        }
         self.begin_period_if_due(db, now)?;
         for _ in 0..LOOKS_PER_BATCH {
             let Some(look) = self.begin_look(db, context, now)? else { break };
@@ -302,11 +317,14 @@ impl Scheduler {
         &mut self,
         db: &dyn Read,
         snapshot: &LedgerSnapshot,
-        Report { look, finding, waitlisted }: Report,
+        Report { look, finding, waitlisted, may_net }: Report,
         send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<usize, StoreError> {
         let Look { case, is_found, held_back_since, .. } = look;
         let since = held_back_since.unwrap_or(snapshot.offset());
+        if may_net {
+            self.netting.book.recover(db, snapshot.context(), &case, snapshot.offset())?;
+        }
         if let Some((resource, place)) = waitlisted.and_then(|it| it.place(&case.1)) {
             self.waitlists.join(resource, place);
         }
@@ -381,7 +399,10 @@ impl Scheduler {
         if let Some(news) = due(NEWS) {
             return Ok(Some(news));
         }
-        let turn = self.waitlists.next_turn(db, context, now)?.map(|case| (case, true));
+        let turn = self
+            .waitlists
+            .next_turn(db, context, &mut self.netting.book, now)?
+            .map(|case| (case, true));
         // One that has had an appointment since it was deferred is looked at then.
         let mut deferred =
             std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion));

@@ -70,6 +70,7 @@ impl Consortium {
                 .collect(),
             decision_timeout: scenario.decision_timeout,
             members: members.collect(),
+            netting_agent: scenario.netting_agent,
             ..Roster::default()
         };
         let mut registry = Registry { roster, directory };

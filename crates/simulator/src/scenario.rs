@@ -10,6 +10,7 @@ use backup::Limits;
 use ledger::Right;
 use sequencer::Retention;
 use store::lsm;
+use stream::MemberId;
 use stream::Quota;
 
 use crate::dice::{Dice, micros, millis};
@@ -115,9 +116,11 @@ pub const FIRST_EVEN_SEED: u64 = 100_000_000_000;
 pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 /// In these, instructions have dates, holds and priorities, are amended, and keep to a calendar. A fifth end in a disaster.
 pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
+/// These are like those, and there is a netting agent. Most trades allow netting, and some form rings that need it.
+pub const NETTING_SEEDS: Range<u64> = 74_000_000_000..75_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 33] = [
+const KINDS: [u64; 34] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -151,6 +154,7 @@ const KINDS: [u64; 33] = [
     CONTROL_SEEDS.start,
     SITE_SEEDS.start,
     OFFER_SEEDS.start,
+    NETTING_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -185,6 +189,7 @@ pub struct Scenario {
     pub is_upgraded: bool,
     /// Whether its plans are those with dates, holds and priorities.
     pub has_controls: bool,
+    pub netting_agent: Option<MemberId>,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub store_limits: lsm::Limits,
@@ -405,6 +410,11 @@ impl Scenario {
             let storm = Self::draw(first + seed % 100_000_000, dice);
             return Self { is_upgraded: true, ..storm };
         }
+        if NETTING_SEEDS.contains(&seed) {
+            let storm = Self::draw(CONTROL_SEEDS.start + seed % 100_000_000, dice);
+            let agent = MemberId::FIRST_PARTICIPANT.0 + dice.below(storm.twins.len()) as u16;
+            return Self { netting_agent: Some(MemberId(agent)), ..storm };
+        }
         if CONTROL_SEEDS.contains(&seed) {
             let first =
                 dice.pick(&[0, 0, FIRST_SETTLE_BY_SEED, COUNCIL_SEEDS.start, DISASTER_SEEDS.start]);
@@ -445,6 +455,7 @@ impl Scenario {
             suspensions: 0,
             is_upgraded: false,
             has_controls: false,
+            netting_agent: None,
             offer_count: 0,
             retention: Retention {
                 segment_bytes,

@@ -8,10 +8,10 @@ use harbourline_simulator::{
     FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
     FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, LONE_LEADER_SEEDS,
-    LONG_OUTAGE_SEEDS, MOVING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS,
-    PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS,
-    SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS,
-    UPGRADE_SEEDS, seeds_of_every_kind, sweep,
+    LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS,
+    PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
+    SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS,
+    UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -55,6 +55,19 @@ fn nothing_settles_early_or_on_hold_and_nothing_funded_and_due_is_left_waiting()
             (Group::Attacks, "an attempt before its date or on hold"),
             (Group::Recovery, "backups restored"),
             (Group::Recovery, "disasters after which trades commit"),
+        ],
+    );
+}
+
+#[test]
+fn every_ring_that_allows_netting_settles_and_no_other_trade_is_netted() {
+    exercising(
+        NETTING_SEEDS,
+        60,
+        &[
+            (Group::Instructions, "settled in a batch"),
+            (Group::Instructions, "settled after a hold"),
+            (Group::Recovery, "backups restored"),
         ],
     );
 }

@@ -187,6 +187,9 @@ impl Step<'_> {
                 {
                     self.on_account(ends, *replica, *has_withdrawn, delivery.timestamp)?;
                 }
+                Notice::Netting(notice) => {
+                    self.scheduler.netting.on_notice(notice, delivery, self.context)
+                }
                 Notice::Offer(notice) => self.on_offer_notice(notice, delivery)?,
                 other => self.questions.extend(Question::of(other, delivery, self.context)),
             }

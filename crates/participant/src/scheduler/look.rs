@@ -39,6 +39,8 @@ pub struct Report {
     pub finding: Finding,
     /// The instruction stands in a waitlist, and its last turn may have been lost.
     pub waitlisted: Option<Box<InstructionRecord>>,
+    /// It allows netting, and the node may have lost its entry in the book.
+    pub may_net: bool,
 }
 
 pub enum Finding {
@@ -124,12 +126,13 @@ impl Look {
             Some(Err(CallError::Problem(_))) => Finding::RepeatAt(now.plus(TRY_AGAIN_AFTER)),
             Some(Err(CallError::Store(error))) => return Err(error),
         };
+        let may_net = open.as_ref().is_some_and(|it| it.life.allows_netting());
         let waitlisted = open.filter(|it| {
             it.life.lack.is_some()
                 && !self.has_turn
                 && !it.needs_expired_party(scene.snapshot.context())
         });
-        Ok(Report { look: self, finding, waitlisted: waitlisted.map(|it| it.life.into()) })
+        Ok(Report { look: self, finding, may_net, waitlisted: waitlisted.map(|it| it.life.into()) })
     }
 
     fn act(

@@ -15,7 +15,9 @@ use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::largest_part;
+use crate::netting::{Book, Placing};
 use crate::scheduler::delay::Delay;
+use crate::scheduler::netting_order::NettingOrder;
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
 use crate::state::high_needs;
 use crate::state::schema::{
@@ -42,6 +44,7 @@ const MAX_BYPASSES: u32 = 256;
 #[derive(Default)]
 struct List {
     waiting: Waitlist,
+    netting: NettingOrder,
     is_stirred: bool,
     /// This is its place in [`Waitlists::dates`].
     next_date: Option<Offset>,
@@ -51,6 +54,62 @@ struct List {
     /// Turns may need this many times the holdings. It doubles with each that runs out of patience,
     /// so that those whose counterparties are absent cannot keep the funds from the rest for long.
     overbooking: u128,
+}
+
+impl List {
+    /// Takes the one that is ready from its place. It returns `None` if that must wait for the turns that are out.
+    fn next(
+        &mut self,
+        db: &dyn Read,
+        book: &mut Book,
+        resource: &Resource,
+        funds: Funds,
+        (context, now): (&Context, Offset),
+        bypasses: &mut u32,
+    ) -> Result<Option<Next>, StoreError> {
+        let account @ (party, _) = resource.account().expect("nothing waits for a label");
+        let (when, has_agent) =
+            ((context.calendar(), now), context.keyring.roster().netting_agent.is_some());
+        let saves_until = book.on_supply(resource, funds.supply, now).filter(|_| has_agent);
+        let usual = loop {
+            let place = match self.waiting.next(db, resource, funds, when, bypasses)? {
+                Next::Ready(place) => place,
+                Next::Unfinished => return Ok(Some(Next::Unfinished)),
+                waiting => break waiting,
+            };
+            let usefulness = match book.placing(&(party.clone(), place.key.clone()), now) {
+                Placing::Usual => break Next::Ready(place),
+                _ if *bypasses == 0 => return Ok(Some(Next::Unfinished)),
+                Placing::Ordered(usefulness) => Some(usefulness),
+                Placing::Idle => None,
+            };
+            *bypasses -= 1;
+            self.waiting.serve(&place);
+            if let Some(usefulness) = usefulness {
+                self.netting.insert(place, usefulness);
+            }
+        };
+        let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
+        let kept = funds.high_needs + book.earmarked(account);
+        let available = unpromised.map(|it| it.min(funds.supply).saturating_sub(kept));
+        let netting = available.and_then(|it| self.netting.first(it, saves_until.is_some().into()));
+        let goes_first =
+            |it: &&WaitKey| !matches!(&usual, Next::Ready(other) if other.priority <= it.priority);
+        Ok(match (netting.filter(goes_first).cloned(), usual) {
+            (Some(place), _) => {
+                self.netting.remove(&place);
+                Some(Next::Ready(place))
+            }
+            (None, Next::Ready(place)) => (Some(place.need) <= unpromised).then(|| {
+                self.waiting.serve(&place);
+                Next::Ready(place)
+            }),
+            (None, Next::Waiting(date)) => {
+                Some(Next::Waiting(date.into_iter().chain(saves_until).min()))
+            }
+            (None, Next::Unfinished) => Some(Next::Unfinished),
+        })
+    }
 }
 
 struct Step {
@@ -142,6 +201,7 @@ impl Waitlists {
     pub fn leave(&mut self, resource: &Resource, place: &WaitKey) {
         if let Some(list) = self.lists.get_mut(resource) {
             list.waiting.remove(place);
+            list.netting.remove(place);
         }
         self.stir(resource);
     }
@@ -232,6 +292,11 @@ impl Waitlists {
             || !self.lists.is_empty() && self.calendar_changes_at.is_some_and(|at| at <= now)
     }
 
+    /// Returns what the turns that are out need of the resource.
+    pub fn promised(&self, resource: &Resource) -> u128 {
+        self.lists.get(resource).map_or(0, |it| it.promised)
+    }
+
     pub fn is_behind(&self, now: Offset) -> bool {
         self.full_since.is_some_and(|since| now.since(since) >= PATIENCE)
     }
@@ -240,6 +305,7 @@ impl Waitlists {
         &mut self,
         db: &dyn Read,
         context: &Context,
+        book: &mut Book,
         now: Offset,
     ) -> Result<Option<InstructionKey>, StoreError> {
         self.review(now);
@@ -252,34 +318,25 @@ impl Waitlists {
             list.is_stirred = false;
             let supply = resource.stored_supply(db)?;
             let funds = Funds { supply, high_needs: high_needs::sum(db, context, &resource, now)? };
-            let next = list.waiting.next(
-                db,
-                &resource,
-                funds,
-                (context.calendar(), now),
-                &mut bypasses,
-            )?;
+            let next = list.next(db, book, &resource, funds, (context, now), &mut bypasses)?;
             let place = match next {
-                Next::Ready(place) => place,
-                Next::Unfinished => {
+                None => continue,
+                Some(Next::Ready(place)) => place,
+                Some(Next::Unfinished) => {
                     self.stir(&resource);
                     return Ok(None);
                 }
-                Next::Waiting(date) => {
+                Some(Next::Waiting(date)) => {
                     if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
                         self.dates.remove(&(earlier, resource.clone()));
                     }
-                    if list.waiting.is_empty() && list.turns_out == 0 {
+                    if list.waiting.is_empty() && list.netting.is_empty() && list.turns_out == 0 {
                         self.lists.remove(&resource);
                     }
                     self.dates.extend(date.map(|date| (date, resource)));
                     continue;
                 }
             };
-            if supply.saturating_mul(list.overbooking) < list.promised + place.need {
-                continue;
-            }
-            list.waiting.serve(&place);
             let (party, _) = resource.account().expect("nothing waits for a label");
             let case = (party.clone(), place.key);
             let promise = largest_part(db, &case)?.unwrap_or((resource, place.need));

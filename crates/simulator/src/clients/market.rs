@@ -145,6 +145,19 @@ impl Market {
         (self.trade(any_party(env), true, legs), self.trade(any_party(env), true, funding))
     }
 
+    /// Payments that go round, each of which is far more than its sender holds.
+    pub fn ring(&mut self, env: &mut Environment) -> Vec<Trade> {
+        let (instrument, amount) =
+            (any_instrument(env), (1_000 + self.trades_made as u64) * OPENING_AMOUNT);
+        let parties = Vec::from_iter((0..env.dice.between(2, 4)).map(|_| any_party(env)));
+        let payment = |(place, from): (usize, &PartyId)| {
+            let leg =
+                transfer(env, (*from, parties[(place + 1) % parties.len()]), instrument, amount);
+            self.trade(any_party(env), true, vec![leg])
+        };
+        parties.iter().enumerate().map(payment).collect()
+    }
+
     /// Notes where the lots of a committed trade have gone.
     pub fn committed(&mut self, trade: &Trade) {
         for leg in &trade.legs {

@@ -1,9 +1,11 @@
 //! Instructions with dates, holds and priorities, whose parties amend them at either twin.
 //!
 //! Nothing may settle before its date, while the calendar is closed, under a hold that was confirmed or
-//! after a deadline that was. And in the end nothing may be left that is funded and due.
+//! after a deadline that was. And in the end nothing may be left that is funded and due, nor any ring
+//! whose parties all allow netting.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{
@@ -45,6 +47,8 @@ struct Plan {
     settle_from: Option<Offset>,
     /// For each party that has had a hold confirmed: the head of the log when it first asked to lift that.
     held_through: BTreeMap<PartyId, Offset>,
+    /// These are the plans of its ring, if all of them allow netting.
+    ring: Range<usize>,
 }
 
 /// Each of these calls is made until it has its answer, and only then the next.
@@ -57,7 +61,8 @@ struct Script {
 #[derive(Clone)]
 enum Task {
     Instruct(Instruction, Term, Controls),
-    Coordinate(Coordination, Term),
+    /// The flag allows netting.
+    Coordinate(Coordination, Term, bool),
     Amend(Amendment),
 }
 
@@ -69,7 +74,15 @@ enum OpenCall {
 impl Plan {
     fn new(deal: Option<TradeIndex>, key: TradeKey) -> Self {
         let (deadlines, settle_from, held_through) = Default::default();
-        Self { deal, key, deadlines, may_end_at: Offset::MAX, settle_from, held_through }
+        Self {
+            deal,
+            key,
+            deadlines,
+            may_end_at: Offset::MAX,
+            settle_from,
+            held_through,
+            ring: 0..0,
+        }
     }
 
     fn deadline(&self) -> Offset {
@@ -102,15 +115,28 @@ impl Clients {
         if env.scenario.has_hostile_member() {
             self.treasuries.tempt_the_hostile_coordinator(env);
         }
-        let trades = match env.dice.chance(60) {
+        let has_agent = env.scenario.netting_agent.is_some();
+        let is_ring = has_agent && env.dice.chance(50);
+        let mut trades = match env.dice.chance(60) {
+            _ if is_ring => self.market.ring(env),
             true => self.market.burst(env, 3),
             false => <[Trade; 2]>::from(self.market.unfunded(env)).into(),
         };
+        for Trade { controls, .. } in trades.iter_mut().filter(|_| has_agent) {
+            (controls.netting, controls.net_funding) = (env.dice.chance(90), env.dice.chance(25));
+        }
+        let must_net = is_ring && trades.iter().all(|it| it.controls.netting);
+        let first = self.treasuries.plans.len();
+        let ring = first..first + if must_net { trades.len() } else { 0 };
         for trade in trades {
             let (key, trade) = (env.consortium.names.key(&trade), Trade { blind: true, ..trade });
             narrate!(env, "{} is planned with controls: {trade:?}", trade.id);
             let deal = self.add_deal(&key, trade.clone(), false);
-            self.treasuries.plan(env, Plan::new(Some(deal), key), &trade);
+            self.treasuries.plan(
+                env,
+                Plan { ring: ring.clone(), ..Plan::new(Some(deal), key) },
+                &trade,
+            );
         }
     }
 
@@ -136,6 +162,8 @@ impl Clients {
                 continue;
             }
             let at = deal.offsets.0;
+            let together = self.deals.iter().filter(|it| it.offsets == deal.offsets).count();
+            env.tally.add(Group::Instructions, "settled in a batch", (together > 1).into());
             require!(plan.settle_from <= Some(at), "{id} settled before its date");
             require!(at <= plan.deadline(), "{id} settled after a deadline that was confirmed");
             require!(plan.held_through.values().all(|it| *it < at), "{id} settled on hold");
@@ -163,6 +191,8 @@ impl Treasuries {
         let (names, now) = (&env.consortium.names, env.witness.log.head().offset.max(EPOCH));
         let (sides, key) = (trade.sides(), plan.key.clone());
         let named = || sides.iter().map(|it| names.party(*it));
+        let objector =
+            env.scenario.netting_agent.map(|_| env.dice.pick(&[sides[0], trade.submitter]));
         for party in sides.iter().copied().chain([trade.submitter]) {
             let soon = now.plus(millis(500) + env.dice.up_to(millis(4_000)));
             let is_brief = env.dice.chance(20);
@@ -171,10 +201,14 @@ impl Treasuries {
                 continue;
             }
             plan.deadlines.insert(party, end);
-            let (mut tasks, mut controls) = (Vec::new(), Controls::default());
+            // Where a trade does not allow netting, one party alone may have left it out.
+            let netting = trade.controls.netting || objector.is_some_and(|it| it != party);
+            let net_funding = trade.controls.net_funding;
+            let (mut tasks, mut controls) =
+                (Vec::new(), Controls { netting, net_funding, ..Controls::default() });
             if party == trade.submitter {
                 let coordination = Coordination { key: key.clone(), sides: named().collect() };
-                tasks.push(Task::Coordinate(coordination, Term::SettleBy(end)));
+                tasks.push(Task::Coordinate(coordination, Term::SettleBy(end), netting));
             }
             if sides.contains(&party) {
                 let date = now.plus(env.dice.up_to(soon.since(now) - millis(100)));
@@ -295,7 +329,10 @@ impl Treasuries {
             // A lost history may have had any of the calls, and a party that came too late has filed nothing.
             let mut may_wait = env.witness.log.has_had_a_disaster()
                 || shown.iter().all(|(_, it)| plan.deadline().min(plan.may_end_at) < it.offset);
-            for (node, status) in shown.iter().filter(|(_, it)| is_open(it)) {
+            let mut ring = all[plan.ring.clone()].iter().flatten();
+            let can_net =
+                !plan.ring.is_empty() && ring.all(|(_, it)| it.state == InstructionState::Pending);
+            for (node, status) in shown.iter().filter(|(_, it)| is_open(it) && !can_net) {
                 let own = all
                     .iter()
                     .flatten()
@@ -346,8 +383,8 @@ impl Script {
             (_, Task::Instruct(side, term, controls)) => {
                 node.ask(|it| it.instruct_with(side, term, controls))?.map(submit)
             }
-            (_, Task::Coordinate(sides, term)) => {
-                node.ask(|it| it.coordinate(sides, term))?.map(submit)
+            (_, Task::Coordinate(sides, term, netting)) => {
+                node.ask(|it| it.coordinate_with(sides, term, netting))?.map(submit)
             }
             (_, Task::Amend(to)) => {
                 let command = Amend::new(env.consortium.names.party(party), key.clone(), to);

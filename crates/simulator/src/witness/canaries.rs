@@ -6,8 +6,8 @@
 use commit::codec::decode;
 use commit::{Keyring, Vouched};
 use envelope::Purpose;
-use participant::Notice;
-use seal::{Contents, Directory, View};
+use participant::{NettingAnswer, NettingNotice, Notice};
+use seal::{BatchView, Contents, Contribution, Directory, View};
 use stream::Delivery;
 use workload::check::{Canaries, Findings, Owed, Place, Search};
 use workload::spill::Scratch;
@@ -20,9 +20,15 @@ use crate::tally::Group;
 
 /// Spelt out again, as a curious member would: the production code that opens a view gives back
 /// only what the reader was meant to see.
-const IN_REQUESTS: [Purpose; 3] =
-    ["harbourline compact view", "harbourline view", "harbourline blind tree"];
-const PARCEL: Purpose = "harbourline compact parcel";
+const IN_REQUESTS: [Purpose; 5] = [
+    "harbourline batch view",
+    "harbourline blind batch",
+    "harbourline compact view",
+    "harbourline view",
+    "harbourline blind tree",
+];
+const PARCELS: [Purpose; 3] =
+    ["harbourline compact parcel", "harbourline net parcel", "harbourline batch parcel"];
 const OLD_PARCEL: Purpose = "harbourline parcel";
 
 pub fn search_for_canaries(
@@ -84,7 +90,7 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
     if let Ok(notices) = Notice::open(delivery, reader, directory) {
         readable.extend(commit::codec::encode(&notices));
         for notice in notices {
-            if let Notice::Contribution(side) = notice {
+            for side in contributions_in(notice) {
                 let bound_to = (side.key.clone(), side.validity());
                 parcels.extend(
                     side.parcels.into_values().map(|it| (delivery.sender, bound_to.clone(), it)),
@@ -100,9 +106,13 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
                 .find_map(|it| sealed.decrypt(it, reader).ok())
                 .unwrap_or_default(),
         );
-        if let Ok(View { header, contents: Contents::Parcels { parcels: placed, .. }, .. }) =
-            View::decrypt(sealed, reader, directory)
-        {
+        let batched =
+            BatchView::decrypt(sealed, reader, directory).into_iter().flat_map(|it| it.trades);
+        for view in batched.map(|it| it.view).chain(View::decrypt(sealed, reader, directory)) {
+            let View { header, contents: Contents::Parcels { parcels: placed, .. }, .. } = view
+            else {
+                continue;
+            };
             parcels.extend(
                 placed
                     .into_iter()
@@ -111,8 +121,23 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
         }
     }
     for (author, bound_to, parcel) in parcels {
-        let opened = reader.decrypt_bound(author, PARCEL, &bound_to, &parcel);
-        let opened = opened.or_else(|_| reader.decrypt_from(author, OLD_PARCEL, &parcel));
+        let opened =
+            PARCELS.iter().find_map(|it| reader.decrypt_bound(author, it, &bound_to, &parcel).ok());
+        let opened = opened.or_else(|| reader.decrypt_from(author, OLD_PARCEL, &parcel).ok());
         readable.extend(opened.unwrap_or_default());
+    }
+}
+
+fn contributions_in(notice: Notice) -> Vec<Contribution> {
+    let released = |(_, answer)| match answer {
+        NettingAnswer::Released(releases) => releases,
+        NettingAnswer::Declined | NettingAnswer::Accepted(_) => Vec::new(),
+    };
+    match notice {
+        Notice::Contribution(side) => vec![side],
+        Notice::Netting(NettingNotice::Answers(answers)) => {
+            answers.into_iter().flat_map(released).map(|it| it.contribution).collect()
+        }
+        _ => Vec::new(),
     }
 }

@@ -27,6 +27,7 @@ use crate::core::consequence::Consequence;
 use crate::core::instruction::controls::note_allegement;
 use crate::core::{Step, Topic};
 use crate::matching::{Assessment, MatchState, lacks, may_be_dropped};
+use crate::netting::Book;
 use crate::notice::{CoordinatorSignal, Rider, SharedLegs};
 use crate::overload;
 use crate::state::schema::{
@@ -567,7 +568,17 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &InstructionKey,
         mut life: InstructionRecord,
-        Assessment { state, waiting_for, lack, rank, high_needs, next, needed_members, .. }: Assessment,
+        Assessment {
+            state,
+            waiting_for,
+            lack,
+            rank,
+            high_needs,
+            next,
+            is_last_side,
+            needed_members,
+            ..
+        }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
@@ -583,6 +594,10 @@ impl Step<'_> {
         self.in_order(Consequence::Due(case.clone(), next.map(|(due, _)| due.max(now))));
         self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
+        if Book::concerns(&life) {
+            let book = &mut self.scheduler.netting.book;
+            book.observe(&self.db, self.context, (case, &life), is_last_side, now)?;
+        }
         if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
             self.changed_instructions.insert(case.clone());
         }

@@ -1,0 +1,184 @@
+//! The search for waiting trades that can settle together, although none of them can alone.
+//!
+//! Nobody sees the whole gridlock, so the search chases edges, as a distributed deadlock detector does.
+//!
+//! | step | where | what happens |
+//! | --- | --- | --- |
+//! | suggest | `host.rs`, `candidates.rs` | a node names an instruction that is short, and its *links*: the party's other instructions that would fund it (`links.rs`) |
+//! | ask | `agent.rs` | the netting agent makes that a *proposal*, and asks the hosts of the other parties about their own trades in it |
+//! | answer | `host.rs` | each declines, or accepts with the links that it needs in turn |
+//! | release | `host.rs` | once all have accepted, the agent asks for the releases, and each node checks its funds again |
+//! | submit | this file | the agent sends the trades as one batch |
+//!
+//! **Invariant:** like the rest of the scheduler, the search decides only what is sent and when. The votes on a
+//! batch check everything again. So none of this is stored, and a lost or repeated message costs only a proposal.
+
+mod agent;
+mod book;
+mod candidates;
+mod host;
+mod links;
+mod message;
+mod saving;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledger::Offset;
+use rand::CryptoRng;
+use store::{Read, StoreError};
+use stream::{AdmissionError, Congestion, Delivery, MemberId, Submission, Work};
+
+use self::agent::Agent;
+pub use self::book::{Book, Placing, Usefulness};
+use self::host::Host;
+pub use self::message::{Answer, NettingNotice, ProposalId, Question};
+use crate::state::schema::Resource;
+use crate::{CallError, Context, LedgerSnapshot, Notice};
+
+/// A message that is older than this is passed over, and a proposal that has waited so long for one is given up.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The agent gathers its questions for this long, so that each node gets few messages however busy the search is.
+const QUESTION_INTERVAL: Duration = Duration::from_millis(100);
+const SUGGESTION_INTERVAL: Duration = Duration::from_millis(500);
+/// The node keeps this many unread messages of each member.
+const MAX_UNREAD: usize = 32;
+/// A node answers this many questions between two rounds of suggestions, so that the agent cannot keep it from voting.
+const MAX_ANSWERS: usize = 2048;
+
+#[derive(Default)]
+pub struct Netting {
+    pub book: Book,
+    agent: Agent,
+    unread: BTreeMap<MemberId, VecDeque<(Offset, MemberId, NettingNotice)>>,
+    ask_at: Offset,
+    suggest_at: Offset,
+    answers_left: usize,
+}
+
+/// All that the search reads.
+pub struct Surroundings<'a> {
+    pub db: &'a dyn Read,
+    pub snapshot: &'a LedgerSnapshot<'a>,
+    pub congestion: &'a Congestion,
+    /// It tells how much of a resource gross settlement is about to take.
+    pub promised: &'a dyn Fn(&Resource) -> u128,
+}
+
+impl Netting {
+    /// Keeps a message for the next follow-up, if it is from the agent or for it.
+    pub fn on_notice(&mut self, notice: &NettingNotice, delivery: &Delivery, context: &Context) {
+        let (at, sender) = (delivery.timestamp, delivery.sender);
+        let is_from_agent = matches!(notice, NettingNotice::Questions(_));
+        let agent = if is_from_agent { sender } else { context.me() };
+        if context.keyring.roster().netting_agent != Some(agent) {
+            return;
+        }
+        let unread = self.unread.entry(sender).or_default();
+        unread.push_back((at, sender, notice.clone()));
+        unread.drain(..unread.len().saturating_sub(MAX_UNREAD));
+    }
+
+    pub fn is_due(&self, now: Offset) -> bool {
+        !self.unread.is_empty()
+            || self.agent.has_questions() && self.ask_at <= now
+            || self.suggest_at <= now && self.book.candidates.is_due(now)
+            || self.book.has_lapsed_earmark(now)
+    }
+
+    pub fn follow_up(
+        &mut self,
+        surroundings: &Surroundings,
+        rng: &mut impl CryptoRng,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+    ) -> Result<(), StoreError> {
+        let Surroundings { snapshot, congestion, .. } = surroundings;
+        let (now, context) = (snapshot.offset(), snapshot.context());
+        let roster = context.keyring.roster();
+        let is_absent = |member| congestion.is_silent(member) || roster.is_suspended(member);
+        let host_of = |party: &_| context.directory.host(party).ok().filter(|it| !is_absent(*it));
+        let mut host = Host { book: &mut self.book, surroundings };
+        let mut messages = Vec::new();
+
+        if self.suggest_at <= now {
+            (self.suggest_at, self.answers_left) = (now.plus(SUGGESTION_INTERVAL), MAX_ANSWERS);
+            let suggestions = host.suggest(rng)?;
+            if let Some(agent) = roster.netting_agent.filter(|it| !is_absent(*it)) {
+                let round = now.since(Offset::ZERO).as_micros() / SUGGESTION_INTERVAL.as_micros();
+                let notices = NettingNotice::suggestions(suggestions);
+                messages.push((agent, notices, ("suggestions", round as u64)));
+            }
+        }
+        let mut unread = Vec::from_iter(std::mem::take(&mut self.unread).into_values().flatten());
+        unread.retain(|(at, ..)| now <= at.plus(PATIENCE));
+        unread.sort_by_key(|(at, ..)| *at);
+        self.agent.give_up_overdue(now);
+        for (at, sender, notice) in unread {
+            match notice {
+                NettingNotice::Questions(mut questions) => {
+                    questions.truncate(self.answers_left);
+                    self.answers_left -= questions.len();
+                    let answers = questions.iter().map(|it| Ok((it.id, host.answer(it, rng)?)));
+                    let answers = answers.collect::<Result<_, StoreError>>()?;
+                    messages.push((sender, NettingNotice::answers(answers), ("answers", at.0)));
+                }
+                NettingNotice::Suggestions(suggestions) => {
+                    for (index, trades) in (0..=u16::MAX).zip(suggestions) {
+                        self.agent.on_suggestion((at, index), sender, trades, &host_of);
+                    }
+                }
+                NettingNotice::Answers(answers) => {
+                    for (id, answer) in answers {
+                        let batch = self.agent.on_answer(id, sender, answer, &host_of);
+                        batch.map_or(Ok(()), |it| submit(&it, snapshot, rng, &mut send))?;
+                    }
+                }
+            }
+        }
+
+        // Twins give these the same tags, so the agent hears one of them.
+        for (agent, notices, subject) in messages {
+            for (index, notice) in notices.into_iter().enumerate() {
+                let notices = [(agent, Notice::Netting(notice))];
+                if let Ok(it) = snapshot.notices(notices, &(subject, index), now.plus(PATIENCE)) {
+                    let _ = send(it, Work::Unpaced);
+                }
+            }
+        }
+        if self.agent.has_questions() && self.ask_at <= now {
+            self.ask_at = now.plus(QUESTION_INTERVAL);
+            let questions = self.agent.take_questions(now.plus(PATIENCE));
+            let mut by_host = Vec::from_iter(
+                questions.into_iter().map(|(to, it)| (to, NettingNotice::questions(it))),
+            );
+            while !by_host.is_empty() {
+                let next = by_host.iter_mut().filter_map(|(to, left)| Some((*to, left.pop()?)));
+                let notices = Vec::from_iter(next.map(|(to, it)| (to, Notice::Netting(it))));
+                if let Ok(it) = snapshot.notices(notices.clone(), &notices, now.plus(PATIENCE)) {
+                    let _ = send(it, Work::Unpaced);
+                }
+                by_host.retain(|(_, left)| !left.is_empty());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A batch that cannot be made or sent is dropped, and its trades are suggested again.
+fn submit(
+    trades: &[seal::BatchTrade],
+    snapshot: &LedgerSnapshot,
+    rng: &mut impl CryptoRng,
+    send: impl FnOnce(Submission, Work) -> Result<(), AdmissionError>,
+) -> Result<(), StoreError> {
+    let Context { keyring, directory, .. } = snapshot.context();
+    if trades.iter().flat_map(|it| &it.releases).any(|it| it.check(keyring, directory).is_err()) {
+        return Ok(());
+    }
+    match snapshot.batch_request(trades, Offset::MAX, rng) {
+        Ok(request) => _ = send(request, Work::Promised(Duration::ZERO)),
+        Err(CallError::Problem(_)) => {}
+        Err(CallError::Store(error)) => return Err(error),
+    }
+    Ok(())
+}

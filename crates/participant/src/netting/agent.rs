@@ -1,0 +1,216 @@
+//! The netting agent: it grows each proposal until every host has accepted it, and then collects the releases.
+//!
+//! **Invariant:** a member speaks only for its own parties, and names only trades in which it has one. Only a
+//! coordinator's host settles who the sides are. So a hostile member spoils only the proposals that need it.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use commit::{MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
+use ledger::{Coordination, Offset, Party, TradeKey};
+use seal::{BatchRelease, BatchTrade};
+use stream::MemberId;
+
+use super::message::{Answer, ProposalId, Question};
+
+/// Beyond this many proposals, each member is held to its [equal share](MIN_PROPOSALS_PER_MEMBER).
+const MAX_PROPOSALS: usize = 1024;
+const MIN_PROPOSALS_PER_MEMBER: usize = 4;
+const MAX_PROPOSALS_PER_MEMBER: usize = 128;
+
+/// It gives a party's host, unless that is silent or suspended.
+pub type HostOf<'a> = &'a dyn Fn(&Party) -> Option<MemberId>;
+
+#[derive(Default)]
+pub struct Agent {
+    proposals: BTreeMap<ProposalId, Proposal>,
+    counts: BTreeMap<MemberId, usize>,
+    /// These have had all of their answers, and await their next questions.
+    answered: BTreeSet<ProposalId>,
+    /// The others are given up at these offsets.
+    deadlines: BTreeSet<(Offset, ProposalId)>,
+    /// Proposals may overlap while they grow, but only one collects the releases of a trade.
+    claimed: BTreeSet<TradeKey>,
+}
+
+struct Proposal {
+    sponsor: MemberId,
+    trades: BTreeMap<TradeKey, ProposedTrade>,
+    awaited: BTreeSet<MemberId>,
+    deadline: Offset,
+    wants_releases: bool,
+}
+
+#[derive(Default)]
+struct ProposedTrade {
+    sides: BTreeSet<Party>,
+    /// The coordinator's host has named the sides.
+    is_confirmed: bool,
+    /// It has the host of each side and of the coordinator, and whether that has accepted for the party.
+    parties: BTreeMap<Party, (MemberId, bool)>,
+    releases: Vec<BatchRelease>,
+}
+
+impl Agent {
+    pub fn has_questions(&self) -> bool {
+        !self.answered.is_empty()
+    }
+
+    pub fn on_suggestion(
+        &mut self,
+        id: ProposalId,
+        sponsor: MemberId,
+        suggested: Vec<Coordination>,
+        host_of: HostOf,
+    ) {
+        let is_full = self.proposals.len() >= MAX_PROPOSALS;
+        let room = if is_full { MIN_PROPOSALS_PER_MEMBER } else { MAX_PROPOSALS_PER_MEMBER };
+        let (trades, awaited, deadline) = Default::default();
+        let mut proposal = Proposal { sponsor, trades, awaited, deadline, wants_releases: false };
+        let count = self.counts.entry(sponsor).or_default();
+        if *count < room && proposal.accept(sponsor, suggested, host_of).is_some() {
+            *count += 1;
+            self.proposals.insert(id, proposal);
+            self.answered.insert(id);
+        }
+    }
+
+    /// Returns the trades of a batch, if these were the last releases that it lacked.
+    pub fn on_answer(
+        &mut self,
+        id: ProposalId,
+        host: MemberId,
+        answer: Answer,
+        host_of: HostOf,
+    ) -> Option<Vec<BatchTrade>> {
+        let proposal = self.proposals.get_mut(&id)?;
+        // The agent's twin may have repeated an earlier question.
+        let is_stale = proposal.wants_releases && matches!(answer, Answer::Accepted(_));
+        if is_stale || !proposal.awaited.remove(&host) {
+            return None;
+        }
+        let stands = match answer {
+            Answer::Accepted(trades) => proposal.accept(host, trades, host_of),
+            Answer::Released(releases) if proposal.wants_releases => proposal.keep(host, releases),
+            Answer::Released(_) | Answer::Declined => None,
+        };
+        match stands {
+            Some(()) if !proposal.awaited.is_empty() => {}
+            Some(()) if proposal.wants_releases => {
+                return self.remove(id).map(Proposal::into_batch);
+            }
+            Some(()) => {
+                self.deadlines.remove(&(proposal.deadline, id));
+                self.answered.insert(id);
+            }
+            None => _ = self.remove(id),
+        }
+        None
+    }
+
+    /// Returns what each host is to be asked. The answers must come by the `deadline`.
+    pub fn take_questions(&mut self, deadline: Offset) -> BTreeMap<MemberId, Vec<Question>> {
+        let mut questions = BTreeMap::<_, Vec<_>>::new();
+        while let Some(id) = self.answered.pop_first() {
+            let proposal = self.proposals.get_mut(&id).expect("it stays until it is asked about");
+            let undecided = BTreeSet::from_iter(proposal.undecided_hosts());
+            let wants_releases = undecided.is_empty();
+            if wants_releases {
+                if proposal.trades.keys().any(|key| self.claimed.contains(key)) {
+                    self.remove(id);
+                    continue;
+                }
+                self.claimed.extend(proposal.trades.keys().cloned());
+            }
+            for (host, cases) in proposal.cases_by_host() {
+                if wants_releases || undecided.contains(&host) {
+                    proposal.awaited.insert(host);
+                    questions.entry(host).or_default().push(Question { id, cases, wants_releases });
+                }
+            }
+            (proposal.wants_releases, proposal.deadline) = (wants_releases, deadline);
+            self.deadlines.insert((deadline, id));
+        }
+        questions
+    }
+
+    pub fn give_up_overdue(&mut self, now: Offset) {
+        while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
+            self.remove(id);
+        }
+    }
+
+    fn remove(&mut self, id: ProposalId) -> Option<Proposal> {
+        let proposal = self.proposals.remove(&id)?;
+        self.counts.entry(proposal.sponsor).and_modify(|count| *count -= 1);
+        self.deadlines.remove(&(proposal.deadline, id));
+        if proposal.wants_releases {
+            proposal.trades.keys().for_each(|key| _ = self.claimed.remove(key));
+        }
+        Some(proposal)
+    }
+}
+
+impl Proposal {
+    /// Returns `None` if the proposal cannot stand. An answer that stands has accepted something new,
+    /// so no host can keep a proposal alive for ever.
+    fn accept(&mut self, host: MemberId, trades: Vec<Coordination>, host_of: HostOf) -> Option<()> {
+        let mut has_news = false;
+        for Coordination { key, sides } in trades {
+            let trade = self.trades.entry(key.clone()).or_default();
+            let coordinates = host_of(&key.submitter)? == host;
+            let mut has_a_party = false;
+            for party in sides.iter().chain([&key.submitter]) {
+                let known = trade.parties.entry(party.clone()).or_insert((host_of(party)?, false));
+                if known.0 == host {
+                    has_a_party = true;
+                    has_news |= !std::mem::replace(&mut known.1, true);
+                }
+            }
+            if !has_a_party
+                || coordinates && !trade.sides.is_subset(&sides)
+                || trade.is_confirmed && !sides.is_subset(&trade.sides)
+            {
+                return None;
+            }
+            trade.sides.extend(sides);
+            trade.is_confirmed |= coordinates;
+        }
+        let sides: usize = self.trades.values().map(|it| it.sides.len()).sum();
+        (has_news && self.trades.len() <= MAX_BATCH_TRADES && sides <= MAX_SIDE_LEAVES)
+            .then_some(())
+    }
+
+    fn keep(&mut self, host: MemberId, releases: Vec<BatchRelease>) -> Option<()> {
+        releases.into_iter().try_for_each(|release| {
+            let trade = self.trades.get_mut(&release.contribution.key)?;
+            let (its_host, _) = trade.parties.get(&release.contribution.party)?;
+            (*its_host == host).then(|| trade.releases.push(release))
+        })
+    }
+
+    fn undecided_hosts(&self) -> impl Iterator<Item = MemberId> {
+        let parties = self.trades.values().flat_map(|it| it.parties.values());
+        parties.filter(|(_, has_accepted)| !has_accepted).map(|(host, _)| *host)
+    }
+
+    fn cases_by_host(&self) -> BTreeMap<MemberId, Vec<(Party, TradeKey)>> {
+        let mut cases = BTreeMap::<_, Vec<_>>::new();
+        for (key, trade) in &self.trades {
+            for (party, (host, _)) in &trade.parties {
+                cases.entry(*host).or_default().push((party.clone(), key.clone()));
+            }
+        }
+        cases
+    }
+
+    fn into_batch(self) -> Vec<BatchTrade> {
+        let trade = |(key, ProposedTrade { sides, releases, .. })| BatchTrade {
+            coordination: Coordination { key, sides },
+            releases,
+        };
+        self.trades.into_iter().map(trade).collect()
+    }
+}

@@ -1,0 +1,416 @@
+//! An index in memory of the node's matched instructions and coordinations that allow netting.
+//!
+//! The core reports each change of one, and the scheduler's rescan finds them again after a restart. One that
+//! finds no room here settles gross, and is found by another rescan once there is room.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use base::FlatSet;
+use hashbrown::HashMap;
+use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
+use store::{Read, StoreError};
+use stream::TIME_TO_SPARE;
+
+use super::candidates::Candidates;
+use super::saving::{Inflow, MAX_SAVING, Saving};
+use crate::Context;
+use crate::state::schema::{
+    Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Resource,
+};
+
+const MAX_ENTRIES: usize = 1 << 19;
+/// Gross settlement has an instruction to itself for this long at first, and after each batch that has not settled it.
+const GROSS_FIRST: Duration = Duration::from_secs(1);
+/// That time doubles with each release, this many times at most.
+const MAX_DOUBLINGS: u32 = 5;
+/// What a batch needs is kept from the party's other instructions that allow netting for this long.
+const EARMARK_FOR: Duration = Duration::from_millis(500);
+
+/// The book numbers its entries, and never gives a number twice.
+pub type Serial = u64;
+
+/// None of its hash maps is ever iterated.
+#[derive(Default)]
+pub struct Book {
+    serials: HashMap<InstructionKey, Serial>,
+    entries: HashMap<Serial, Box<Entry>>,
+    accounts: HashMap<Account, AccountIndex>,
+    dealings: HashMap<(Account, Party), Dealings>,
+    pub(super) candidates: Candidates,
+    /// These are in the order in which they lapse.
+    earmarks: VecDeque<(Offset, Account, u128)>,
+    next_serial: Serial,
+    has_overflowed: bool,
+}
+
+pub(super) struct Entry {
+    pub case: InstructionKey,
+    /// These are all of the trade's sides if the party coordinates, and otherwise itself and its counterparties.
+    pub sides: FlatSet<Party>,
+    pub moves: Vec<Move>,
+    pub rank: Rank,
+    /// It says whether the party has instructed, and whether it coordinates.
+    roles: (bool, bool),
+    /// This is the cash that it moves, or else the sum of its amounts.
+    size: u64,
+    /// It is waiting, and is neither held nor suspended.
+    is_open: bool,
+    /// This is the place in `moves` of the account in whose waitlist it stands.
+    lack: Option<usize>,
+    /// The party coordinates, and another side has not released for a gross attempt.
+    awaits_other_side: bool,
+    is_in_batch: bool,
+    /// It counts the releases that the agent has been given.
+    pub releases: u32,
+    rests_until: Offset,
+    settle_by: Offset,
+}
+
+/// What one instruction takes from the balance of one account, and adds to it. A lot is no part of a balance.
+pub(super) struct Move {
+    pub account: Account,
+    pub debit: u128,
+    pub credit: u128,
+    /// Each of these comes with whether it pays in.
+    counterparties: FlatSet<(Party, bool)>,
+}
+
+#[derive(Default)]
+struct AccountIndex {
+    entries: usize,
+    /// So many of those stand in its waitlist.
+    waiting: usize,
+    /// These are the open entries that add to the balance, by how much.
+    credits: BTreeSet<(u128, Serial)>,
+    earmarked: u128,
+    /// One of its entries has stood in its waitlist.
+    is_wanted: bool,
+    /// This is what all of its entries take from it.
+    debits: u128,
+    saving: Saving,
+}
+
+/// What one account has open with one counterparty. It is forgotten with the last of those entries.
+#[derive(Default)]
+struct Dealings {
+    entries: usize,
+    pays_in: bool,
+}
+
+/// How much the settlement of an instruction does for the party's others, from 0 to 2.
+pub type Usefulness = u8;
+
+/// What becomes of an instruction in a waitlist, once it is due and the funds would cover it.
+pub enum Placing {
+    /// It has its turn in the usual order.
+    Usual,
+    /// It has its turn in the order of those that allow netting.
+    Ordered(Usefulness),
+    /// A turn would lead to no attempt. The other side's release will put it back in the waitlist.
+    Idle,
+}
+
+impl Entry {
+    fn new(
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        side: Option<&Instruction>,
+        context: &Context,
+        now: Offset,
+    ) -> Self {
+        let (party, mut moves) = (&case.0, Vec::<Move>::new());
+        for leg in side.iter().flat_map(|it| &it.legs).filter(|leg| leg.lot.is_none()) {
+            let index = moves.iter().position(|it| it.account.1 == leg.instrument);
+            let index = index.unwrap_or_else(|| {
+                let account = (party.clone(), leg.instrument.clone());
+                moves.reserve_exact(1);
+                moves.push(Move { account, debit: 0, credit: 0, counterparties: FlatSet::new() });
+                moves.len() - 1
+            });
+            let of_account = &mut moves[index];
+            if leg.sender == *party && !leg.is_issue() {
+                of_account.debit += u128::from(leg.amount);
+                of_account.counterparties.insert((leg.receiver.clone(), false));
+            }
+            if leg.receiver == *party && leg.kind != ledger::LegKind::Redeem {
+                of_account.credit += u128::from(leg.amount);
+                of_account.counterparties.insert((leg.sender.clone(), true));
+            }
+        }
+        let has_cash = moves.iter().any(|it| context.is_cash(&it.account.1));
+        let counted = moves.iter().filter(|it| !has_cash || context.is_cash(&it.account.1));
+        let size = counted.map(|it| it.debit + it.credit).sum::<u128>();
+        let sides = life.coordinates.clone().unwrap_or_else(|| {
+            side.iter().flat_map(|it| it.counterparties()).chain([party]).cloned().collect()
+        });
+        Self {
+            case: case.clone(),
+            sides,
+            moves,
+            rank: Rank::default(),
+            roles: roles_of(life),
+            size: size.try_into().unwrap_or(u64::MAX),
+            is_open: false,
+            lack: None,
+            awaits_other_side: false,
+            is_in_batch: false,
+            releases: 0,
+            settle_by: life.term.end(),
+            rests_until: now.plus(GROSS_FIRST),
+        }
+    }
+
+    /// Whether it could be part of a batch that is made now.
+    pub fn is_free(&self, context: &Context, now: Offset) -> bool {
+        self.is_open && self.rests_until <= now && context.calendar().allows(self.rank.window, now)
+    }
+
+    fn rest(&mut self, now: Offset) {
+        let doublings = MAX_DOUBLINGS.min(self.releases.saturating_sub(1));
+        self.rests_until = now.plus(GROSS_FIRST * (1 << doublings));
+    }
+}
+
+fn roles_of(life: &InstructionRecord) -> (bool, bool) {
+    (life.side.is_some(), life.coordinates.is_some())
+}
+
+impl Book {
+    /// Whether the book may have to hear of this record. It costs the others no more than this test.
+    pub fn concerns(life: &InstructionRecord) -> bool {
+        life.control.as_ref().is_some_and(|it| it.controls.netting || it.coordinates_netting)
+    }
+
+    /// Brings the entry of a case up to date. `is_last_side` is as in its assessment.
+    pub fn observe(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        (case, life): (&InstructionKey, &InstructionRecord),
+        is_last_side: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let mut serial = self.serial(case);
+        let is_outdated =
+            |it: &mut _| life.state.is_final() || self.entry(*it).roles != roles_of(life);
+        if let Some(outdated) = serial.take_if(is_outdated) {
+            if life.state == InstructionState::Settled {
+                self.note_settled(outdated, now);
+            }
+            self.remove(outdated);
+        }
+        let is_pending = life.state == InstructionState::Pending;
+        let has_all_roles = life.coordinates.is_some() || case.0 != case.1.submitter;
+        if serial.is_none() && is_pending && has_all_roles && life.allows_netting() {
+            let side = INSTRUCTIONS.get(db, case)?.flatten();
+            serial = self.insert(Entry::new(case, life, side.as_ref(), context, now));
+        }
+        let Some((serial, entry)) = serial.and_then(|it| Some((it, self.entries.get_mut(&it)?)))
+        else {
+            return Ok(());
+        };
+
+        if std::mem::replace(&mut entry.is_in_batch, life.batch().is_some()) {
+            entry.rest(now);
+        }
+        entry.rank = life.control.as_ref().map(|it| it.rank).unwrap_or_default();
+        entry.settle_by = life.term.end();
+        entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !is_last_side;
+        let stops = |it: &Obstacle| it.is_suspension() || matches!(it, Obstacle::Hold(_));
+        let lacked = life.lack.as_ref().map(|(resource, _)| resource);
+        let is_open = is_pending
+            && !life.waiting_for.iter().any(stops)
+            && !matches!(lacked, Some(Resource::Lot(..)));
+        let is_lacked =
+            |it: &Move| matches!(lacked, Some(Resource::Funds(of)) if *of == it.account);
+        let lack = entry.moves.iter().position(is_lacked).filter(|_| is_open);
+        self.set_standing(serial, is_open, lack);
+        Ok(())
+    }
+
+    /// Makes the entry of an open case that has none, as after a restart.
+    pub fn recover(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        case: &InstructionKey,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if self.serial(case).is_none()
+            && let Some(life) = INSTRUCTION_RECORDS.get(db, case)?
+        {
+            self.observe(db, context, (case, &life), true, now)?;
+        }
+        Ok(())
+    }
+
+    /// Whether there is room again for the instructions that found none. It says so once.
+    pub fn take_wants_rescan(&mut self) -> bool {
+        self.entries.len() < MAX_ENTRIES / 2 && std::mem::take(&mut self.has_overflowed)
+    }
+
+    pub fn placing(&self, case: &InstructionKey, now: Offset) -> Placing {
+        let entry = self.serial(case).map(|it| self.entry(it));
+        match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
+            None => Placing::Usual,
+            Some((entry, _)) if entry.rank.priority == Priority::High => Placing::Usual,
+            Some((entry, _)) if entry.awaits_other_side => Placing::Idle,
+            Some((entry, lack)) => {
+                let cannot_wait = entry.settle_by < now.plus(MAX_SAVING + TIME_TO_SPARE);
+                Placing::Ordered(self.usefulness(entry, lack).max(cannot_wait.into()))
+            }
+        }
+    }
+
+    /// A payment is useful if its receiver also pays into that account, since the funds may then come back.
+    /// It is useful too if it brings in something for which another of the party's instructions has waited.
+    fn usefulness(&self, entry: &Entry, payment: &Move) -> Usefulness {
+        let comes_back = (payment.counterparties.iter())
+            .any(|(other, _)| self.dealings[&(payment.account.clone(), other.clone())].pays_in);
+        let frees_another = (entry.moves.iter())
+            .any(|it| it.debit < it.credit && self.accounts[&it.account].is_wanted);
+        u8::from(comes_back) + u8::from(frees_another)
+    }
+
+    /// A waitlist has looked at its funds. This returns until when it is to [save](Saving) them, if it is.
+    pub fn on_supply(&mut self, resource: &Resource, supply: u128, now: Offset) -> Option<Offset> {
+        let Resource::Funds(account) = resource else { return None };
+        let index = self.accounts.get_mut(account)?;
+        self.candidates.note_changes(match index.saving.on_supply(supply, now) {
+            Inflow::None => 0,
+            Inflow::Credit => 1,
+            Inflow::Funding => index.waiting,
+        });
+        let is_in_gridlock = supply < index.debits && !index.credits.is_empty();
+        Some(index.saving.ends_at()).filter(|end| is_in_gridlock && now < *end)
+    }
+
+    fn note_settled(&mut self, serial: Serial, now: Offset) {
+        let entry = &self.entries[&serial];
+        for payment in entry.moves.iter().filter(|it| it.credit < it.debit) {
+            if self.usefulness(entry, payment) > 0
+                && let Some(index) = self.accounts.get_mut(&payment.account)
+            {
+                index.saving.on_useful_payment(now);
+            }
+        }
+    }
+
+    pub fn earmarked(&self, account: &Account) -> u128 {
+        self.accounts.get(account).map_or(0, |it| it.earmarked)
+    }
+
+    pub fn has_lapsed_earmark(&self, now: Offset) -> bool {
+        self.earmarks.front().is_some_and(|(until, ..)| *until <= now)
+    }
+
+    /// Returns the funds that an earmark no longer keeps from their waitlist.
+    pub fn pop_lapsed_earmark(&mut self, now: Offset) -> Option<Resource> {
+        let (_, account, amount) =
+            self.has_lapsed_earmark(now).then(|| self.earmarks.pop_front())??;
+        if let Some(index) = self.accounts.get_mut(&account) {
+            index.earmarked = index.earmarked.saturating_sub(amount);
+        }
+        Some(Resource::Funds(account))
+    }
+
+    pub(super) fn earmark(&mut self, account: Account, amount: u128, now: Offset) {
+        if let Some(index) = self.accounts.get_mut(&account) {
+            index.earmarked += amount;
+            self.earmarks.push_back((now.plus(EARMARK_FOR), account, amount));
+        }
+    }
+
+    /// The entry rests after a release, so that the agent cannot keep it in one batch after another.
+    pub(super) fn note_release(&mut self, serial: Serial, now: Offset) {
+        if let Some(entry) = self.entries.get_mut(&serial) {
+            entry.releases = entry.releases.saturating_add(1);
+            entry.rest(now);
+        }
+    }
+
+    pub(super) fn serial(&self, case: &InstructionKey) -> Option<Serial> {
+        self.serials.get(case).copied()
+    }
+
+    pub(super) fn entry(&self, serial: Serial) -> &Entry {
+        &self.entries[&serial]
+    }
+
+    /// The account must be that of an entry's move.
+    pub(super) fn credits(&self, account: &Account) -> &BTreeSet<(u128, Serial)> {
+        &self.accounts[account].credits
+    }
+
+    fn insert(&mut self, entry: Entry) -> Option<Serial> {
+        if self.entries.len() >= MAX_ENTRIES {
+            self.has_overflowed = true;
+            return None;
+        }
+        for Move { account, debit, counterparties, .. } in &entry.moves {
+            let index = self.accounts.entry(account.clone()).or_default();
+            (index.entries, index.debits) = (index.entries + 1, index.debits + debit);
+            for (other, pays_in) in counterparties {
+                let dealings = self.dealings.entry((account.clone(), other.clone())).or_default();
+                dealings.entries += 1;
+                dealings.pays_in |= pays_in;
+            }
+        }
+        self.next_serial += 1;
+        self.serials.insert(entry.case.clone(), self.next_serial);
+        self.entries.insert(self.next_serial, entry.into());
+        self.candidates.note_changes(1);
+        Some(self.next_serial)
+    }
+
+    fn remove(&mut self, serial: Serial) {
+        self.set_standing(serial, false, None);
+        let Some(entry) = self.entries.remove(&serial) else { return };
+        self.serials.remove(&entry.case);
+        for Move { account, debit, counterparties, .. } in entry.moves {
+            for (other, _) in counterparties {
+                self.dealings.entry((account.clone(), other)).and_replace_entry_with(|_, it| {
+                    (it.entries > 1).then_some(Dealings { entries: it.entries - 1, ..it })
+                });
+            }
+            self.accounts.entry(account).and_replace_entry_with(|_, it| {
+                (it.entries > 1).then_some(AccountIndex {
+                    entries: it.entries - 1,
+                    debits: it.debits - debit,
+                    ..it
+                })
+            });
+        }
+        self.candidates.note_changes(1);
+    }
+
+    /// Keeps the indexes in step with whether an entry is open, and with what it lacks.
+    fn set_standing(&mut self, serial: Serial, is_open: bool, lack: Option<usize>) {
+        let Some(entry) = self.entries.get_mut(&serial) else { return };
+        if (entry.is_open, entry.lack) == (is_open, lack) {
+            return;
+        }
+        for (place, Move { account, debit, credit, .. }) in entry.moves.iter().enumerate() {
+            let index = self.accounts.get_mut(account).expect("it stays while it has an entry");
+            index.waiting += usize::from(lack == Some(place));
+            index.is_wanted |= lack == Some(place);
+            index.waiting -= usize::from(entry.lack == Some(place));
+            if debit < credit {
+                match is_open {
+                    true => index.credits.insert((credit - debit, serial)),
+                    false => index.credits.remove(&(credit - debit, serial)),
+                };
+            }
+        }
+        match (entry.lack, lack) {
+            (None, Some(_)) => {
+                let due = entry.rests_until.max(entry.rank.window.from);
+                self.candidates.insert(serial, entry.size, due);
+            }
+            (Some(_), None) => self.candidates.remove(serial),
+            _ => {}
+        }
+        (entry.is_open, entry.lack) = (is_open, lack);
+    }
+}

@@ -1,0 +1,80 @@
+//! What the netting agent and the other participants tell each other. None of it has an instrument or an amount.
+
+use ledger::{Coordination, Offset, Party, TradeKey};
+use seal::BatchRelease;
+use seal::compact::MAX_NAMES;
+use serde::{Deserialize, Serialize};
+
+/// A proposal is named by the offset of its suggestion, and by its place in that message.
+pub type ProposalId = (Offset, u16);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum NettingNotice {
+    /// A host tells the agent of sets of trades that its parties could fund together, with the sides that it knows.
+    Suggestions(Vec<Vec<Coordination>>),
+    /// The agent sends these to a host.
+    Questions(Vec<Question>),
+    /// The host sends these back.
+    Answers(Vec<(ProposalId, Answer)>),
+}
+
+/// It asks whether the host's parties could settle all of these trades at once.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Question {
+    pub id: ProposalId,
+    pub cases: Vec<(Party, TradeKey)>,
+    /// Every host has accepted, so the proposal can grow no more.
+    pub wants_releases: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Answer {
+    /// It gives no reason.
+    Declined,
+    /// These are the trades of the question, and the links that they need.
+    Accepted(Vec<Coordination>),
+    Released(Vec<BatchRelease>),
+}
+
+impl NettingNotice {
+    pub(super) fn suggestions(all: Vec<Vec<Coordination>>) -> Vec<Self> {
+        split(all, |it| names_in(it), Self::Suggestions)
+    }
+
+    pub(super) fn questions(all: Vec<Question>) -> Vec<Self> {
+        split(all, |it| 2 * it.cases.len(), Self::Questions)
+    }
+
+    pub(super) fn answers(all: Vec<(ProposalId, Answer)>) -> Vec<Self> {
+        let count_names = |(_, answer): &(_, Answer)| match answer {
+            Answer::Declined => 0,
+            Answer::Accepted(trades) => names_in(trades),
+            Answer::Released(releases) => 2 * releases.len(),
+        };
+        split(all, count_names, Self::Answers)
+    }
+}
+
+fn names_in(trades: &[Coordination]) -> usize {
+    trades.iter().map(|it| 1 + it.sides.len()).sum()
+}
+
+/// Makes as few notices as the limit on the names in one allows.
+fn split<T>(
+    items: Vec<T>,
+    count_names: impl Fn(&T) -> usize,
+    notice: fn(Vec<T>) -> NettingNotice,
+) -> Vec<NettingNotice> {
+    let (mut parts, mut names) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        names += count_names(&item);
+        match parts.last_mut().filter(|_| names <= MAX_NAMES) {
+            Some(part) => part.push(item),
+            None => {
+                names = count_names(&item);
+                parts.push(vec![item]);
+            }
+        }
+    }
+    parts.into_iter().map(notice).collect()
+}

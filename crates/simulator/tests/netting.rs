@@ -1,0 +1,323 @@
+//! The search for batches, and the order of gross settlement for the sides that allow netting.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::Protocol;
+use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
+use ledger::InstructionState::{self, InFlight, Pending, Settled};
+use ledger::{
+    Amendment, Code, Controls, Coordination, Instruction, Offset, Priority, Problem, Term,
+    TradeState,
+};
+use participant::{NettingAnswer, NettingNotice, NettingQuestion, Notice};
+use seal::Change;
+use stream::DedupKey;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const BANKS: [&str; 3] = ["a", "b", "c"];
+const RING: [(&str, &str); 3] =
+    [("a/1", "a pays b 100 EUR"), ("b/2", "b pays c 100 EUR"), ("c/3", "c pays a 100 EUR")];
+
+fn netting() -> Controls {
+    Controls { netting: true, ..Controls::default() }
+}
+
+/// Each bank holds 99 EUR.
+fn market(agent: &str) -> Stage {
+    let mut stage = Stage::default();
+    stage.govern(&Change::SetNettingAgent { name: agent.into() }).unwrap();
+    BANKS.into_iter().for_each(|bank| stage.fund(bank, "99 EUR"));
+    stage
+}
+
+fn pass(stage: &mut Stage, span: Duration) {
+    let end = stage.now().plus(span);
+    while stage.now() < end {
+        stage.pass_to(stage.now().plus(SECOND / 10));
+    }
+}
+
+fn coordinate(
+    stage: &mut Stage,
+    term: Term,
+    name: &str,
+    sides: &[&str],
+    netting: bool,
+) -> Result<TradeState, Problem> {
+    let sides = sides.iter().copied().map(party).collect();
+    stage.coordinate_with(Coordination { key: key(name), sides }, term, netting)
+}
+
+/// Each side gives its `controls`, and the coordination has the flag of `controls("coordinator")`.
+fn agree_with(stage: &mut Stage, (name, text): (&str, &str), controls: impl Fn(&str) -> Controls) {
+    let (all, term) = (legs(text), Term::SettleBy(stage.now().plus(HOUR)));
+    let is_side = |name: &&str| all.iter().any(|leg| leg.has_side(&party(name)));
+    let sides = Vec::from_iter(["a", "b", "c", "mallory"].into_iter().filter(is_side));
+    for side in &sides {
+        let legs = all.iter().filter(|leg| leg.has_side(&party(side))).cloned().collect();
+        let instruction = Instruction { party: party(side), key: key(name), legs, sides: None };
+        stage.instruct_with(instruction, term, controls(side)).unwrap();
+    }
+    coordinate(stage, term, name, &sides, controls("coordinator").netting).unwrap();
+}
+
+fn agree(stage: &mut Stage, trades: &[(&str, &str)]) {
+    trades.iter().for_each(|trade| agree_with(stage, *trade, |_| netting()));
+}
+
+fn state(stage: &Stage, name: &str) -> InstructionState {
+    stage.instruction(key(name).submitter.as_str(), name).unwrap().state
+}
+
+fn ring(stage: &Stage) -> [InstructionState; 3] {
+    RING.map(|(name, _)| state(stage, name))
+}
+
+/// The hostile member asks a host to release these trades, and returns the releases that it is given.
+fn ask_for_releases(stage: &mut Stage, host: &str, names: &[&str]) -> Vec<seal::BatchRelease> {
+    let (now, keyring, read) = (stage.now(), stage.keyring(member("mallory")), stage.log.len());
+    let cases = names.iter().map(|name| (party(host), key(name))).collect();
+    let question = NettingQuestion { id: (now, 0), cases, wants_releases: true };
+    let notices = [(member(host), Notice::Netting(NettingNotice::Questions(vec![question])))];
+    let once = DedupKey((read as u128).to_be_bytes());
+    let question = Notice::submission(notices, once, now.plus(SECOND), &keyring).unwrap();
+    stage.send(member("mallory"), question).unwrap();
+    let directory = stage.context("a").directory;
+    let notices = stage.log[read..].iter().filter_map(|entry| {
+        let delivery =
+            entry.submission.delivery_to(member("mallory"), entry.sender, entry.timestamp)?;
+        Notice::open(&delivery, &keyring, &directory).ok()
+    });
+    let answers = notices.flatten().flat_map(|notice| match notice {
+        Notice::Netting(NettingNotice::Answers(answers)) => answers,
+        _ => Vec::new(),
+    });
+    let releases = answers.flat_map(|(_, answer)| match answer {
+        NettingAnswer::Released(releases) => releases,
+        _ => Vec::new(),
+    });
+    releases.collect()
+}
+
+#[test]
+fn three_banks_that_each_hold_99_and_owe_100_settle_at_one_offset() {
+    for agent in ["registrar", "a", "mint"] {
+        let mut stage = market(agent);
+        let before = stage.now();
+        agree(&mut stage, &RING);
+        pass(&mut stage, SECOND);
+        assert_eq!(ring(&stage), [Pending; 3]);
+        pass(&mut stage, 2 * SECOND);
+        assert_eq!(ring(&stage), [Settled; 3]);
+        assert_eq!(BANKS.map(|bank| stage.balance(bank, "EUR", "mint")), [99; 3]);
+        let offsets = Vec::from_iter(stage.updates("mint", before).iter().map(|it| it.offset));
+        assert_eq!(offsets, [offsets[0]; 3]);
+
+        let length = stage.log.len();
+        pass(&mut stage, 20 * SECOND);
+        assert_eq!(stage.log.len(), length, "the search has gone quiet");
+    }
+}
+
+#[test]
+fn a_ring_of_offers_settles_although_nobody_holds_the_bond() {
+    let mut stage = market("mint");
+    let hops = [("a", "b", 1000), ("b", "c", 1050), ("c", "a", 1020)];
+    for (seller, buyer, price) in hops {
+        let texts = [
+            ("out", format!("{seller} delivers {buyer}")),
+            ("in", format!("{buyer} receives {seller}")),
+        ];
+        for (reference, text) in texts {
+            let mut offer = offer(reference, &format!("{text} 10 BOND for {price} EUR"));
+            offer.controls.netting = true;
+            stage.make_offer(offer).unwrap();
+        }
+    }
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(BANKS.map(|bank| stage.offer(bank, "out").state), [Settled; 3]);
+    assert_eq!(BANKS.map(|bank| stage.balance(bank, "EUR", bank)), [79, 149, 69]);
+}
+
+#[test]
+fn a_ring_waits_if_one_side_or_one_coordination_has_not_opted_in() {
+    for objector in ["a", "b", "coordinator"] {
+        let mut stage = market("registrar");
+        agree_with(&mut stage, RING[0], |it| Controls { netting: it != objector, ..netting() });
+        agree(&mut stage, &RING[1..]);
+        pass(&mut stage, 10 * SECOND);
+        assert_eq!(ring(&stage), [Pending; 3]);
+        assert!(stage.changes("c").iter().all(|it| it.state != InFlight));
+    }
+}
+
+#[test]
+fn a_ring_settles_once_its_hold_is_lifted_its_date_has_come_and_its_net_need_is_met() {
+    let mut stage = market("registrar");
+    let settle_from = Some(stage.now().plus(20 * SECOND));
+    agree_with(&mut stage, RING[0], |it| Controls { is_held: it == "b", ..netting() });
+    agree_with(&mut stage, RING[1], |_| Controls { settle_from, ..netting() });
+    agree(&mut stage, &[("c/3", "c pays a 200 EUR")]);
+    pass(&mut stage, 10 * SECOND);
+    stage.amend("b", "a/1", Amendment { hold: Some(false), ..Amendment::default() }).unwrap();
+    pass(&mut stage, 100 * SECOND);
+    assert!(stage.changes("a").iter().all(|it| it.state != InFlight));
+    stage.fund("c", "1 EUR");
+    pass(&mut stage, 2 * SECOND);
+    assert_eq!(ring(&stage), [Settled; 3]);
+}
+
+#[test]
+fn the_search_goes_on_after_every_node_has_lost_its_disk_and_the_agent_has_changed() {
+    for keeps_disks in [true, false] {
+        let mut stage = market("mallory");
+        stage.pause("mallory");
+        agree(&mut stage, &[("mint/1", RING[0].1), RING[1], RING[2]]);
+        pass(&mut stage, 5 * SECOND);
+        for node in ["a", "b", "c", "mint", "registrar"] {
+            stage.restart(node, if keeps_disks { stage.disk(node) } else { Default::default() });
+        }
+        stage.govern(&Change::SetNettingAgent { name: "registrar".into() }).unwrap();
+        stage.restart("registrar", stage.disk("registrar"));
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(["mint/1", "b/2", "c/3"].map(|it| state(&stage, it)), [Settled; 3]);
+    }
+}
+
+#[test]
+fn the_search_goes_round_a_member_that_never_answers() {
+    let mut stage = market("registrar");
+    // Each bank's first choice is the older credit, from the member that then falls silent.
+    for bank in BANKS {
+        agree(&mut stage, &[(&format!("{bank}/bait"), &format!("mallory pays {bank} 100 EUR"))]);
+    }
+    agree(&mut stage, &RING);
+    pass(&mut stage, SECOND);
+    stage.pause("mallory");
+    pass(&mut stage, 30 * SECOND);
+    assert_eq!(ring(&stage), [Settled; 3]);
+}
+
+#[test]
+fn many_small_receipts_fund_one_large_payment() {
+    let mut stage = market("registrar");
+    agree(&mut stage, &[("a/large", "a pays b 4000 EUR")]);
+    (0..20).for_each(|it| agree(&mut stage, &[(&format!("b/{it}"), "b pays a 200 EUR")]));
+    pass(&mut stage, 30 * SECOND);
+    assert_eq!(state(&stage, "a/large"), Settled);
+}
+
+#[test]
+fn a_batch_leaves_what_a_high_priority_needs() {
+    let mut stage = market("registrar");
+    let high = Controls { priority: Priority::High, ..Controls::default() };
+    agree_with(&mut stage, ("a/high", "a pays c 500 EUR"), |_| high);
+    agree(&mut stage, &[("a/1", "a pays b 150 EUR"), ("b/2", "b pays a 140 EUR")]);
+    pass(&mut stage, 5 * SECOND);
+    assert!(stage.changes("b").iter().all(|it| it.state != InFlight));
+    stage.cancel("a", "a/high").unwrap();
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "a/1"), Settled);
+}
+
+#[test]
+fn a_silent_agent_holds_up_no_gross_settlement() {
+    let mut stage = market("registrar");
+    stage.pause("registrar");
+    agree(&mut stage, &RING);
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(ring(&stage), [Pending; 3]);
+    stage.fund("a", "1 EUR");
+    assert_eq!(ring(&stage), [Settled; 3]);
+}
+
+#[test]
+fn only_the_agent_is_given_releases_and_ever_more_rarely() {
+    for (agent, most) in [("registrar", 0), ("mallory", 6)] {
+        let mut stage = market(agent);
+        ["registrar", "mallory"].into_iter().for_each(|it| stage.pause(it));
+        agree(&mut stage, &RING);
+        pass(&mut stage, 2 * SECOND);
+        assert!(ask_for_releases(&mut stage, "a", &["a/1"]).is_empty(), "it cannot pay that alone");
+        let mut given = 0;
+        for _ in 0..300 {
+            given += usize::from(ask_for_releases(&mut stage, "a", &["a/1", "c/3"]).len() == 2);
+            pass(&mut stage, SECOND / 5);
+        }
+        assert_eq!(given, most);
+        stage.fund("a", "1 EUR");
+        assert_eq!(ring(&stage), [Settled; 3]);
+    }
+}
+
+#[test]
+fn scarce_cash_goes_first_where_it_may_come_back_and_then_to_the_largest() {
+    let mut stage = Stage::default();
+    agree(
+        &mut stage,
+        &[
+            ("a/small", "a pays c 10 EUR"),
+            ("a/large", "a pays c 60 EUR"),
+            ("a/mutual", "a pays b 40 EUR"),
+            ("b/back", "b pays a 500 EUR"),
+        ],
+    );
+    agree_with(&mut stage, ("a/low", "a pays b 30 EUR"), |_| Controls {
+        priority: Priority::Low,
+        ..netting()
+    });
+    pass(&mut stage, SECOND);
+    stage.fund("a", "100 EUR");
+    let ids =
+        Vec::from_iter(stage.updates("a", Offset::ZERO).iter().map(|it| it.trade_id.to_string()));
+    assert_eq!(ids[1..], ["mutual", "large"]);
+    stage.fund("a", "40 EUR");
+    assert_eq!(["a/small", "a/low"].map(|it| state(&stage, it)), [Settled; 2]);
+}
+
+#[test]
+fn new_cash_is_saved_for_a_ring_and_then_spent_even_if_the_agent_is_silent() {
+    for is_silent in [false, true] {
+        let mut stage = market("registrar");
+        stage.silence("registrar", is_silent);
+        agree(
+            &mut stage,
+            &[
+                ("a/buy", "b pays a 1 BOND, a pays b 5000 EUR"),
+                ("b/buy", "a pays b 1 BOND, b pays a 4500 EUR"),
+                ("a/away", "a pays c 1000 EUR"),
+            ],
+        );
+        pass(&mut stage, 30 * SECOND);
+        stage.fund("a", "901 EUR");
+        pass(&mut stage, 3 * SECOND + SECOND / 10);
+        let expected = if is_silent { [Pending, Settled] } else { [Settled, Pending] };
+        assert_eq!(["a/buy", "a/away"].map(|it| state(&stage, it)), expected);
+    }
+}
+
+#[test]
+fn netting_needs_a_deadline_an_upgraded_ledger_and_a_participant_as_its_agent() {
+    let name_agent = |stage: &mut Stage, name: &str| {
+        stage.govern(&Change::SetNettingAgent { name: name.into() })
+    };
+    let (mut stage, mut old) = (Stage::default(), Stage::founded_under(Protocol::OLDEST));
+    let end = stage.now().plus(HOUR);
+    let refusals = [
+        name_agent(&mut stage, "mediator").unwrap_err(),
+        name_agent(&mut stage, "nobody").unwrap_err(),
+        name_agent(&mut old, "a").unwrap_err(),
+        coordinate(&mut stage, Term::Once(end), "a/1", &["a", "b"], true).unwrap_err(),
+        coordinate(&mut old, Term::SettleBy(end), "a/1", &["a", "b"], true).unwrap_err(),
+    ];
+    assert_eq!(refusals.map(|it| it.code), [Code::InvalidRequest; 5]);
+
+    coordinate(&mut stage, Term::SettleBy(end), "a/1", &["a", "b"], false).unwrap();
+    let changed =
+        coordinate(&mut stage, Term::SettleBy(end), "a/1", &["a", "b"], true).unwrap_err();
+    assert!(changed.code == Code::IdConflict && changed.message.contains("`netting`"), "{changed}");
+}
