@@ -36,6 +36,18 @@ async fn each_party_holds_its_own_legs_and_ctrl_c_leaves_no_process() {
     let recipients = &parts["sequencer"]["holds"]["recipients"];
     assert_eq!(*recipients, json!(["mediator", "p001", "p002", "p003", "p004"]));
 
+    let banks = ["buyer", "seller", "outsider"];
+    for (place, payer) in banks.into_iter().enumerate() {
+        let payment = &shown["ring"]["payments"][place];
+        assert_eq!(payment["waited_for"], json!(["its own CHF"]));
+        for (part, holds) in payment["parts"].as_object().unwrap() {
+            let is_entitled =
+                [payer, banks[(place + 1) % 3], "cash issuer"].contains(&part.as_str());
+            assert_eq!(holds["memos_on_disk"], json!([is_entitled]), "{part}");
+        }
+        assert_eq!(payment["parts"]["sequencer"]["holds"]["sender"], "p004");
+    }
+
     // A second demo must not pull the disks from under the first.
     assert_eq!(failure(harbourline().arg("demo").current_dir(&folder)).0, "DATA_DIR_IN_USE");
     let nodes = pids(folder.path()).await;

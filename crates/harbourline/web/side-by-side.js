@@ -50,7 +50,7 @@ const Mediator = ({ part }) => html`
   <${Card} title="Mediator" aside="Its envelope, opened with its own key">
     <ul class="slots">
       ${part.holds.leaves.map(
-        ({ hash, confirmers }, place) => html`
+        ({ place, hash, confirmers }) => html`
           <li class="leaf hidden row">
             <h3>${place ? `Leg ${place}` : "Header"}</h3>
             <${Hash} hex=${hash} />

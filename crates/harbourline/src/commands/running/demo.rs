@@ -4,6 +4,7 @@ mod evidence;
 mod forward;
 mod powers;
 mod report;
+mod ring;
 mod server;
 mod story;
 mod traffic;
@@ -46,13 +47,18 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 
         let show_and_stay = async {
             powers.nodes.start_all().await?;
+            story::grant_mandates(&cluster).await?;
+            let ring = ring::settle(&cluster).await?;
             let settled = story::settle(&cluster).await?;
             evidence::wait_until_all_have_read(&cluster, settled.update.offset).await?;
+            let of_ring = ring.payments.iter().map(|it| evidence::gather(&cluster, &it.key));
+            let ring = (&ring, &of_ring.collect::<Result<Vec<_>, _>>()?[..]);
             let evidence = evidence::gather(&cluster, &settled.trade.key)?;
-            let text = report::text(&cluster, &settled, &evidence, &binary, dir, &console.address);
+            let text =
+                report::text(&cluster, &settled, &evidence, ring, &binary, dir, &console.address);
             powers.first_trade.get_or_init(|| settled.trade.key.clone());
             console.open();
-            output.print_or_end(text, report::json(&console.address, &settled, &evidence))?;
+            output.print_or_end(text, report::json(&console.address, &settled, &evidence, ring))?;
             Ok(powers.traffic.run(&cluster).await?)
         };
         let ended: Result<(), Failure> = tokio::select! {

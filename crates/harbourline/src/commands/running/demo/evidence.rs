@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
-use commit::{BlindTree, Keyring, Roster};
+use commit::{BlindBatch, BlindTree, Keyring, Roster};
 use ledger::{Leg, Offset, TradeKey};
 use memchr::memmem;
 use sequencer::Sequenced;
@@ -71,8 +71,8 @@ pub enum Holds {
         /// A disk that has not reached the trade's outcome proves nothing by lacking its legs.
         is_behind: bool,
     },
-    /// Each leaf's hash, and the participants that must confirm it.
-    BlindTree(Vec<(String, Vec<String>)>),
+    /// Each leaf's place in its trade, its hash, and the participants that must confirm it. A batch has the leaves of all its trades.
+    BlindTree(Vec<(usize, String, Vec<String>)>),
     Ciphertext {
         sender: String,
         /// Each with a few bytes from the middle of its envelope.
@@ -91,8 +91,7 @@ impl Part {
                 json!({ "legs": legs, "places": places, "is_behind": is_behind })
             }
             Holds::BlindTree(leaves) => {
-                let leaf =
-                    |(hash, confirmers): &(_, _)| json!({ "hash": hash, "confirmers": confirmers });
+                let leaf = |(place, hash, confirmers): &(_, _, _)| json!({ "place": place, "hash": hash, "confirmers": confirmers });
                 json!({ "leaves": Value::from_iter(leaves.iter().map(leaf)) })
             }
             Holds::Ciphertext { sender, recipients, bytes } => {
@@ -223,11 +222,16 @@ fn open_as_mediator(
     let delivery = submission.delivery_to(MemberId::MEDIATOR, *sender, *timestamp);
     let delivery = delivery.ok_or_else(|| unreadable("the mediator got no envelope"))?;
     let keyring = Keyring::new(MemberId::MEDIATOR, keys).with_roster(roster).map_err(unreadable)?;
-    let tree = BlindTree::open(&delivery, &keyring).map_err(unreadable)?;
-    let leaves = tree.leaves.iter().map(|leaf| {
-        let confirmers = leaf.confirmers.iter().map(|member| name_of(cluster, *member));
-        (leaf.hash().to_string(), confirmers.collect())
-    });
+    let of_batch = |_| BlindBatch::open(&delivery, &keyring).map(|batch| batch.trees);
+    let trees = BlindTree::open(&delivery, &keyring).map(|tree| vec![tree]).or_else(of_batch);
+    let leaves = trees
+        .map_err(unreadable)?
+        .into_iter()
+        .flat_map(|tree| tree.leaves.into_iter().enumerate())
+        .map(|(place, leaf)| {
+            let confirmers = leaf.confirmers.iter().map(|member| name_of(cluster, *member));
+            (place, leaf.hash().to_string(), confirmers.collect())
+        });
     Ok(Holds::BlindTree(leaves.collect()))
 }
 

@@ -8,7 +8,11 @@ use ledger::Leg;
 use serde_json::{Value, json};
 
 use super::evidence::{Evidence, Holds, MemoSearch, Part};
-use super::story::{BOND, BUYER, CASH, CASH_ISSUER, OUTSIDER, REGISTRAR, SELLER, Settled};
+use super::ring::{Payment, Ring};
+use super::story::{
+    BOND, BUYER, CASH, CASH_ISSUER, NETTING_AGENT, OPENING_RING_CASH, OUTSIDER, REGISTRAR,
+    RING_CASH, SELLER, Settled,
+};
 use crate::calls::render::leg_json;
 use crate::cluster_dir::DEFAULT_DIR;
 
@@ -23,6 +27,7 @@ pub fn text(
     cluster: &Cluster,
     settled: &Settled,
     evidence: &Evidence,
+    ring: (&Ring, &[Evidence]),
     binary: &Path,
     dir: &Path,
     console: &str,
@@ -40,11 +45,13 @@ pub fn text(
          {took_ms:.0} ms:\n\n{legs}\n\
          What each really holds of that trade, read from the nodes' own disks and keys:\n\n{}\n\
          The mediator also read the votes. The sequencer saw only who sent them, and when.\n\n\
+         {}\n\n\
          A few trades a second now run by themselves. In the console you can see any of them in this\n\
          way, and pause or kill a node.\n\n\
          Your turn, in another terminal:\n\n{}\n\
          Ctrl-C stops the consortium. Until then its console is at {console}",
         holdings(evidence),
+        ring_text(ring),
         suggestions(cluster, settled, binary, dir),
     )
 }
@@ -58,15 +65,50 @@ fn holdings(evidence: &Evidence) -> Table {
             Some(party) => format!("{part}\n{party} on {}", nodes.join(", ")),
             None => format!("{part}\n{} replicas", nodes.len()),
         };
-        let memos = memos.iter().map(|found| match found {
-            MemoSearch::Found => Cell::new("on disk").fg(Color::Green),
-            MemoSearch::Absent => Cell::new("absent").fg(Color::DarkGrey),
-            MemoSearch::NotSought => Cell::new("not sought"),
-            MemoSearch::Inconclusive => Cell::new("text without its leg"),
-        });
+        let memos = memos.iter().map(memo_cell);
         table.add_row([Cell::new(who), Cell::new(holds_text(holds))].into_iter().chain(memos));
     }
     table
+}
+
+fn memo_cell(found: &MemoSearch) -> Cell {
+    match found {
+        MemoSearch::Found => Cell::new("on disk").fg(Color::Green),
+        MemoSearch::Absent => Cell::new("absent").fg(Color::DarkGrey),
+        MemoSearch::NotSought => Cell::new("not sought"),
+        MemoSearch::Inconclusive => Cell::new("text without its leg"),
+    }
+}
+
+/// There is one piece of evidence for each payment.
+fn ring_text((ring, evidence): (&Ring, &[Evidence])) -> String {
+    let payments = ring.payments.iter().map(|Payment { leg, waited_for, .. }| {
+        let obstacles = Vec::from_iter(waited_for.iter().map(ToString::to_string));
+        format!(
+            "  {:<36}stuck: {} waited for {}\n",
+            leg_text(leg),
+            leg.sender,
+            obstacles.join(" and ")
+        )
+    });
+    let mut table = Table::new();
+    table.load_style(presets::UTF8_FULL_CONDENSED);
+    let columns = ring.payments.iter().map(|it| format!("{}'s payment", it.leg.sender));
+    table.set_header(["who".to_owned()].into_iter().chain(columns));
+    for (row, part) in evidence[0].parts.iter().enumerate() {
+        let role = if part.nodes == [NETTING_AGENT] { ", the netting agent" } else { "" };
+        let who = Cell::new(format!("{}{role}", part.party.unwrap_or(part.name)));
+        let memos = evidence.iter().flat_map(|it| &it.parts[row].memos).map(memo_cell);
+        table.add_row([who].into_iter().chain(memos));
+    }
+    format!(
+        "Before that, the banks were in gridlock. Each held {OPENING_RING_CASH} {RING_CASH}, and owed the next more:\n\n{}\n\
+         The netting agent found the ring, and after {:.1} s all three committed at offset {}.\n\
+         It was told the ids and the sides, but no leg. What the nodes' disks hold of the ring:\n\n{table}",
+        payments.collect::<String>(),
+        ring.took.as_secs_f64(),
+        ring.offset,
+    )
 }
 
 fn holds_text(holds: &Holds) -> String {
@@ -75,7 +117,7 @@ fn holds_text(holds: &Holds) -> String {
         Holds::Legs { legs, .. } => legs.values().map(leg_text).collect(),
         Holds::BlindTree(leaves) => leaves
             .iter()
-            .map(|(hash, confirmers)| format!("hash {hash:.8}…, needs {}", confirmers.join(" ")))
+            .map(|(_, hash, confirmers)| format!("hash {hash:.8}…, needs {}", confirmers.join(" ")))
             .collect(),
         Holds::Ciphertext { sender, recipients, bytes } => {
             let recipients = Vec::from_iter(recipients.iter().map(|(name, _)| name.as_str()));
@@ -120,13 +162,25 @@ fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', r"'\''"))
 }
 
-pub fn json(console: &str, settled: &Settled, evidence: &Evidence) -> Value {
-    let parts = evidence.parts.iter().map(|part| (part.name, part.json(leg_json)));
+pub fn json(
+    console: &str,
+    settled: &Settled,
+    evidence: &Evidence,
+    (ring, of_ring): (&Ring, &[Evidence]),
+) -> Value {
+    let parts = |of: &Evidence| {
+        Value::from_iter(of.parts.iter().map(|part| (part.name, part.json(leg_json))))
+    };
+    let payments = ring.payments.iter().zip(of_ring).map(|(payment, evidence)| {
+        let waited_for = Vec::from_iter(payment.waited_for.iter().map(ToString::to_string));
+        json!({ "leg": leg_json(&payment.leg), "waited_for": waited_for, "parts": parts(evidence) })
+    });
     json!({
         "console": console,
         "trade_id": settled.trade.key.id,
         "offset": settled.update.offset,
         "legs": Value::from_iter(settled.trade.legs.iter().map(leg_json)),
-        "parts": Value::from_iter(parts),
+        "parts": parts(evidence),
+        "ring": { "offset": ring.offset, "payments": Value::from_iter(payments) },
     })
 }

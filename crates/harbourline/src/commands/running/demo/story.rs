@@ -18,6 +18,8 @@ pub const OUTSIDER: &str = "bank-c";
 pub const BANKS: [&str; 3] = [BUYER, SELLER, OUTSIDER];
 
 pub const CASH: &str = "EUR";
+/// The ring has a currency of its own, in which the banks hold little.
+pub const RING_CASH: &str = "CHF";
 pub const BOND: &str = "XS0001";
 
 /// Each part in the story, the party that plays it, and that party's node.
@@ -29,14 +31,18 @@ pub const CAST: [(&str, &str, &str); 5] = [
     ("outsider", OUTSIDER, "p005"),
 ];
 
+/// It is the registrar's node, which has no part in the ring.
+pub const NETTING_AGENT: &str = "p004";
+
 const OPENING_CASH: u64 = 10_000_000;
+pub const OPENING_RING_CASH: u64 = 99;
 const OPENING_BONDS: u64 = 100_000;
 const MANDATE_LIMIT: u64 = 10_000_000_000;
 const MANDATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const OFFER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const MAX_ATTEMPTS: u32 = 5;
 /// The client library would outlast any outage, but somebody is watching.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct Settled {
     /// The cash leg, then the bond leg.
@@ -49,16 +55,21 @@ pub fn consortium() -> Result<Consortium, ClusterError> {
     let participants = CAST.map(|(_, party, node)| LocalParticipant::new(node, &[party]));
     let instruments = [
         InstrumentPlan::new(CASH, InstrumentKind::Cash, CASH_ISSUER),
+        InstrumentPlan::new(RING_CASH, InstrumentKind::Cash, CASH_ISSUER),
         InstrumentPlan::new(BOND, InstrumentKind::Bond, REGISTRAR),
     ];
-    Consortium::local(Consortium::DEFAULT_SEQUENCERS, participants, instruments)
+    let local = Consortium::local(Consortium::DEFAULT_SEQUENCERS, participants, instruments)?;
+    Ok(Consortium { netting_agent: Some(NETTING_AGENT.into()), ..local })
+}
+
+/// Nothing moves to or from a party, not even from an issuer, unless it has agreed.
+pub async fn grant_mandates(cluster: &Cluster) -> Result<(), Problem> {
+    try_join_all(BANKS.map(|bank| grant(cluster, bank))).await.map(drop)
 }
 
 pub async fn settle(cluster: &Cluster) -> Result<Settled, Problem> {
-    // Nothing moves to or from a party, not even from an issuer, unless it has agreed.
-    try_join_all(BANKS.map(|bank| grant(cluster, bank))).await?;
-    issue(cluster, OPENING_CASH, CASH, CASH_ISSUER).await?;
-    issue(cluster, OPENING_BONDS, BOND, REGISTRAR).await?;
+    issue(cluster, "opening-balances", OPENING_CASH, CASH, CASH_ISSUER).await?;
+    issue(cluster, "opening-balances", OPENING_BONDS, BOND, REGISTRAR).await?;
 
     offer(cluster).await?;
 
@@ -82,7 +93,8 @@ async fn grant(cluster: &Cluster, grantor: &str) -> Result<(), Problem> {
         Amount::new(amount)
             .map(|it| MandateTerms::new(Right::Receive, it, expires_at).with_total_limit(it))
     };
-    let mut mandates = Vec::new();
+    let (instruments, terms) = (vec![RING_CASH.parse()?], to_receive(OPENING_RING_CASH)?);
+    let mut mandates = vec![Mandate { grantee: CASH_ISSUER.parse()?, instruments, terms }];
     for (_, grantee, _) in CAST.into_iter().filter(|(_, party, _)| *party != grantor) {
         let (instruments, terms) = match grantee {
             CASH_ISSUER => (vec![CASH.parse()?], to_receive(OPENING_CASH)?),
@@ -97,8 +109,9 @@ async fn grant(cluster: &Cluster, grantor: &str) -> Result<(), Problem> {
     client.set_mandates(&grantor.parse()?, &mandates, &[]).await.map(drop)
 }
 
-async fn issue(
+pub async fn issue(
     cluster: &Cluster,
+    id: &str,
     amount: u64,
     instrument: &str,
     issuer: &str,
@@ -110,7 +123,7 @@ async fn issue(
         })
     });
     let legs = legs.collect::<Result<_, Problem>>()?;
-    commit(cluster, issuer, "opening-balances", legs).await.map(drop)
+    commit(cluster, issuer, id, legs).await.map(drop)
 }
 
 /// Leaves an instruction for the user to match in the console.
