@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, Stream, StreamExt};
 use ledger::{Code, Problem};
 use prost::Message;
-use prost_reflect::{DynamicMessage, MessageDescriptor};
+use prost_reflect::MessageDescriptor;
 use tokio::sync::{Mutex, Semaphore};
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic::{Status, Streaming};
@@ -20,7 +20,7 @@ use tower::{Service, ServiceExt};
 
 use crate::route::Route;
 use crate::upload::Upload;
-use crate::{JSON, JSON_LINES, json, problem};
+use crate::{JSON, JSON_LINES, json, problem, transcode};
 
 /// Unless this header says otherwise, nginx holds a quiet stream back until it has filled a buffer.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
@@ -110,10 +110,8 @@ fn lines(
 ) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
     answers.then(move |answer| {
         let descriptor = descriptor.clone();
-        let to_line = |encoded: &[u8]| {
-            let message =
-                DynamicMessage::decode(descriptor, encoded).map_err(|_| Code::Internal)?;
-            let mut line = json::write(&message);
+        let to_line = move |encoded: &[u8]| {
+            let mut line = transcode::to_json(&descriptor, encoded).ok_or(Code::Internal)?;
             line.push(b'\n');
             // A slow reader is charged for its length, and not for its capacity.
             line.shrink_to_fit();

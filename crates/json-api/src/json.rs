@@ -8,11 +8,12 @@ use std::fmt::Display;
 
 use ledger::{Code, Problem};
 use prost::Name;
-use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
+use prost_reflect::{DynamicMessage, Kind, MessageDescriptor};
 use serde_json::{Map, Value};
 use serde_path_to_error::Track;
 
 use crate::route::DEFINITION;
+use crate::transcode;
 
 /// No field's path is nearly as long, so an error need not repeat more.
 const MAX_PATH_CHARS: usize = 100;
@@ -38,9 +39,7 @@ impl From<Mismatch> for Problem {
 
 /// As a call's answer would be written.
 pub fn to_json<M: Name>(message: &M) -> Vec<u8> {
-    let mut dynamic = DynamicMessage::new(descriptor_of::<M>());
-    dynamic.transcode_from(message).expect("it is of that type");
-    write(&dynamic)
+    transcode::to_json(&descriptor_of::<M>(), &message.encode_to_vec()).expect("it is of that type")
 }
 
 /// `None` unless it is such a message.
@@ -60,14 +59,6 @@ pub fn from_value<M: Name + Default>(json: Value) -> Result<M, Mismatch> {
 
 fn descriptor_of<M: Name>() -> MessageDescriptor {
     DEFINITION.get_message_by_name(&M::full_name()).expect("it is a message of the API")
-}
-
-/// Every field is written, even if it is zero or empty, but for a message that is absent.
-pub fn write(message: &DynamicMessage) -> Vec<u8> {
-    let options = SerializeOptions::new().use_proto_field_name(true).skip_default_fields(false);
-    let mut serializer = serde_json::Serializer::new(Vec::new());
-    message.serialize_with_options(&mut serializer, &options).expect("every message has a form");
-    serializer.into_inner()
 }
 
 pub fn read(descriptor: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage, Problem> {
@@ -178,8 +169,8 @@ mod tests {
     #[test]
     fn the_largest_amount_is_read_in_either_form_and_written_as_a_string() {
         for json in [r#"{"amount": 9223372036854775807}"#, r#"{"amount": "9223372036854775807"}"#] {
-            let leg = read(descriptor("Leg"), json.as_bytes()).unwrap();
-            let written: Value = serde_json::from_slice(&write(&leg)).unwrap();
+            let leg: v1::Leg = from_json(json.as_bytes()).unwrap();
+            let written: Value = serde_json::from_slice(&to_json(&leg)).unwrap();
             assert_eq!(written["amount"], "9223372036854775807");
             assert_eq!(written["kind"], "KIND_TRANSFER");
         }

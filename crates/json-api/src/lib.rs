@@ -12,6 +12,7 @@ mod json;
 mod openapi;
 mod problem;
 mod route;
+mod transcode;
 mod upload;
 
 use std::convert::Infallible;

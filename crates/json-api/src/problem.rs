@@ -4,7 +4,7 @@ use axum::http::header::{ALLOW, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use ledger::{Code, Problem};
-use prost_reflect::{DynamicMessage, MessageDescriptor};
+use prost_reflect::MessageDescriptor;
 
 use crate::route::DEFINITION;
 use crate::{JSON, json};
@@ -14,9 +14,8 @@ pub fn descriptor() -> MessageDescriptor {
 }
 
 pub fn to_json(problem: Problem) -> Vec<u8> {
-    let mut message = DynamicMessage::new(descriptor());
-    message.transcode_from(&api::v1::Problem::from(problem)).expect("it is that message");
-    [br#"{"error":"#, json::write(&message).as_slice(), b"}"].concat()
+    let message = api::v1::Problem::from(problem);
+    [br#"{"error":"#, json::to_json(&message).as_slice(), b"}"].concat()
 }
 
 pub fn respond(problem: Problem) -> Response {

@@ -1,0 +1,214 @@
+//! Writes an encoded message as JSON, with no tree of values in between.
+//!
+//! The text is just what `prost_reflect` would write, which takes several times as long.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use prost::encoding::{WireType, decode_key, decode_varint};
+use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor};
+
+use crate::route::DEFINITION;
+
+static LAYOUTS: LazyLock<HashMap<String, Vec<Field>>> = LazyLock::new(|| {
+    DEFINITION.all_messages().map(|it| (it.full_name().to_owned(), layout(&it))).collect()
+});
+
+/// What the definition says of a field, looked up once.
+struct Field {
+    number: u32,
+    /// The quoted name and a colon.
+    key: String,
+    form: Form,
+    is_list: bool,
+    may_be_absent: bool,
+}
+
+enum Form {
+    Bool,
+    Uint32,
+    Uint64,
+    Enum(HashMap<u64, String>),
+    String,
+    Bytes,
+    Message(Vec<Field>),
+}
+
+/// A value on the wire is either a number or some bytes. The default stands for one that was left out.
+#[derive(Clone, Copy, Default)]
+struct Value<'a> {
+    number: u64,
+    bytes: &'a [u8],
+}
+
+/// Every field is written, even if it is zero or empty, but for one that can be absent and is.
+/// Returns `None` unless the bytes are such a message.
+pub fn to_json(descriptor: &MessageDescriptor, encoded: &[u8]) -> Option<Vec<u8>> {
+    let mut writer = Writer { json: Vec::with_capacity(4 * encoded.len()), stack: Vec::new() };
+    writer.message(LAYOUTS.get(descriptor.full_name())?, encoded)?;
+    Some(writer.json)
+}
+
+/// The fields are in the order of their numbers. No message of the API contains itself.
+fn layout(message: &MessageDescriptor) -> Vec<Field> {
+    let describe = |field: FieldDescriptor| Field {
+        number: field.number(),
+        key: format!("\"{}\":", field.name()),
+        is_list: field.is_list(),
+        may_be_absent: field.supports_presence(),
+        form: match field.kind() {
+            Kind::Bool => Form::Bool,
+            Kind::Uint32 => Form::Uint32,
+            Kind::Uint64 => Form::Uint64,
+            Kind::String => Form::String,
+            Kind::Bytes => Form::Bytes,
+            Kind::Enum(all) => Form::Enum(
+                all.values().map(|it| (it.number() as u64, it.name().to_owned())).collect(),
+            ),
+            Kind::Message(inner) if !field.is_map() => Form::Message(layout(&inner)),
+            _ => panic!("{} has a type that `Form` lacks", field.full_name()),
+        },
+    };
+    message.fields().map(describe).collect()
+}
+
+struct Writer<'a> {
+    json: Vec<u8>,
+    /// Holds the values of each message that is being written, each with its field's index.
+    stack: Vec<(usize, Value<'a>)>,
+}
+
+impl<'a> Writer<'a> {
+    fn message(&mut self, fields: &[Field], encoded: &'a [u8]) -> Option<()> {
+        let base = self.stack.len();
+        self.push_values(fields, encoded)?;
+        self.stack[base..].sort_by_key(|(index, _)| *index);
+        self.json.push(b'{');
+        let mut next = base;
+        for (index, field) in fields.iter().enumerate() {
+            let places =
+                next..next + self.stack[next..].iter().take_while(|it| it.0 == index).count();
+            next = places.end;
+            if places.is_empty() && field.may_be_absent {
+                continue;
+            }
+            self.json.extend(field.key.as_bytes());
+            if field.is_list {
+                self.json.push(b'[');
+                for place in places {
+                    self.value(&field.form, self.stack[place].1)?;
+                    self.json.push(b',');
+                }
+                self.close(b']');
+            } else {
+                let last = self.stack[places].last().map(|it| it.1);
+                self.value(&field.form, last.unwrap_or_default())?;
+            }
+            self.json.push(b',');
+        }
+        self.close(b'}');
+        self.stack.truncate(base);
+        Some(())
+    }
+
+    fn push_values(&mut self, fields: &[Field], mut encoded: &'a [u8]) -> Option<()> {
+        let take_number =
+            |from: &mut &[u8]| Some(Value { number: decode_varint(from).ok()?, bytes: &[] });
+        while !encoded.is_empty() {
+            let (number, wire_type) = decode_key(&mut encoded).ok()?;
+            let index = fields.binary_search_by_key(&number, |it| it.number).ok()?;
+            let first = take_number(&mut encoded)?;
+            let mut bytes = match wire_type {
+                WireType::Varint => {
+                    self.stack.push((index, first));
+                    continue;
+                }
+                WireType::LengthDelimited => encoded.split_off(..first.number.try_into().ok()?)?,
+                _ => return None,
+            };
+            if matches!(fields[index].form, Form::String | Form::Bytes | Form::Message(_)) {
+                self.stack.push((index, Value { number: 0, bytes }));
+            } else {
+                // A list of numbers is packed.
+                while !bytes.is_empty() {
+                    self.stack.push((index, take_number(&mut bytes)?));
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn value(&mut self, form: &Form, Value { number, bytes }: Value<'a>) -> Option<()> {
+        let json = &mut self.json;
+        let written = match form {
+            Form::Message(fields) => return self.message(fields, bytes),
+            Form::Bool => serde_json::to_writer(json, &(number != 0)),
+            Form::Uint32 => serde_json::to_writer(json, &number),
+            Form::Uint64 => serde_json::to_writer(json, itoa::Buffer::new().format(number)),
+            Form::Enum(names) => serde_json::to_writer(json, names.get(&number)?),
+            Form::String => serde_json::to_writer(json, str::from_utf8(bytes).ok()?),
+            Form::Bytes => serde_json::to_writer(json, &BASE64_STANDARD.encode(bytes)),
+        };
+        written.ok()
+    }
+
+    fn close(&mut self, bracket: u8) {
+        self.json.pop_if(|last| *last == b',');
+        self.json.push(bracket);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use prost_reflect::{DynamicMessage, SerializeOptions, Value};
+    use rand::rngs::StdRng;
+    use rand::seq::IteratorRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn draw_message(descriptor: MessageDescriptor, rng: &mut StdRng) -> DynamicMessage {
+        let mut message = DynamicMessage::new(descriptor.clone());
+        for field in descriptor.fields() {
+            let mut values =
+                Vec::from_iter((0..rng.random_range(0..3)).map(|_| draw(field.kind(), rng)));
+            if field.is_list() {
+                message.set_field(&field, Value::List(values));
+            } else if let Some(value) = values.pop() {
+                message.set_field(&field, value);
+            }
+        }
+        message
+    }
+
+    fn draw(kind: Kind, rng: &mut StdRng) -> Value {
+        let number = [0, 1, rng.random(), u64::MAX][rng.random_range(0..4)];
+        let length = rng.random_range(0..9);
+        match kind {
+            Kind::Bool => Value::Bool(number > 0),
+            Kind::Uint32 => Value::U32(number as u32),
+            Kind::String => Value::String(",\"\\\n\0é😀,".chars().take(length).collect()),
+            Kind::Bytes => Value::Bytes(number.to_le_bytes()[..length].to_vec().into()),
+            Kind::Enum(all) => Value::EnumNumber(all.values().choose(rng).unwrap().number()),
+            Kind::Message(inner) => Value::Message(draw_message(inner, rng)),
+            _ => Value::U64(number),
+        }
+    }
+
+    #[test]
+    fn every_message_is_written_byte_for_byte_as_the_standard_mapping_has_it() {
+        let options = SerializeOptions::new().use_proto_field_name(true).skip_default_fields(false);
+        let mut rng = StdRng::seed_from_u64(1);
+        for descriptor in DEFINITION.all_messages() {
+            for _ in 0..100 {
+                let message = draw_message(descriptor.clone(), &mut rng);
+                let mut standard = serde_json::Serializer::new(Vec::new());
+                message.serialize_with_options(&mut standard, &options).unwrap();
+                let ours = to_json(&descriptor, &message.encode_to_vec()).unwrap();
+                assert_eq!(str::from_utf8(&ours), str::from_utf8(&standard.into_inner()));
+            }
+        }
+    }
+}
