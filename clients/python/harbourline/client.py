@@ -121,6 +121,14 @@ class Client:
         participant, name = profile.get("participant"), profile.get("server_name")
         return cls(party, urls, authority, token, participant=participant, tls_name=name)
 
+    def close(self) -> None:
+        """Closes the connections that are kept between calls. A later call dials again."""
+        self._transport.close()
+
+    def __del__(self) -> None:
+        if hasattr(self, "_transport"):
+            self.close()
+
     def offset(self, after: timedelta = timedelta()) -> int:
         """How far the node has read or, for a deadline, the ledger's time `after` a while from now.
 
@@ -347,11 +355,8 @@ class Client:
 
     def update_pages(self) -> Iterator[UpdatePage]:
         """This party's outcomes, newest first. To go on from them, follow after a page's offset."""
-        first = self._read_fresh("/v1/updates")
-        yield parse(UpdatePage, first)
-        if token := first["next_page_token"]:
-            for page in self._pages("/v1/updates", {}, token):
-                yield parse(UpdatePage, page)
+        for page in self._pages("/v1/updates", {}, self._read_fresh("/v1/updates")):
+            yield parse(UpdatePage, page)
 
     def receipt(self, submitter: str, trade_id: str, *, at_least: int = 0) -> Json:
         """Proof that this party's legs committed. Save it as JSON, for `harbourline verify`."""
@@ -637,12 +642,16 @@ class Client:
     def _moment(self, at_least: int, exactly: int | None) -> Json:
         return {"at_least": max(at_least, self._seen)} if exactly is None else {"exactly": exactly}
 
-    def _pages(self, path: str, request: Json, token: str = "") -> Iterator[Json]:
-        while True:
-            page = self.call(path, party=self.party, page_token=token, **request)
-            yield page
-            if not (token := page["next_page_token"]):
-                return
+    def _pages(self, path: str, request: Json, first: Json | None = None) -> Iterator[Json]:
+        """The node prepares each page while the caller is busy with the one before."""
+        request = request | {"party": self.party}
+        page = first or self.call(path, **request)
+        while token := page["next_page_token"]:
+            request = request | {"page_token": token, "page_size": 1000}
+            with self._transport.sending_ahead(path, request):
+                yield page
+                page = self.call(path, **request)
+        yield page
 
 
 def _given(**fields: Any) -> Json:

@@ -4,7 +4,9 @@ Amounts are whole numbers of an instrument's smallest unit. An offset is a seque
 microseconds, and means the same moment on every node.
 """
 
+from collections.abc import Callable
 from dataclasses import MISSING, asdict, dataclass, field, fields, is_dataclass
+from functools import cache
 from types import UnionType
 from typing import Any, Literal, TypeVar, Union, cast, get_args, get_origin
 
@@ -347,6 +349,8 @@ class InstructionStatus:
     revision: int = 0
     failing: bool = False
     filed_at: int = 0
+    netting: bool = False
+    net_funding: bool = False
 
 
 @dataclass(frozen=True)
@@ -395,20 +399,45 @@ class ReconciliationReport:
 
 def parse(kind: type[T], value: Any) -> T:
     """Reads JSON as `kind`. Fields that a newer node has added are ignored."""
-    return cast(T, _parse(kind, value))
+    return cast(T, _parser(cast(Any, kind))(value))
 
 
-def _parse(kind: Any, value: Any) -> Any:
+@cache
+def _parser(kind: Any) -> Callable[[Any], Any]:
+    """Looks into a type once, since that costs ten times as much as reading one value of it."""
     origin = get_origin(kind)
     if origin in (UnionType, Union):
-        is_absent = value in (None, "PRIORITY_UNSPECIFIED", "STATE_UNSPECIFIED")
-        return None if is_absent else _parse(get_args(kind)[0], value)
+        given, absent = _parser(get_args(kind)[0]), (None, "PRIORITY_UNSPECIFIED", "STATE_UNSPECIFIED")
+        return lambda value: None if value in absent else given(value)
     if origin is list:
-        return [_parse(get_args(kind)[0], item) for item in value]
+        item = _parser(get_args(kind)[0])
+        return lambda value: list(map(item, value))
     if origin is Literal:
-        return value.partition("_")[2].lower()
-    if isinstance(kind, type) and is_dataclass(kind):
-        # A field that an older node lacks keeps its default.
-        given = [it for it in fields(kind) if it.name in value or it.default is it.default_factory is MISSING]
-        return kind(**{it.name: _parse(it.type, value.get(it.name.rstrip("_"))) for it in given})
-    return int(value) if kind is int else value
+        return lambda value: value.partition("_")[2].lower()
+    if is_dataclass(kind):
+        return _message_parser(kind)
+    return int if kind is int else _as_it_is
+
+
+def _as_it_is(value: Any) -> Any:
+    return value
+
+
+def _message_parser(kind: Any) -> Callable[[Json], Any]:
+    steps = [(it.name, it.name.rstrip("_"), _parser(cast(Any, it.type)), it) for it in fields(kind)]
+
+    def parse_message(value: Json) -> Any:
+        # The constructor of a frozen class would take as long as all the rest.
+        message = kind.__new__(kind)
+        attributes = message.__dict__
+        for name, key, parser, it in steps:
+            if key in value:
+                attributes[name] = value[key] if parser is _as_it_is else parser(value[key])
+            # A field that an older node lacks keeps its default.
+            elif it.default_factory is not MISSING:
+                attributes[name] = it.default_factory()
+            else:
+                attributes[name] = parser(None) if it.default is MISSING else it.default
+        return message
+
+    return parse_message

@@ -41,3 +41,4 @@ class Registry:
     suspended_members: list[int]
     suspended_parties: list[str]
     suspended_instruments: list[str]
+    netting_agent: int = 0

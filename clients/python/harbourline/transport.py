@@ -3,14 +3,15 @@
 import json
 import ssl
 import time
-from collections.abc import Callable, Generator, Sequence
-from contextlib import closing
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from os import PathLike
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from .messages import Json, Problem, parse
+from .pool import Pool
 from .selection import SLOWEST_SECONDS, Selection
 
 # A node that says nothing for this long is asked again, or its other replica is.
@@ -66,7 +67,7 @@ class NotDialled(Problem):
 
 
 class Transport:
-    """Each request has a connection of its own, so threads can share one of these."""
+    """Each request has a connection to itself while it lasts, so threads can share one of these."""
 
     def __init__(
         self,
@@ -85,6 +86,8 @@ class Transport:
         self._distrusted: set[int] = set()
         # Probes use the last request's, so that `token` is never called from another thread.
         self._headers: dict[str, str] = {}
+        self._pools = [Pool() for _ in self._hosts]
+        self._sent_ahead: dict[tuple[int, str, bytes], HTTPSConnection] = {}
         self._probing = [self._link(host, SLOWEST_SECONDS) for host in self._hosts]
         self._selection = Selection(len(self._hosts), self._probe, self._stop_probing)
 
@@ -96,26 +99,19 @@ class Transport:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
         _refuse_rounded(request)
         replica, body = self._selection.replica, json.dumps(request).encode()
-        host = self._hosts[replica]
-        headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
-        self._headers = headers
+        host, headers = self._hosts[replica], self._authorise()
         try:
-            with closing(self._link(host, SILENCE_SECONDS)) as link:
-                try:
-                    link.connect()
-                except ssl.SSLCertVerificationError:
-                    raise
-                except OSError as error:
-                    raise NotDialled(f"{host} does not answer ({error})") from None
-                self._distrusted.clear()
-                link.request("POST", path, body, headers)
-                with link.getresponse() as response:
-                    while True:
-                        line = _read_line(response)
-                        self._selection.note_use()
-                        yield line
-                        if self._selection.replica != replica:
-                            raise unavailable(f"The client has left {host}")
+            link = self._sent_ahead.pop((replica, path, body), None) or self._send(replica, path, body, headers)
+            if not path.endswith("/stream"):
+                yield self._receive(replica, link)
+                return
+            with closing(link), link.getresponse() as response:
+                while True:
+                    line = _read_line(response)
+                    self._selection.note_use()
+                    yield line
+                    if self._selection.replica != replica:
+                        raise unavailable(f"The client has left {host}")
         except ssl.SSLCertVerificationError as error:
             what = f"{host} is not vouched for by the authority given ({error.verify_message})."
             if error.verify_code == _NAME_MISMATCH:
@@ -127,6 +123,7 @@ class Transport:
                 raise NotDialled(what) from None
             raise Problem("INVALID_PROFILE", what) from None
         except (OSError, HTTPException) as error:
+            self._pools[replica].clear()
             self._selection.move_on_from(replica)
             raise unavailable(f"{host} does not answer ({error})") from None
         except Problem as problem:
@@ -134,6 +131,51 @@ class Transport:
             if problem.code in ("NOT_READY", "UNAVAILABLE") or twin_may_have_it:
                 self._selection.move_on_from(replica)
             raise
+
+    @contextmanager
+    def sending_ahead(self, path: str, request: Json) -> Iterator[None]:
+        """Has the node begin on a read. Within this, `lines` takes up the answer to that same read."""
+        key = self._selection.replica, path, json.dumps(request).encode()
+        # If this fails, then `lines` sends the read itself, and reports what it meets.
+        with suppress(Exception):
+            self._sent_ahead[key] = self._send(*key, self._authorise())
+        try:
+            yield
+        finally:
+            if unused := self._sent_ahead.pop(key, None):
+                unused.close()
+
+    def close(self) -> None:
+        for pool in self._pools:
+            pool.clear()
+
+    def _send(self, replica: int, path: str, body: bytes, headers: dict[str, str]) -> HTTPSConnection:
+        host = self._hosts[replica]
+        link = self._pools[replica].take() or self._link(host, SILENCE_SECONDS)
+        with _closing_on_failure(link):
+            if not link.sock:
+                try:
+                    link.connect()
+                except ssl.SSLCertVerificationError:
+                    raise
+                except OSError as error:
+                    raise NotDialled(f"{host} does not answer ({error})") from None
+            self._distrusted.clear()
+            link.request("POST", path, body, headers)
+        return link
+
+    def _receive(self, replica: int, link: HTTPSConnection) -> Json:
+        with _closing_on_failure(link), link.getresponse() as response:
+            text = response.read()
+        self._pools[replica].keep(link)
+        answer = _understand(text, response)
+        self._selection.note_use()
+        return answer
+
+    def _authorise(self) -> dict[str, str]:
+        headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
+        self._headers = headers
+        return headers
 
     def _link(self, host: str, timeout: float) -> HTTPSConnection:
         return _Link(host, self._name, self._tls, timeout)
@@ -156,9 +198,22 @@ class Transport:
             link.close()
 
 
-def _read_line(response: HTTPResponse) -> Json:
+@contextmanager
+def _closing_on_failure(link: HTTPSConnection) -> Iterator[None]:
     try:
-        line: Json = json.loads(response.readline())
+        yield
+    except BaseException:
+        link.close()
+        raise
+
+
+def _read_line(response: HTTPResponse) -> Json:
+    return _understand(response.readline(), response)
+
+
+def _understand(text: bytes, response: HTTPResponse) -> Json:
+    try:
+        line: Json = json.loads(text)
     except ValueError:
         raise unavailable(f"The answer, of status {response.status}, broke off") from None
     if "error" in line:
