@@ -42,13 +42,14 @@ from .messages import (
     parse,
 )
 from .registry import Registry
-from .transport import SILENCE_SECONDS, NotDialled, Transport, read_text, server_name, unavailable
+from .transport import SILENCE_SECONDS, InColumns, NotDialled, Transport, read_text, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
 # The most by which a client's reckoning of the ledger's time is taken to run ahead.
 CLOCK_TOLERANCE = timedelta(seconds=1)
 # A stream that has moved to a twin, which has pruned what it needs, tries for this long to get back.
 FIND_HISTORY_SECONDS = 30
+CONTRACTS_ON_A_PAGE = 4000
 # The calls that change something.
 CHANGES = {
     "/v1/submit",
@@ -644,13 +645,14 @@ class Client:
 
     def _pages(self, path: str, request: Json, first: Json | None = None) -> Iterator[Json]:
         """The node prepares each page while the caller is busy with the one before."""
-        request = request | {"party": self.party}
-        page = first or self.call(path, **request)
+        request = InColumns(request, party=self.party)
+        page = first or self._persist(path, request, lambda answer: True)
         while token := page["next_page_token"]:
-            request = request | {"page_token": token, "page_size": 1000}
+            size = CONTRACTS_ON_A_PAGE if path == "/v1/contracts" else 1000
+            request = InColumns(request, page_token=token, page_size=size)
             with self._transport.sending_ahead(path, request):
                 yield page
-                page = self.call(path, **request)
+                page = self._persist(path, request, lambda answer: True)
         yield page
 
 

@@ -4,9 +4,11 @@ Amounts are whole numbers of an instrument's smallest unit. An offset is a seque
 microseconds, and means the same moment on every node.
 """
 
+from collections import deque
 from collections.abc import Callable
-from dataclasses import MISSING, asdict, dataclass, field, fields, is_dataclass
+from dataclasses import MISSING, Field, asdict, dataclass, field, fields, is_dataclass
 from functools import cache
+from itertools import repeat
 from types import UnionType
 from typing import Any, Literal, TypeVar, Union, cast, get_args, get_origin
 
@@ -410,8 +412,9 @@ def _parser(kind: Any) -> Callable[[Any], Any]:
         given, absent = _parser(get_args(kind)[0]), (None, "PRIORITY_UNSPECIFIED", "STATE_UNSPECIFIED")
         return lambda value: None if value in absent else given(value)
     if origin is list:
-        item = _parser(get_args(kind)[0])
-        return lambda value: list(map(item, value))
+        row = get_args(kind)[0]
+        item = _parser(row)
+        return lambda value: _parse_columns(row, value) if type(value) is dict else list(map(item, value))
     if origin is Literal:
         return lambda value: value.partition("_")[2].lower()
     if is_dataclass(kind):
@@ -433,11 +436,34 @@ def _message_parser(kind: Any) -> Callable[[Json], Any]:
         for name, key, parser, it in steps:
             if key in value:
                 attributes[name] = value[key] if parser is _as_it_is else parser(value[key])
-            # A field that an older node lacks keeps its default.
-            elif it.default_factory is not MISSING:
-                attributes[name] = it.default_factory()
             else:
-                attributes[name] = parser(None) if it.default is MISSING else it.default
+                attributes[name] = _absent(it, parser)
         return message
 
     return parse_message
+
+
+def _parse_columns(kind: Any, columns: Json) -> list[Any]:
+    """Makes all rows at once, a field at a time, so that no line of Python runs for each."""
+    first: Any = columns
+    while isinstance(first, dict):
+        first = next(iter(first.values()))
+    rows = list(map(kind.__new__, repeat(kind, len(first))))
+    for it in fields(kind):
+        column: Any = columns.get(it.name.rstrip("_"))
+        parser = _parser(cast(Any, it.type))
+        if column is None:
+            column = [_absent(it, parser) for _ in rows]
+        elif isinstance(column, dict):
+            column = _parse_columns((get_args(it.type) or [it.type])[0], column)
+        elif parser not in (int, _as_it_is):
+            column = map(parser, column)
+        deque(map(object.__setattr__, rows, repeat(it.name), column), maxlen=0)
+    return rows
+
+
+def _absent(it: Field[Any], parser: Callable[[Any], Any]) -> Any:
+    """A field that an older node lacks keeps its default."""
+    if it.default_factory is not MISSING:
+        return it.default_factory()
+    return parser(None) if it.default is MISSING else it.default

@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from os import PathLike
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 from .messages import Json, Problem, parse
@@ -59,6 +60,10 @@ class _Link(HTTPSConnection):
         self.sock = self._tls.wrap_socket(self.sock, server_hostname=self._name)
 
 
+class InColumns(dict[str, Any]):
+    """A request whose answer may have its lists as columns, which are far quicker to read."""
+
+
 class NotDialled(Problem):
     """The code is UNAVAILABLE, but no node can have seen this request."""
 
@@ -99,7 +104,7 @@ class Transport:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
         _refuse_rounded(request)
         replica, body = self._selection.replica, json.dumps(request).encode()
-        host, headers = self._hosts[replica], self._authorise()
+        host, headers = self._hosts[replica], self._headers_for(request)
         try:
             link = self._sent_ahead.pop((replica, path, body), None) or self._send(replica, path, body, headers)
             if not path.endswith("/stream"):
@@ -138,7 +143,7 @@ class Transport:
         key = self._selection.replica, path, json.dumps(request).encode()
         # If this fails, then `lines` sends the read itself, and reports what it meets.
         with suppress(Exception):
-            self._sent_ahead[key] = self._send(*key, self._authorise())
+            self._sent_ahead[key] = self._send(*key, self._headers_for(request))
         try:
             yield
         finally:
@@ -172,8 +177,10 @@ class Transport:
         self._selection.note_use()
         return answer
 
-    def _authorise(self) -> dict[str, str]:
+    def _headers_for(self, request: Json) -> dict[str, str]:
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
+        if isinstance(request, InColumns):
+            headers["accept"] = "application/vnd.harbourline.columns+json"
         self._headers = headers
         return headers
 

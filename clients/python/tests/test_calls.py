@@ -10,8 +10,9 @@ from unittest import mock
 
 from test_client import AUTHORITY, client, issue, profile
 
-from harbourline import Problem
+from harbourline import Contract, Problem, TradeStatus, Update
 from harbourline.client import CHANGES
+from harbourline.messages import parse
 from harbourline.transport import Transport
 
 
@@ -25,6 +26,29 @@ class CallsTest(unittest.TestCase):
         source = Path("harbourline/client.py").read_text()
         self.assertEqual(set(re.findall(r'\("(/v1/[^"]+)"', source)), set(paths))
         self.assertEqual(CHANGES, {path for path in paths if "get" not in paths[path]})
+
+    def test_a_listing_in_columns_has_what_plain_json_has(self):
+        holder = client("bank-b")
+        issue("tabled", "registrar", "bank-b", "XS0001", 3, parts=3)
+        holder.balances(at_least=client("registrar").offset())
+        for name, kind in ("contracts", Contract), ("updates", Update):
+            [columns] = [page[name] for page in holder._pages(f"/v1/{name}", {})]
+            rows = holder.call(f"/v1/{name}", party="bank-b")[name]
+            self.assertEqual((type(columns), type(rows[0])), (dict, dict))
+            self.assertEqual(parse(list[kind], columns), parse(list[kind], rows))
+
+    def test_a_column_of_problems_is_read(self):
+        [status] = parse(
+            list[TradeStatus],
+            {
+                "status": ["STATUS_ABORTED"],
+                "offset": [2**63 - 1],
+                "problem": {"code": ["X"], "message": [""]},
+            },
+        )
+        self.assertEqual(
+            (status.offset, status.update, status.problem.code), (2**63 - 1, None, "X")
+        )
 
     def test_the_registry_is_read_whole_or_by_name(self):
         reader = client("bank-b")

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
@@ -19,11 +19,15 @@ use tonic::{Status, Streaming};
 use tower::{Service, ServiceExt};
 
 use crate::route::Route;
+use crate::transcode::Lists;
 use crate::upload::Upload;
 use crate::{JSON, JSON_LINES, json, problem, transcode};
 
 /// Unless this header says otherwise, nginx holds a quiet stream back until it has filled a buffer.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
+
+/// A client that accepts just this gets [`Lists::Columns`].
+const JSON_COLUMNS: &str = "application/vnd.harbourline.columns+json";
 
 /// A stream that fails this soon, and before its first line, fails with an HTTP status.
 const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
@@ -46,6 +50,9 @@ where
     S: Service<Request, Error = Infallible, Response: IntoResponse>,
 {
     let call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
+    let wants_columns = request.headers().get(ACCEPT).is_some_and(|it| it == JSON_COLUMNS);
+    let (lists, content_type) =
+        if wants_columns { (Lists::Columns, JSON_COLUMNS) } else { (Lists::Rows, JSON) };
     // They say who is calling.
     let extensions = std::mem::take(request.extensions_mut());
     // This runs when the service asks for the body, so nothing is read before the token is checked.
@@ -60,10 +67,10 @@ where
 
     let limit = Some(api::MAX_RESPONSE_BYTES);
     let answers = Streaming::new_response(Undecoded, body, head.status, None, limit);
-    let mut lines = Box::pin(lines(route.call.output(), answers).peekable());
+    let mut lines = Box::pin(lines(route.call.output(), answers, lists).peekable());
     if !route.call.is_server_streaming() {
         let line = lines.next().await.unwrap_or_else(|| Err(Code::Internal.into()))?;
-        return Ok(([(CONTENT_TYPE, JSON)], line).into_response());
+        return Ok(([(CONTENT_TYPE, content_type)], line).into_response());
     }
     if let Ok(Some(Err(problem))) =
         tokio::time::timeout(FIRST_LINE_WAIT, lines.as_mut().peek()).await
@@ -107,11 +114,12 @@ async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Probl
 fn lines(
     descriptor: MessageDescriptor,
     answers: Streaming<Bytes>,
+    lists: Lists,
 ) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
     answers.then(move |answer| {
         let descriptor = descriptor.clone();
         let to_line = move |encoded: &[u8]| {
-            let mut line = transcode::to_json(&descriptor, encoded).ok_or(Code::Internal)?;
+            let mut line = transcode::to_json(&descriptor, encoded, lists).ok_or(Code::Internal)?;
             line.push(b'\n');
             // A slow reader is charged for its length, and not for its capacity.
             line.shrink_to_fit();

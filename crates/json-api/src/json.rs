@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 use serde_path_to_error::Track;
 
 use crate::route::DEFINITION;
-use crate::transcode;
+use crate::transcode::{self, Lists};
 
 /// No field's path is nearly as long, so an error need not repeat more.
 const MAX_PATH_CHARS: usize = 100;
@@ -39,7 +39,8 @@ impl From<Mismatch> for Problem {
 
 /// As a call's answer would be written.
 pub fn to_json<M: Name>(message: &M) -> Vec<u8> {
-    transcode::to_json(&descriptor_of::<M>(), &message.encode_to_vec()).expect("it is of that type")
+    transcode::to_json(&descriptor_of::<M>(), &message.encode_to_vec(), Lists::Rows)
+        .expect("it is of that type")
 }
 
 /// `None` unless it is such a message.

@@ -1,8 +1,10 @@
 //! Writes an encoded message as JSON, with no tree of values in between.
 //!
-//! The text is just what `prost_reflect` would write, which takes several times as long.
+//! In rows, the text is just what `prost_reflect` would write, which takes several times as long.
 
 use std::collections::HashMap;
+use std::mem::swap;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,6 +16,16 @@ use crate::route::DEFINITION;
 static LAYOUTS: LazyLock<HashMap<String, Vec<Field>>> = LazyLock::new(|| {
     DEFINITION.all_messages().map(|it| (it.full_name().to_owned(), layout(&it))).collect()
 });
+
+/// How the lists of messages at the top of an answer are written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lists {
+    /// Each is an array of objects, as protobuf's standard mapping has it.
+    Rows,
+    /// Each is an object with an array for each field, and no number is quoted. Python reads a long
+    /// listing in less than half the time so.
+    Columns,
+}
 
 /// What the definition says of a field, looked up once.
 struct Field {
@@ -44,8 +56,9 @@ struct Value<'a> {
 
 /// Every field is written, even if it is zero or empty, but for one that can be absent and is.
 /// Returns `None` unless the bytes are such a message.
-pub fn to_json(descriptor: &MessageDescriptor, encoded: &[u8]) -> Option<Vec<u8>> {
-    let mut writer = Writer { json: Vec::with_capacity(4 * encoded.len()), stack: Vec::new() };
+pub fn to_json(descriptor: &MessageDescriptor, encoded: &[u8], lists: Lists) -> Option<Vec<u8>> {
+    let mut writer =
+        Writer { json: Vec::with_capacity(4 * encoded.len()), stack: Vec::new(), lists };
     writer.message(LAYOUTS.get(descriptor.full_name())?, encoded)?;
     Some(writer.json)
 }
@@ -74,6 +87,7 @@ fn layout(message: &MessageDescriptor) -> Vec<Field> {
 }
 
 struct Writer<'a> {
+    lists: Lists,
     json: Vec<u8>,
     /// Holds the values of each message that is being written, each with its field's index.
     stack: Vec<(usize, Value<'a>)>,
@@ -81,34 +95,114 @@ struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     fn message(&mut self, fields: &[Field], encoded: &'a [u8]) -> Option<()> {
+        let is_outermost = self.stack.is_empty();
+        self.json.push(b'{');
+        self.each_field(fields, encoded, |this, index, places| {
+            let field = &fields[index];
+            if places.is_empty() && field.may_be_absent {
+                return Some(());
+            }
+            this.json.extend(field.key.as_bytes());
+            match &field.form {
+                Form::Message(inner)
+                    if this.lists == Lists::Columns && field.is_list && is_outermost =>
+                {
+                    let rows = Vec::from_iter(this.stack[places].iter().map(|it| it.1.bytes));
+                    this.columns(inner, &rows)?;
+                }
+                _ => this.field(field, places)?,
+            }
+            this.json.push(b',');
+            Some(())
+        })?;
+        self.close(b'}');
+        Some(())
+    }
+
+    /// Visits every field in order, with the places of its values on the stack.
+    fn each_field(
+        &mut self,
+        fields: &[Field],
+        encoded: &'a [u8],
+        mut visit: impl FnMut(&mut Self, usize, Range<usize>) -> Option<()>,
+    ) -> Option<()> {
         let base = self.stack.len();
         self.push_values(fields, encoded)?;
         self.stack[base..].sort_by_key(|(index, _)| *index);
-        self.json.push(b'{');
         let mut next = base;
-        for (index, field) in fields.iter().enumerate() {
-            let places =
-                next..next + self.stack[next..].iter().take_while(|it| it.0 == index).count();
-            next = places.end;
-            if places.is_empty() && field.may_be_absent {
-                continue;
+        for index in 0..fields.len() {
+            let count = self.stack[next..].iter().take_while(|it| it.0 == index).count();
+            visit(self, index, next..next + count)?;
+            next += count;
+        }
+        self.stack.truncate(base);
+        Some(())
+    }
+
+    fn field(&mut self, field: &Field, places: Range<usize>) -> Option<()> {
+        if field.is_list {
+            self.json.push(b'[');
+            for place in places {
+                self.value(&field.form, self.stack[place].1)?;
+                self.json.push(b',');
             }
-            self.json.extend(field.key.as_bytes());
-            if field.is_list {
-                self.json.push(b'[');
-                for place in places {
-                    self.value(&field.form, self.stack[place].1)?;
-                    self.json.push(b',');
+            self.close(b']');
+        } else if places.is_empty() && field.may_be_absent {
+            self.json.extend(b"null");
+        } else {
+            let last = self.stack[places].last().map(|it| it.1);
+            self.value(&field.form, last.unwrap_or_default())?;
+        }
+        Some(())
+    }
+
+    fn columns(&mut self, fields: &[Field], rows: &[&'a [u8]]) -> Option<()> {
+        // A column has either its text so far, or the inner message of each row.
+        let mut columns = vec![(Vec::new(), Vec::new()); fields.len()];
+        for row in rows {
+            self.each_field(fields, row, |this, index, places| {
+                let (field, (text, messages)) = (&fields[index], &mut columns[index]);
+                if matches!(field.form, Form::Message(_)) && !field.is_list {
+                    messages.push(this.stack[places].last().map(|it| it.1.bytes));
+                } else {
+                    swap(&mut this.json, text);
+                    this.field(field, places)?;
+                    swap(&mut this.json, text);
+                    text.push(b',');
                 }
-                self.close(b']');
-            } else {
-                let last = self.stack[places].last().map(|it| it.1);
-                self.value(&field.form, last.unwrap_or_default())?;
+                Some(())
+            })?;
+        }
+        self.json.push(b'{');
+        for (field, (text, messages)) in fields.iter().zip(columns) {
+            self.json.extend(field.key.as_bytes());
+            match &field.form {
+                Form::Message(inner) if !field.is_list => self.inner_column(inner, messages)?,
+                _ => {
+                    self.json.push(b'[');
+                    self.json.extend(text);
+                    self.close(b']');
+                }
             }
             self.json.push(b',');
         }
         self.close(b'}');
-        self.stack.truncate(base);
+        Some(())
+    }
+
+    fn inner_column(&mut self, fields: &[Field], rows: Vec<Option<&'a [u8]>>) -> Option<()> {
+        if let Some(rows) = rows.iter().copied().collect::<Option<Vec<_>>>() {
+            return self.columns(fields, &rows);
+        }
+        self.json.push(b'[');
+        for row in rows {
+            match row {
+                Some(encoded) => self.message(fields, encoded)?,
+                None => self.json.extend(b"null"),
+            }
+            self.json.push(b',');
+        }
+        self.close(b']');
         Some(())
     }
 
@@ -166,6 +260,7 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::seq::IteratorRandom;
     use rand::{RngExt, SeedableRng};
+    use serde_json::Value as Json;
 
     use super::*;
 
@@ -206,8 +301,42 @@ mod tests {
                 let message = draw_message(descriptor.clone(), &mut rng);
                 let mut standard = serde_json::Serializer::new(Vec::new());
                 message.serialize_with_options(&mut standard, &options).unwrap();
-                let ours = to_json(&descriptor, &message.encode_to_vec()).unwrap();
+                let ours = to_json(&descriptor, &message.encode_to_vec(), Lists::Rows).unwrap();
                 assert_eq!(str::from_utf8(&ours), str::from_utf8(&standard.into_inner()));
+            }
+        }
+    }
+
+    /// Whether the two say the same, although the second may have columns and bare numbers.
+    fn agrees(standard: &Json, other: &Json) -> bool {
+        match (standard, other) {
+            (Json::Object(fields), Json::Object(others)) => {
+                fields.keys().chain(others.keys()).all(|it| agrees(&standard[it], &other[it]))
+            }
+            (Json::Array(rows), Json::Object(columns)) => {
+                let column =
+                    |name: &String| Json::from_iter(rows.iter().map(|it| it[name].clone()));
+                let names = rows.iter().flat_map(|it| it.as_object().unwrap().keys());
+                names.chain(columns.keys()).all(|it| agrees(&column(it), &other[it]))
+            }
+            (Json::Array(items), Json::Array(others)) => {
+                items.len() == others.len() && items.iter().zip(others).all(|(a, b)| agrees(a, b))
+            }
+            (Json::String(digits), Json::Number(number)) => digits.parse().ok() == number.as_u64(),
+            _ => standard == other,
+        }
+    }
+
+    #[test]
+    fn columns_say_the_same_as_rows() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for descriptor in DEFINITION.all_messages() {
+            for _ in 0..100 {
+                let encoded = draw_message(descriptor.clone(), &mut rng).encode_to_vec();
+                let [rows, columns]: [Json; 2] = [Lists::Rows, Lists::Columns].map(|lists| {
+                    serde_json::from_slice(&to_json(&descriptor, &encoded, lists).unwrap()).unwrap()
+                });
+                assert!(agrees(&rows, &columns), "{rows}\n{columns}");
             }
         }
     }
