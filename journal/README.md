@@ -169,6 +169,8 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Times that cannot be meant](times-that-cannot-be-meant.md) | The API refuses a time from before the ledger's founding or over 100 years ahead, except a deadline of "for ever", and never converts a unit. | current |
 | [Tokens that name many parties](tokens-that-name-many-parties.md) | A token is a JWT that names its parties, and a node checks it before reading the body and remembers that it has verified it. | current |
 | [A bank's own tokens](a-banks-own-tokens.md) | A participant takes JWTs from its bank's identity provider, and only a call with an unknown key waits for keys to be fetched. | current |
+| [A Java client](a-java-client.md) | It takes the generated messages, and adds only the rules for retries, doubt and twins. | current |
+| [What each interface costs](what-each-interface-costs.md) | Python keeps its connections and reads listings in columns, and the node writes JSON straight from the encoded message. | current |
 | [The SQL feed](the-sql-feed.md) | The feed is an ordinary client whose offset is a row in the database, and every transaction is a compare-and-set of that row. | current |
 | [A newcomer's first trade](a-newcomers-first-trade.md) | A test runs the commands of the first trade as they are written, and the Python client has no dependencies. | current |
 | [The console](the-console.md) | The console is static pages that call the JSON API with the user's token, and the demo's powers are in another process. | current |

@@ -1,0 +1,44 @@
+# What each interface costs
+
+**The problem.** Python made about 100 reads a second where a stock gRPC client made thousands, and took 39 s to list a million contracts against 1.1. Nobody had compared the other interfaces.
+
+## The table
+
+These are medians, with one caller and a whole cluster on four cores. The machine was busy with builds, and the same Python loop varied by a factor of two, so trust only large ratios.
+The stock clients are in Python, keep their connections, and only count the rows of pages of 10,000. A figure in brackets is from before the changes below.
+
+| | a read, ms | a trade, ms | two offers settled, ms | 1,000 contracts, ms | a million, s | 20,000 open offers, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| stock gRPC | 0.45 | 10 | 13 | 1.8 | 1.0 | 0.59 |
+| stock JSON | 0.29 | 8 | 15 | 3.6 (5.2) | 3.9 (8.1) | 0.94 (1.4) |
+| Java, once warm | 0.28 | 6 | 12 | 5.3 | 1.2 | 0.59 |
+| Python | 0.47 (9.0) | 12 (27) | 15 (39) | 4.9 (37) | 4.1 (39) | 0.78 (4.3) |
+| the command line | 51 | 71 | 148 | 68 | 2.7 | 1.6 |
+
+The feed had a trade in PostgreSQL 7 ms after its submitter had the outcome. It caught up with 21,000 trades and their receipts in 4.2 s, and with 20,000 offers in 1.5 s.
+One Java `exchange` settled 20,000 trades in 3.9 s, and in 7.9 s at a busier moment.
+
+To repeat it, start a cluster of `examples/consortium.toml`, and set `HARBOURLINE_DIR`, `HARBOURLINE_BINARY` and `PYTHONPATH=clients/python`.
+Run `timing.py` and `Timing.java` in [checks/clients](../checks/clients), each with `fill` first. The first needs the outside check's libraries.
+
+## What each change gained
+
+| change | by itself |
+| --- | --- |
+| Python keeps its connections. | A read fell from 9.0 to 0.5 ms. A connection is dropped if it is readable while idle, is 20 s old, or comes from before a fork, so a node's restart raises no doubt. |
+| Python looks into each type once, and skips the constructor of a frozen class. | At best, parsing a contract fell from 17.3 to 3.6 µs by the first, and to 1.7 by the second. |
+| The node writes JSON straight from the encoded message. | Its CPU for a million contracts fell from about 4.5 to 1.6 s. A test compares every message with the library's text, byte for byte. |
+| A listing can come in columns. | Decoding and parsing fell from 4.0 to 1.75 µs a contract, timed alternately. The whole listing fell from 8.5 to 4.1 s, and from 16 to 6.7 s if the caller keeps every contract. |
+| Python sends for the next page before it hands over this one. | The listing fell from 5.4 to 4.0 s. It needs no thread, so the function for tokens is still called only by the caller's. |
+
+My wrong guess was that the first three would do. But `json.loads` alone took longer over the rows than gRPC takes in all.
+
+## What was not done
+
+- **Python's long listing still takes four times as long as the best stock client's**, and the aim was three. That client decodes lazily, and makes no object. It takes 1.9 s with default pages, and 2.8 s if it reads every field.
+  What is left is the making of two objects for each contract. `slots=True` takes 25 to 30% off the parsing, but breaks `vars(contract)` in programs that exist.
+- Generated source for each type parsed rows 19% faster than closures. That is not worth an `exec`. Pages of 2,000 to 10,000 were within the noise of each other.
+- `grpcio` as an optional extra would be a second transport with the same rules to keep, and would have to make the same objects.
+- **Each command spends about 43 ms of CPU before it dials**, in the TLS library's gathering of entropy from CPU jitter. The library's build has a switch for that, `AWS_LC_SYS_NO_JITTER_ENTROPY`.
+  It would change the source of every node's TLS randomness too, so it is a question of security, and has not been tried.
+- An open offer costs 30 µs to list through gRPC, which is thirty times a contract. The likely cause is its seven searches for near misses.
