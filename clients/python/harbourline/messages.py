@@ -456,7 +456,7 @@ def _parse_columns(kind: Any, columns: Json) -> list[Any]:
             column = [_absent(it, parser) for _ in rows]
         elif isinstance(column, dict):
             column = _parse_columns((get_args(it.type) or [it.type])[0], column)
-        elif parser not in (int, _as_it_is):
+        elif parser is not _as_it_is:
             column = map(parser, column)
         deque(map(object.__setattr__, rows, repeat(it.name), column), maxlen=0)
     return rows

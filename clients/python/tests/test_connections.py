@@ -61,7 +61,7 @@ class ConnectionsTest(unittest.TestCase):
         self.assertEqual(len(self.dialled()), 2)
 
     def test_a_page_is_asked_for_early_and_once_and_is_never_taken_for_another_answer(self):
-        offset = issue("paged", "registrar", "bank-a", "XS0001", 2_500, parts=2_500)
+        offset = issue("paged", "registrar", "bank-a", "XS0001", 6_000, parts=6_000)
         reader, request = client("bank-a"), self.spy_on("request")
 
         def asked():
@@ -71,8 +71,8 @@ class ConnectionsTest(unittest.TestCase):
         next(abandoned)
         self.assertEqual(asked(), 2)
         abandoned.close()
-        self.assertEqual(reader.balances("XS0001")[0].contracts, 2_500)
-        self.assertEqual(len(set(reader.contracts("XS0001"))), 2_500)
+        self.assertEqual(reader.balances("XS0001")[0].contracts, 6_000)
+        self.assertEqual(len(set(reader.contracts("XS0001"))), 6_000)
         self.assertEqual(asked(), 5)
 
     def test_a_client_that_is_dropped_closes_its_connections_at_once(self):
