@@ -45,3 +45,8 @@ Only 16% of the trades could settle, since the others needed a participant that 
 
 **The canary audit of this run is void.** We stopped the nodes first, object servers included, and it then failed on every machine but theirs. It counts backups that it cannot read as a failure.
 We kept only its last line, so that cause is inferred.
+
+## The second runs
+
+The counterparty's core, its notices and the leader's loop have since changed, and on one machine the driver and 150 other nodes hide what they gain.
+So the question is again which rate holds across three sites, and what is full there. A third driver is added, since two were nearly full.
