@@ -110,7 +110,7 @@ pub async fn run(
         generation,
         damage,
         members: HashMap::new(),
-        peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
+        peers: Peers::dial(seat, &dialler, &offloader, &inputs, &mut tasks),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
         pool,

@@ -8,4 +8,5 @@ pub(crate) mod quorum;
 pub(crate) mod recovery;
 pub(crate) mod restart;
 pub(crate) mod retirement;
+pub(crate) mod roster;
 pub(crate) mod survey;

@@ -12,7 +12,7 @@ use super::world::World;
 use crate::Retention;
 
 #[derive(Clone, Copy, Debug)]
-enum Mishap {
+pub enum Mishap {
     Restart,
     EmptyDisk,
     OldDisk,
@@ -21,17 +21,17 @@ enum Mishap {
 }
 
 /// A world in which the leader's site has been lost.
-struct Survivors {
-    world: World,
-    member: usize,
-    lost: Vec<usize>,
+pub struct Survivors {
+    pub world: World,
+    pub member: usize,
+    pub lost: Vec<usize>,
     /// Of every disk, from before the loss.
     copies: Vec<FakeDisk>,
 }
 
 impl Survivors {
     /// The site has as many replicas as can be spared. It either falls silent, or its processes end.
-    fn of(count: usize, is_silent: bool) -> Self {
+    pub fn of(count: usize, is_silent: bool) -> Self {
         let (mut world, member) = running(count, Retention::default());
         admit(&mut world, member, Policy::default());
         let copies = world.machines.iter().map(|it| it.disk.copy()).collect();
@@ -52,7 +52,7 @@ impl Survivors {
     }
 
     /// The leader is first.
-    fn seats(&mut self) -> Vec<usize> {
+    pub fn seats(&mut self) -> Vec<usize> {
         let (leader, count) = (self.world.leader(), self.world.machines.len());
         (0..count)
             .map(|turn| (leader + turn) % count)
@@ -60,7 +60,7 @@ impl Survivors {
             .collect()
     }
 
-    fn suffer(&mut self, victim: usize, mishap: Mishap) {
+    pub fn suffer(&mut self, victim: usize, mishap: Mishap) {
         let world = &mut self.world;
         match mishap {
             Mishap::Restart => world.restart(victim, |_, _| {}),
@@ -75,7 +75,7 @@ impl Survivors {
         }
     }
 
-    fn take_the_site_back(&mut self) {
+    pub fn take_the_site_back(&mut self) {
         self.world.store_is_away = false;
         for &replica in &self.lost {
             let machine = &mut self.world.machines[replica];
@@ -91,7 +91,7 @@ impl Survivors {
 }
 
 /// Whether some replica commits an entry within `limit` that was stamped from now on.
-fn commits_within(world: &mut World, limit: Duration) -> bool {
+pub fn commits_within(world: &mut World, limit: Duration) -> bool {
     let (began, since) = (world.now, world.true_time().plus(Duration::from_millis(100)));
     let has_committed = |world: &World| {
         let mut replicas = (0..world.machines.len()).filter_map(|it| world.replica(it));
@@ -101,15 +101,15 @@ fn commits_within(world: &mut World, limit: Duration) -> bool {
     has_committed(world)
 }
 
-/// The mishap befalls every survivor in turn. `issue` begins the message of a halt.
-fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
-    for is_silent in [false, true] {
+/// The mishap befalls every survivor in turn. An odd count does not mark a silent site out.
+pub fn goes_on_after(count: usize, mishap: Mishap) {
+    for is_silent in [false, true].into_iter().filter(|it| !it || count.is_multiple_of(2)) {
         let mut survivors = Survivors::of(count, is_silent);
         for victim in survivors.seats() {
             survivors.suffer(victim, mishap);
             let Survivors { world, member, .. } = &mut survivors;
             let has_resumed = commits_within(world, Duration::from_secs(2));
-            assert!(has_resumed, "{issue}: {mishap:?} of {victim} halts {count}, {is_silent}");
+            assert!(has_resumed, "{mishap:?} of {victim} halts {count}, {is_silent}");
             world.say(*member, &format!("after {victim}"));
             world.machines[victim].clock_error_s = 0;
             world.run_ms(700);
@@ -122,14 +122,14 @@ fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_restarts_on_any_disk() {
     for mishap in [Mishap::Restart, Mishap::EmptyDisk, Mishap::OldDisk] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
     }
 }
 
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
     for mishap in [Mishap::Pause { ms: 750 }, Mishap::Pause { ms: 1500 }, Mishap::ClockStep] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
     }
 }
 
@@ -271,30 +271,6 @@ fn a_cold_start_goes_on_without_one_replica_of_six() {
     (0..6).for_each(|replica| world.lose_power(replica));
     (0..5).for_each(|replica| world.start(replica));
     assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 986");
-}
-
-#[test]
-#[should_panic(expected = "known issue 980")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_paused() {
-    goes_on_after(3, Mishap::Pause { ms: 1500 }, "known issue 980");
-}
-
-#[test]
-#[should_panic(expected = "known issue 981")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_has_its_clock_stepped() {
-    goes_on_after(3, Mishap::ClockStep, "known issue 981");
-}
-
-#[test]
-#[should_panic(expected = "known issue 982")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_silent_for_a_moment() {
-    goes_on_after(3, Mishap::Pause { ms: 750 }, "known issue 982");
-}
-
-#[test]
-#[should_panic(expected = "known issue 983")]
-fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_restarts() {
-    goes_on_after(3, Mishap::Restart, "known issue 983");
 }
 
 /// The leader dies and a follower restarts, which then leads without having had an entry.
