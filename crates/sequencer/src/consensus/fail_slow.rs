@@ -40,6 +40,9 @@ const USUAL_RISES_BY_ONE_IN: u32 = 360_000;
 /// If a leader that was handed the lead is slow too, the load is to blame, and moving again would
 /// not help. So it is not judged until three quarters of its last 32 rounds were good, or for this long.
 const PROBATION: Duration = Duration::from_secs(300);
+/// A new leader first sends each follower what it lacks, on a connection that has been idle. So its links are not judged until it has
+/// been committing for this long.
+const LINKS_SETTLE_IN: Duration = Duration::from_secs(1);
 /// No load explains a sync that takes this long at the leader alone, so probation does not excuse it.
 const HUNG_SYNC: Duration = Duration::from_secs(3);
 
@@ -124,6 +127,7 @@ pub struct FailSlowDetector {
     /// With the time at which it lapses.
     limp: Option<(Limp, Duration)>,
     probation_until: Duration,
+    links_settle_at: Duration,
     /// How late a leader's link was in each of the last three rounds, oldest first, if it was slow.
     slow_link: [Option<Duration>; 3],
     /// By [`Cause`], what the others achieved in each recent round.
@@ -150,6 +154,7 @@ impl FailSlowDetector {
             slow_rounds: 0,
             limp: None,
             probation_until: Duration::ZERO,
+            links_settle_at: Duration::ZERO,
             slow_link: [None; 3],
             others_lately: Default::default(),
             load: Load { margin_factor: 1.0, is_saturated: false },
@@ -197,6 +202,11 @@ impl FailSlowDetector {
 
     pub fn begin_probation(&mut self, now: Duration) {
         (self.slow_rounds, self.probation_until) = (u32::MAX, now + PROBATION);
+    }
+
+    /// This replica leads, and has yet to commit in its term.
+    pub fn excuse_links(&mut self, now: Duration) {
+        self.links_settle_at = now + LINKS_SETTLE_IN;
     }
 
     pub fn hear(&mut self, now: Duration, from: u8, probe: Probe) {
@@ -367,7 +377,7 @@ impl FailSlowDetector {
         own.sort_unstable();
         let pairs = heard().flat_map(|a| heard().filter(move |b| a < *b).map(move |b| (a, b)));
         let others = median(pairs.map(|(a, b)| self.lateness(now, a, b)))?;
-        Some((*own.get(self.peers.len() / 2 - 1)?, others))
+        (now >= self.links_settle_at).then_some((*own.get(self.peers.len() / 2 - 1)?, others))
     }
 
     /// The worse of what its two ends say of a link. A replica that starts while it limps knows no

@@ -166,6 +166,38 @@ fn a_replica_that_was_down_when_the_site_was_lost_rejoins_on_an_empty_disk_despi
     }
 }
 
+/// The refill takes 2 s, and fills the leader's link to a follower that every commit needs.
+#[test]
+fn commits_resume_as_soon_as_an_empty_survivor_is_refilled_and_the_lead_then_stays() {
+    for is_leader_slow in [false, true] {
+        let mut survivors = Survivors::of(6, true);
+        for _ in 0..200 {
+            let filler = submission(Class::NewWork, vec![0; 100 << 10], &[3]);
+            survivors.world.send(survivors.member, filler);
+            survivors.world.run_ms(5);
+        }
+        survivors.world.say(survivors.member, "filled");
+        let seats = survivors.seats();
+        survivors.suffer(seats[0], Mishap::EmptyDisk);
+        let world = &mut survivors.world;
+        (world.link_bytes_per_ms, world.max_delay_ms) = (Some(10_000), 0);
+        world.run_ms(200);
+        let is_refilling = |it: &usize, world: &World| world.is_link_busy(*it, seats[0]);
+        world.until("it has a leader", |world| seats.iter().any(|it| is_refilling(it, world)));
+        let leader = *seats.iter().find(|it| is_refilling(it, world)).unwrap();
+        let began = world.now;
+        world.until("it is refilled", |world| {
+            world.machines[leader].is_frozen = is_leader_slow && world.now.as_millis() % 100 < 40;
+            world.health(seats[0]).ready
+        });
+        assert!(world.now - began < Duration::from_millis(2600), "{:?}", world.now - began);
+        if !is_leader_slow {
+            world.run_ms(3000);
+            assert_eq!(world.leader(), leader);
+        }
+    }
+}
+
 #[test]
 fn the_replicas_can_be_patched_in_turn_while_one_is_dead() {
     for count in 4..=6 {
