@@ -427,22 +427,14 @@ fn has_halted(world: &World) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue 1190")]
 fn two_uncommitted_tails_beside_a_retired_replica_do_not_halt_the_log() {
     let (mut world, member) = with_two_tails_beside_a_retired_replica();
-    assert!(!has_halted(&world), "known issue 1190");
-    world.say(member, "end");
-}
-
-#[test]
-fn an_order_ends_a_halt_for_two_uncommitted_tails_and_loses_nothing() {
-    let (mut world, member) = with_two_tails_beside_a_retired_replica();
-    world.resume_log();
+    assert!(!has_halted(&world));
     world.say(member, "end");
     assert!(world.whole_log().contains(&"paid".to_owned()));
 }
 
-/// To the replicas, this looks like two uncommitted tails.
+/// Only the terms that the old disks have skipped tell this from two uncommitted tails.
 #[test]
 fn two_real_disks_beside_a_retired_replica_halt_the_log_and_keep_their_last_commit() {
     let (mut world, member) = running(5, Retention::default());

@@ -23,8 +23,9 @@ pub enum Assurance {
     None,
     /// It does not lead, and is in doubt.
     InDoubt,
-    /// It leads, and an audit is due or under way. No log that ends after this offset may be overwritten.
-    Auditing(Timestamp),
+    /// It leads, and an audit is due or under way. No log that ends after this offset may be overwritten,
+    /// unless it ends in an earlier term than this.
+    Auditing(Timestamp, u64),
     /// It leads, and has settled every doubt that it has heard of.
     Assured,
 }
@@ -95,7 +96,7 @@ impl Doubt {
     /// A doubt counts even in a message that does not show the current pass.
     pub(crate) fn hear(&mut self, peer: u8, said: Assurance) {
         self.replicas[usize::from(peer)].is_in_doubt = said == Assurance::InDoubt;
-        self.is_assured &= !matches!(said, Assurance::Auditing(_)) || self.leading.is_some();
+        self.is_assured &= !matches!(said, Assurance::Auditing(..)) || self.leading.is_some();
     }
 
     /// For a follower that has heard a leader without doubt, or for such a leader once it has committed.
@@ -109,12 +110,17 @@ impl Doubt {
         self.may_overwrite = true;
     }
 
-    pub(crate) fn assurance(&self, leading: Option<u64>, end: impl Fn() -> Timestamp) -> Assurance {
+    pub(crate) fn assurance(
+        &self,
+        leading: Option<u64>,
+        auditing: impl Fn() -> Assurance,
+    ) -> Assurance {
         match leading {
-            Some(_) if leading != self.leading || self.has_news() => Assurance::Auditing(end()),
-            Some(_) if self.is_auditing => {
-                Assurance::Auditing(if self.may_overwrite { Timestamp::MAX } else { end() })
+            Some(_) if leading != self.leading || self.has_news() => auditing(),
+            Some(_) if self.is_auditing && self.may_overwrite => {
+                Assurance::Auditing(Timestamp::MAX, 0)
             }
+            Some(_) if self.is_auditing => auditing(),
             Some(_) => Assurance::Assured,
             None if self.replicas[self.own].is_in_doubt => Assurance::InDoubt,
             None => Assurance::None,

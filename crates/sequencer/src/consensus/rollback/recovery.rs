@@ -49,6 +49,7 @@ impl Consensus {
             synced: self.synced,
             stamped,
             end: stamp.position,
+            settled_term: self.settled_term(through),
             resumed: stamp.resumed,
             missed: Resumed::default(),
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
@@ -154,7 +155,17 @@ impl Consensus {
     /// since this may be a disk that has been put back, and a witness may yet show that they were committed.
     /// If too few others are left to make a majority, [the log halts](Survey::loss_among_old_disks).
     pub(crate) fn would_lose_stamps_to(&self, leader: Assurance) -> bool {
-        matches!(leader, Assurance::Auditing(end) if end < self.last_stamp().position.offset)
+        let Assurance::Auditing(end, settled_term) = leader else { return false };
+        let (last, stamp) = self.stamped_at(u64::MAX);
+        end < stamp.position.offset && last.term >= settled_term
+    }
+
+    /// The term of the election that follows the last stamp up to `index`, if that was an ordinary one, and otherwise zero.
+    /// Old disks [skip terms](Self::skip_lost_terms), so this one belongs to the true history, and what it passed over was never committed.
+    pub(crate) fn settled_term(&self, index: u64) -> u64 {
+        let last = self.stamped_at(index).0;
+        let next = self.node.store().get(last.index + 1).filter(|it| it.id.index <= index);
+        next.map(|it| it.id.term).filter(|it| *it < last.term + LEAST_TERMS_SKIPPED).unwrap_or(0)
     }
 
     pub(crate) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {

@@ -66,6 +66,8 @@ pub struct Report {
     /// say nothing of a log's age, since old disks can hold an election too.
     pub stamped: LogId,
     pub end: Position,
+    /// No entry of an earlier term than this can have been committed, unless that log has it.
+    pub settled_term: u64,
     /// Of its synced log.
     pub resumed: Resumed,
     /// The first resumption in its log that is later than the asker's last.
@@ -224,7 +226,11 @@ impl Survey {
         // With an even count, the prefix rule settles which of two branches of one epoch goes on.
         let is_branch =
             |it: &Report| self.0.len().is_multiple_of(2) && it.end.epoch == floor.end.epoch;
-        let is_willing = |it: &Report| it.end.offset <= floor.end.offset || is_branch(it);
+        let is_willing = |it: &Report| {
+            it.end.offset <= floor.end.offset
+                || it.stamped.term < floor.settled_term
+                || is_branch(it)
+        };
         let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
         let is_outvoted = self.is_doubtful() && 2 * willing.count() <= self.0.len();
         let loss = Loss { through: self.end(), after: Some(floor.end.offset), proof: None };
