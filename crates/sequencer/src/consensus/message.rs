@@ -12,7 +12,7 @@ use super::fail_slow::Probe;
 use super::lease::{Grant, LeaseRequest};
 use crate::consensus::rollback::contact::{Digest, Stretch};
 use crate::consensus::rollback::doubt::Assurance;
-use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::marks::{Marks, PassedOver};
 use crate::consensus::rollback::quorum::{ClockLeads, CrashVector};
 use crate::consensus::rollback::restart::Claim;
 use crate::consensus::rollback::retirement::{Consultation, Retirement};
@@ -178,7 +178,7 @@ pub(super) enum Body {
         message: Box<PeerMessage>,
     },
     Probe(Box<Probe>),
-    Marks(Box<Marks>),
+    Marks(Box<Marks>, PassedOver),
     /// For the replica, and not for consensus.
     MembersSynced(Synced),
     /// For the replica too: the leader leaves the archive to it for a while.

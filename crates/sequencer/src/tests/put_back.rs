@@ -348,7 +348,6 @@ fn a_deposed_leader_is_refilled_although_its_successor_has_begun_a_run() {
 
 /// The copy ends beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
 #[test]
-#[should_panic(expected = "known issue 1192")]
 fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run() {
     let (mut world, member) = running(3, Retention::default());
     (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
@@ -363,7 +362,7 @@ fn an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_
     world.all_ready();
     world.run_ms(2000);
     let ended_with = turn_up(&mut world, deposed, copy);
-    assert_ne!(ended_with.as_deref(), Some("LOG_ABANDONED"), "known issue 1192");
+    assert_eq!(ended_with, None);
     world.all_ready();
 }
 

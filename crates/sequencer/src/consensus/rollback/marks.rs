@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stream::Timestamp;
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::Consensus;
@@ -19,6 +20,9 @@ use crate::entry::LogId;
 use crate::{Now, Write};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(100);
+
+/// The offset and the epoch at which the latest tail ended that a leader has replaced in one seat. It is kept in memory alone.
+pub type PassedOver = Option<(Timestamp, [u8; 8])>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
@@ -69,7 +73,13 @@ impl Consensus {
             return;
         }
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
-        self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks.into())));
+        let body = Body::Marks(self.marks.into(), self.passed_over[usize::from(self.seat.replica)]);
+        self.seat.others().for_each(|peer| self.send(now, peer, body.clone()));
+    }
+
+    pub(crate) fn note_passed_over(&mut self, replica: u8, tail: PassedOver) {
+        let known = &mut self.passed_over[usize::from(replica)];
+        *known = tail.max(*known);
     }
 
     /// A replica that finds itself behind its mark as it runs is a snapshot of one that had gone further.

@@ -62,6 +62,7 @@ impl Consensus {
             roster: self.bond.synced,
             vouches_alone: self.vouches_alone(),
             marks: self.marks,
+            passed_over: None,
             is_restarting,
             loss: self.loss,
             lease: self.lease.latest(now.monotonic),
@@ -231,7 +232,8 @@ impl Consensus {
             self.step_down();
         }
         let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
-        let report = Report { missed, ..self.report(now) }.into();
+        let passed_over = self.passed_over[usize::from(from)];
+        let report = Report { missed, passed_over, ..self.report(now) }.into();
         self.send(now, from, Body::Answer { nonce, report });
     }
 
@@ -251,6 +253,7 @@ impl Consensus {
 
     pub(crate) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
         self.marks.merge(report.marks);
+        self.note_passed_over(self.seat.replica, report.passed_over);
         self.inherit_lease(now.monotonic, report.lease);
         match self.restart.answer(now.monotonic, from, nonce, report, self.report(now)) {
             Some(Answered::GoOn { adopt }) => {
@@ -333,10 +336,13 @@ impl Consensus {
 
     /// A cold start goes on from the greatest log of all, committed or not. So a disk was not there if it has
     /// submissions beyond the point where a run began. An election soon after a cold start can begin a run too, and
-    /// pass over a deposed leader's entries. But no other disk has then made a mark in this one's seat.
+    /// pass over a deposed leader's entries. But no other disk has then made a mark in this one's seat, or else that disk
+    /// has had the same entries, and has [said so](super::marks::PassedOver).
     fn was_absent_from_a_cold_start(&self, call: &Call) -> bool {
         let (log, (last, own)) = (self.node.store(), self.stamped_at(u64::MAX));
-        if !self.is_behind_its_mark() || self.marks.is_void(last) {
+        let was_passed_over = self.passed_over[usize::from(self.seat.replica)]
+            .is_some_and(|(end, epoch)| epoch == own.position.epoch && own.position.offset <= end);
+        if !self.is_behind_its_mark() || self.marks.is_void(last) || was_passed_over {
             return false;
         }
         let has = |id: LogId| self.node.raft.raft_log.match_term(id.index, id.term);

@@ -14,7 +14,7 @@ use stream::{Position, Timestamp};
 
 use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
-use crate::consensus::rollback::marks::Marks;
+use crate::consensus::rollback::marks::{Marks, PassedOver};
 use crate::consensus::rollback::quorum::ClockLeads;
 use crate::consensus::rollback::roster::Roster;
 use crate::entry::{LogId, Resumed};
@@ -90,6 +90,8 @@ pub struct Report {
     pub roster: Option<Roster>,
     pub vouches_alone: bool,
     pub marks: Marks,
+    /// What it remembers of the asker's seat.
+    pub passed_over: PassedOver,
     pub loss: Option<Loss>,
     /// The latest [lease](crate::consensus::lease) that it knows of.
     pub lease: Grant,
