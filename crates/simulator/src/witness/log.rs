@@ -381,10 +381,11 @@ impl TrueLog {
     }
 
     /// Whether a copy of the replica's disk has brought back an entry that a cold start went on without. No replica
-    /// can tell that from the last copy of a commit, so it may end for it, but only once.
-    pub fn has_brought_back_an_entry(&mut self, replica: ProcessId) -> bool {
-        let own = Vec::from_iter(self.missed_a_cold_start.extract_if(.., |it| it.0 == replica));
-        own.iter()
+    /// can tell that from the last copy of a commit, so it may end each time that such a copy is put back.
+    pub fn has_brought_back_an_entry(&self, replica: ProcessId) -> bool {
+        self.missed_a_cold_start
+            .iter()
+            .filter(|it| it.0 == replica)
             .any(|it| self.is_on_disk(it) && !self.contains(self.proposed[&it.1].stamp.position))
     }
 
@@ -728,6 +729,7 @@ mod tests {
             disk.append("copy", &at(30, 1).mac).expect("it has room");
             disk.sync("copy").and_then(|()| disk.sync_directory()).expect("it works");
             assert_eq!(log.has_brought_back_an_entry(0), may_end);
+            log.disks[0].0.take();
             assert!(!log.has_brought_back_an_entry(0));
         }
     }
