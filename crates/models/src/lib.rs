@@ -7,6 +7,7 @@
 
 pub mod batch;
 mod check;
+pub mod cold_start;
 pub mod commit;
 pub mod leases;
 pub mod prefix;

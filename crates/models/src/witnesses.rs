@@ -23,6 +23,8 @@ pub enum Weakening {
     AnyMember,
     /// A store vouches even if its notes had stopped long before the log's end.
     AnyNote,
+    /// Such a store and the members that are up vouch together.
+    AnyNoteWithAMember,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -63,6 +65,9 @@ impl Witnesses {
                 Some(Weakening::Timeout) => true,
                 Some(Weakening::AnyMember) => members_answer.contains(&true),
                 Some(Weakening::AnyNote) => store_answers,
+                Some(Weakening::AnyNoteWithAMember) => {
+                    store_answers && members_answer.contains(&true)
+                }
                 None => false,
             };
         (is_vouched_for && !is_refuted).then_some(start)

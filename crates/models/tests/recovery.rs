@@ -1,5 +1,6 @@
 //! The rules by which the sequencers recover hold, and each is there for a reason.
 
+use models::cold_start::{self, ColdStart};
 use models::leases::{self, Leases};
 use models::resumption::{self, Resumption};
 use models::runs::{self, Runs};
@@ -29,9 +30,18 @@ fn of_two_processes_for_one_replica_only_one_counts() {
 fn old_disks_go_on_only_where_no_witness_can_know_better() {
     use witnesses::Weakening::*;
     holds(check(Witnesses(None)));
-    for weakening in [Timeout, AnyMember, AnyNote] {
+    for weakening in [Timeout, AnyMember, AnyNote, AnyNoteWithAMember] {
         is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::ONLY_THE_UNKNOWABLE));
     }
+}
+
+#[test]
+fn a_cold_start_may_do_without_a_replica_only_if_that_counts_as_a_lost_disk() {
+    holds(check(ColdStart { is_retired: true }));
+    is_broken(
+        "skipping it",
+        refute(ColdStart { is_retired: false }, cold_start::COMMIT_LEAVES_A_TRACE),
+    );
 }
 
 #[test]

@@ -296,15 +296,6 @@ fn the_log_goes_on_at_once_when_both_relays_fall_silent_or_pass_nothing_on() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue 986")]
-fn a_cold_start_goes_on_without_one_replica_of_six() {
-    let (mut world, _) = running(6, Retention::default());
-    (0..6).for_each(|replica| world.lose_power(replica));
-    (0..5).for_each(|replica| world.start(replica));
-    assert!(commits_within(&mut world, Duration::from_secs(15)), "known issue 986");
-}
-
 /// The leader dies and a follower restarts, which then leads without having had an entry.
 /// Returns how far the log's time is from the true time. `meddle` is given the leader and that follower.
 fn error_under_a_new_run(count: usize, meddle: fn(&mut World, usize, usize)) -> Duration {

@@ -358,17 +358,16 @@ impl Replica {
 
     /// What a leader waits for that nobody has vouched for, in words.
     pub(crate) fn missing_witnesses(&self) -> Option<String> {
+        const RESUME: &str = "governance to resume the log with `govern resume-log`";
         let hearing = self.audit.hearing.as_ref().filter(|it| it.lacks_witness)?;
         let silent =
             crate::replica::list(&Vec::from_iter(hearing.shown.silent(&self.history.policy)))?;
         let (store, otherwise) = match &self.audit.found {
-            Some(Ok(found)) if found.has_damaged_note => {
-                ("has a damaged note", "governance to resume the log")
-            }
+            Some(Ok(found)) if found.has_damaged_note => ("has a damaged note", RESUME),
             Some(Err(_)) if self.archiving.has_unreadable_object() => {
                 ("has an object that cannot be read", "that object to be readable again")
             }
-            Some(Ok(_)) => ("has no recent note of it", "governance to resume the log"),
+            Some(Ok(_)) => ("has no recent note of it", RESUME),
             _ => ("does not answer", "the store to come back"),
         };
         Some(format!(
