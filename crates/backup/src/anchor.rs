@@ -13,6 +13,7 @@
 //! The newest backup within the archive is pinned too, since a twin that lacks room gives up its own anchor for it.
 //! Unless it was tidied away before the archive reached it, it is the next anchor: the candidate may lie
 //! beyond a whole backlog, which a full archive cannot take in while it keeps all that follows the anchor.
+//! So a few *waypoints* are spread over a long backlog, and pinned as well.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -30,6 +31,8 @@ use crate::{BackupError, BackupStore, Damage, if_readable, retention};
 const CANDIDATE_BYTES_AT_ONCE: u64 = 64 << 20;
 /// Of the anchor itself, which is read over and over, one part at a time.
 const ANCHOR_BYTES_AT_ONCE: u64 = 1;
+/// The first and the last of these would stay anyway.
+const MAX_WAYPOINTS: usize = 5;
 
 #[derive(Clone, Copy)]
 pub struct Backup {
@@ -73,6 +76,8 @@ pub struct Anchors {
     reached: Option<Backup>,
     /// Each backup beyond the archive, oldest first. Some may have been tidied away.
     beyond: VecDeque<Backup>,
+    /// Some of those, evenly spaced, oldest first.
+    waypoints: Vec<Backup>,
     /// The backup that is being read back, and the tables that are still to be read.
     reading: Option<(Name, Vec<(PartName, Table)>)>,
     /// The last that has been met since the keeper asked.
@@ -92,6 +97,7 @@ impl Anchors {
             reached: None,
             beyond: backups.clone().into(),
             candidates: backups.into(),
+            waypoints: Vec::new(),
             reading: None,
             damage: None,
             unreadable: None,
@@ -102,6 +108,7 @@ impl Anchors {
     pub fn rule_out(&mut self, doomed: &[Name]) {
         self.beyond.retain(|it| !doomed.contains(&it.name));
         self.candidates.retain(|it| !doomed.contains(&it.name));
+        self.waypoints.retain(|it| !doomed.contains(&it.name));
         self.reached.take_if(|it| doomed.contains(&it.name));
     }
 
@@ -126,11 +133,16 @@ impl Anchors {
         if !self.candidates.iter().any(is_within)
             && let Some(reached) = self.reached
         {
-            let catalog = if_readable(backup_store.open(&reached.name).await)?;
-            if !matches!(catalog, Some(Err(Damage::Missing(_)))) {
+            if is_stored(backup_store, reached).await? {
                 self.candidates.push_front(reached);
             }
             self.reached = None;
+        }
+        if !self.candidates.iter().any(is_within)
+            && let Some(waypoint) = self.waypoints.extract_if(.., |it| is_within(it)).last()
+            && is_stored(backup_store, waypoint).await?
+        {
+            self.candidates.push_front(waypoint);
         }
         while let Some(place) = self.candidates.iter().rposition(is_within) {
             let name = self.candidates[place].name;
@@ -201,6 +213,7 @@ impl Anchors {
     fn move_to(&mut self, anchor: Backup) {
         self.present = Some(anchor);
         self.reached.take_if(|it| it.name.offset <= anchor.name.offset);
+        self.waypoints.retain(|it| it.name.offset > anchor.name.offset);
         self.inherited.take_if(|it| !it.is_in_doubt(anchor.name));
     }
 
@@ -258,6 +271,7 @@ impl Anchors {
         let offset = newest.name.offset;
         if self.beyond.back().is_none_or(|last| last.name.offset < offset) {
             self.beyond.push_back(newest);
+            self.add_waypoint(newest);
         }
         if offset <= archived_through {
             self.move_to(newest);
@@ -266,6 +280,17 @@ impl Anchors {
             self.candidates.push_back(newest);
         }
         self.covered()
+    }
+
+    /// The one that leaves the smallest gap makes room.
+    fn add_waypoint(&mut self, newest: Backup) {
+        self.waypoints.push(newest);
+        let gaps = self.waypoints.windows(3).map(|it| it[2].name.offset.since(it[0].name.offset));
+        if let Some((_, place)) =
+            gaps.zip(1..).min().filter(|_| self.waypoints.len() > MAX_WAYPOINTS)
+        {
+            self.waypoints.remove(place);
+        }
     }
 
     pub fn covered(&self) -> Timestamp {
@@ -286,14 +311,21 @@ impl Anchors {
     }
 
     pub fn pinned(&self) -> Vec<Timestamp> {
+        let has_backlog = self.beyond.len() > retention::LEAST_KEPT;
         let anchors = self
             .candidates
             .iter()
             .chain(&self.present)
             .chain(&self.reached)
+            .chain(self.waypoints.iter().filter(|_| has_backlog))
             .map(|it| it.name.offset);
         anchors.chain([self.newest_within]).collect()
     }
+}
+
+async fn is_stored(backup_store: &BackupStore, backup: Backup) -> Result<bool, BackupError> {
+    let catalog = if_readable(backup_store.open(&backup.name).await)?;
+    Ok(!matches!(catalog, Some(Err(Damage::Missing(_)))))
 }
 
 /// Whether this replica, or else any, has a catalog at one of these offsets.

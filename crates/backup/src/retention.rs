@@ -16,7 +16,7 @@ use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, BackupStore, Damage, Limits, if_readable};
 
 /// This many stay unless they take more than the newest does, or the store has shrunk since.
-const LEAST_KEPT: usize = 6;
+pub const LEAST_KEPT: usize = 6;
 const MOST_KEPT: usize = 256;
 /// Older backups may add this share to the size of the newest.
 const SPARE_SHARE: u64 = 16;

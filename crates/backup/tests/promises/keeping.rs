@@ -1268,10 +1268,10 @@ fn a_backup_that_was_tidied_away_before_the_archive_reached_it_is_neither_anchor
 }
 
 #[test]
-#[should_panic(expected = "known issue 602")]
 fn the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups() {
     let (_, mut replica, _) = with_a_candidate_that_the_newest_backup_has_left();
     replica.archived_through = Timestamp(450);
     (0..20).for_each(|_| _ = replica.work(3).unwrap());
-    assert!(replica.anchor > 6, "known issue 602: the anchor is still at the backlog's start");
+    assert!(replica.anchor > 6, "the anchor is still at {}", replica.anchor);
+    assert_eq!(restorable_after_a_loss(&mut replica), Some(replica.anchor));
 }
