@@ -101,12 +101,14 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Retiring a sequencer](retiring-a-sequencer.md) | An order that every message between replicas carries excuses a dead replica from the restart rule, and majorities stay as they were. | current |
 | [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
-| [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. A further stage is kept as [a patch](marking-replicas-out.patch). | current |
+| [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. | current |
+| [Marking replicas out](marking-replicas-out.md) | A bare majority of three or five binds itself on its disks, and then survives a restart or a pause. A wider draft was unsafe, and is kept as [a patch](marking-replicas-out.patch). | current |
 
 ### The archive and the object store
 
 | entry | what was decided | status |
 | --- | --- | --- |
+| [A store across three sites](a-store-across-three-sites.md) | The guide uses SeaweedFS over etcd, which was tried through the loss of a site. | current |
 | [The archive, and pruning it](archive-and-pruning.md) | An archived segment is regrouped by recipient, and segments are pruned oldest first once backups cover them. | partly replaced by the fix of [bug 110](bugs/110-resumed-log-strands-every-member.md) and the fix of [bug 122](bugs/122-a-member-that-is-down-holds-the-archive.md) |
 | [What the archive must keep](what-the-archive-must-keep.md) | The archive takes every envelope, even one that a backup covers, since members need those after the log has been resumed. | current |
 | [The wrong object store](the-wrong-object-store.md) | A label and high-water marks tell the store from another or an older one, and a replica that restores holds the log by a lease there. | current |
@@ -604,7 +606,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)
 - 1250: [a submitter's node could send hidden legs again under another id](bugs/1250-hidden-legs-under-another-header.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
-- 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md) (open in part)
+- 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)
 - [taking the fixes of 101 to 110 and 301 out again](reviews/taking-the-fixes-out.md)
 - 550: [the simulated disk could tear a write that had been synced](bugs/550-simulated-disk-forgets-a-sync.md)
@@ -632,6 +634,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Sites, overload, width and dates
 
 - 980: [a lost site, and one more fault](bugs/980-a-lost-site-and-one-more-fault.md)
+- 1332: [a refill made the leader give way](bugs/1332-a-refill-made-the-leader-give-way.md)
+- 1333: [a simulated node stopped renewing its hold](bugs/1333-a-simulated-node-stopped-renewing-its-hold.md)
 - 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
 - 986: [a cold start waits for every sequencer](bugs/986-a-cold-start-waits-for-every-sequencer.md)
 - 987: [the ledger waited for a member that had left](bugs/987-the-ledger-waited-for-a-member-that-had-left.md)

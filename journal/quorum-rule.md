@@ -73,12 +73,6 @@ A machine that was really put back sees *every* peer step, so it now takes two.
   This entry first said that no rule can avoid that. That is true only if no clock within reach shows it: see [bug 1330](bugs/1330-a-snapshot-misled-an-empty-disk.md).
 - Nothing could be deleted for it. The rules about replicas that are out of touch are what protects three and five from a snapshot.
 
-## The stage that was not taken in
+## The second stage
 
-With three or five replicas, a lost site and one more fault still halt the log. [This patch](marking-replicas-out.patch) marks the lost replicas out, and applies to commit `ef6ff151` with `git apply`.
-[Bug 980](bugs/980-a-lost-site-and-one-more-fault.md#marking-the-lost-replicas-out) has its rule and its costs. These points are unsettled:
-
-- Its model breaks the promise about leases, and it is not known whether the model or the rule is at fault.
-- The searches of five replicas, and of three terms, did not end.
-- The tests of lost commits were not run on it.
-- Two of its 30 simulated runs failed, and have not been repeated since [bug 1191](bugs/1191-a-new-run-leads-by-the-clocks-that-it-has-heard.md) was fixed.
+With three or five replicas, a lost site leaves too few to vouch. [Marking the lost ones out](marking-replicas-out.md) deals with part of that.

@@ -12,3 +12,6 @@ A second reading agreed that the old check was wrong, and rejected a first versi
 **The rule as it was written has since had a reading of its own,** which found it sound. It needs the error of 628, an entry that was uncommitted when a fault took it from this very disk, a start at which no replica had been ready,
 that entry back on the disk, and a log without it. So it cannot excuse a lost commit, whose check is elsewhere, nor an end after an ordinary election. It is a little wider than the product in one way, since it does not ask that the entry holds a submission.
 It is narrower in two, which can only fail a sound run: a cold start of most replicas but not all, and an entry that its replica had once been ready without.
+
+**That reading missed a third.** In seed 301, a fault put the same copy back a second time. The replica ended again, as its own tests demand of every start, and the rule allowed it only once.
+It now allows an end whenever that entry is on the disk. The operator empties the disk each time, so a replica that went on ending would still fail the run.

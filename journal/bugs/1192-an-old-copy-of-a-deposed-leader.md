@@ -1,6 +1,6 @@
 # Bug 1192: an old copy of a deposed leader's disk is turned away
 
-**This bug is open.** One replica ends with `LOG_ABANDONED` although nothing is lost, and must be started on an empty disk. The others go on.
+One replica ended with `LOG_ABANDONED` although nothing was lost, and had to be started on an empty disk. The others went on.
 
 **How it showed.** Two seeds of a storm ended so while [the quorum rule](../quorum-rule.md) was written, and passed once timing had changed. They were not kept.
 A search found no such end in 409 seeds of the storms in `tests/wild.rs`, and one in 650 of the storm in `tests/faults.rs`: seed 119, with five replicas.
@@ -10,7 +10,12 @@ Copying every disk at every cold start was a wrong guess at how to provoke it, a
 A successor began a run at 8.19 s, while the deposed leader stamped until 8.28 s. Some 17 s later, that replica started on a copy of its disk which still had that tail.
 The copy goes beyond where a run began, and is behind its seat's mark, just as a real disk with a lost commit is.
 
-**Which test shows it.** `an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run`, in `sequencer/src/tests/put_back.rs`, is expected to fail.
+**Which test shows it.** `an_old_copy_of_a_deposed_leaders_disk_is_refilled_although_its_successor_has_begun_a_run`, in `sequencer/src/tests/put_back.rs`, failed before the fix.
 It has three replicas, whose rounds always wait for all, so the quorum rule is not the cause.
 
-**Why it stays.** The log does not say whether a cold start or an ordinary election began a run. Without that, a refill could destroy the last copy of a commit.
+**How it was fixed.** The log does not say whether a cold start or an ordinary election began a run, but the seat knows that it has had this tail before. A replica now tells its peers where the last tail ended that a leader replaced, and they tell its next start.
+A copy that ends no later in the same epoch holds nothing that the seat has not given up already, so it is refilled.
+
+Beginning no run for a follower's stale doubt was the other option. It would not have covered a cold start that passes a tail over, and runs are how a fork is traced.
+
+**What is left.** The peers keep that in memory, and only for the latest tail. After they have all restarted, or if the tail went with a wiped disk, the copy is still turned away, as any disk is that may have missed a cold start.

@@ -1,6 +1,6 @@
 # Bug 602: a full archive stayed full
 
-**The case that was seen is fixed. The bug stays open for [what is left](#what-is-left).**
+**The case that was seen is fixed. [What is left](#what-is-left) is a stated limit.**
 
 **How it showed.** A harsh run of the outside check broke promise S11 at `69a560d`, with seed 11204, on a starved machine. The archive filled its disk while a member was down, whose keys were rotated twice meanwhile.
 The member came back, the archive was pruned once, and trades went on. Within two seconds the archive was full again. For the next 80 s every upload failed for lack of room, and by the count of the leader's warnings so did every pruning.
@@ -24,13 +24,16 @@ It is read back like any other ([700](700-a-damaged-backup-became-the-anchor.md)
 ## What is left
 
 - A busy replica keeps only its last few backups. If it has tidied away those within the backlog, its anchor still waits for the one candidate. Pinning them all would fill the backups' room instead, as in [305](305-archive-crowds-out-backups.md).
-  `the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups` shows the lag, and is expected to fail. No halt has been seen from it.
+  `the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older_backups` showed the lag, and passes now. Three more backups, the *waypoints*, are pinned, evenly spread over the backlog, so the anchor follows in steps.
+  That costs three more copies of a store at worst. At the peak, all stores together are about 3 GB, and an hour's backlog 60 GB.
+  The first attempt kept them only within the room that recent backups may take. The test still failed, since those use that room first.
   A replica that restarts during the backlog lags in the same way, since the fix of [832](832-a-late-deletion-takes-the-anchor.md#after-a-restart).
 - Kept objects overlapped, which is now fixed. When the store takes one member's object and refuses another's, the first stays, and the next attempt copies the same segments in smaller pieces. That took 0.5 MB of the 6 in one run of the script.
   It ends once that member's anchor passes them. `a_full_archive_keeps_no_envelope_twice`, in `sequencer/src/tests/pruning.rs`, showed it, and passes now.
   Deleting the first object is unsafe, since another leader may have deleted its segments by then. Building on it would have segments deleted for an object that the attempt has not confirmed.
   So each attempt now lists the objects afresh, reads back one that already covers the start of what it would store, checks that it is of this log and that the store is the same, and stores only the rest.
 - The backlog can now be [as large as the disks](../the-backlog-on-disk.md), so a store with little room should be given a lower `backlog_bytes`. Refusing work by the store's own room was not built, as S3 does not tell it.
+  No waypoint helps with the backlog of an outage, since no backup could be stored then.
 
 The fix widened the window in which a deletion that lands late can take the anchor, which is [bug 832](832-a-late-deletion-takes-the-anchor.md).
 
