@@ -379,9 +379,7 @@ impl ParticipantNode {
     fn recover_from(&mut self, env: &mut Environment, fault: Fault, is_whole: bool) -> Checked {
         let Fault::Store(error) = &fault else { return Err(self.halted(fault)) };
         narrate!(env, "{} closes its store: {error}", self.name());
-        env.begin_again(self.process);
-        self.trade_commands = TradeCommands::new(self.process);
-        self.begin_holding(env);
+        self.begin_again(env);
         match error {
             StoreError::Unavailable(_) if env.now() < self.disk_full_until => {
                 env.tally.count(Group::Recovery, "stores closed for want of room");
@@ -485,6 +483,13 @@ impl ParticipantNode {
             Phase::Down | Phase::Stalled | Phase::OutOfRoom => {}
         }
         Ok(())
+    }
+
+    /// All that the process has under way is dropped, so its hold must be renewed afresh.
+    fn begin_again(&mut self, env: &mut Environment) {
+        env.begin_again(self.process);
+        self.trade_commands = TradeCommands::new(self.process);
+        self.begin_holding(env);
     }
 
     /// For each life of the process.
@@ -621,9 +626,7 @@ impl ParticipantNode {
             Some(Event::Broken(StreamError::Pruned { through })) => {
                 narrate!(env, "{} finds the log pruned through {through}", self.name());
                 env.tally.count(Group::Recovery, "stores older than the log");
-                env.begin_again(self.process);
-                self.trade_commands = TradeCommands::new(self.process);
-                self.begin_holding(env);
+                self.begin_again(env);
                 self.restore(env, through);
             }
             Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
@@ -638,16 +641,15 @@ impl ParticipantNode {
             Some(Event::Broken(StreamError::Abandoned(range))) => {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());
                 env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
-                env.begin_again(self.process);
-                (self.trade_commands, self.disk.files) = (TradeCommands::new(self.process), None);
+                self.begin_again(env);
+                self.disk.files = None;
                 self.abandoned.add(range);
                 self.restore(env, Timestamp::ZERO);
             }
             // It ends, and is started again.
             Some(Event::Broken(StreamError::Fork { .. })) if env.witness.log.is_in_a_disaster() => {
                 env.tally.count(Group::Recovery, "members that found the log forked");
-                env.begin_again(self.process);
-                self.trade_commands = TradeCommands::new(self.process);
+                self.begin_again(env);
                 self.flush()?;
                 self.open(env)?;
             }
