@@ -71,6 +71,11 @@ pub trait Command {
     /// Whether something that it has sent is in the log, or may yet get there.
     fn was_sent(&self) -> bool;
 
+    /// Whether the core is sure to touch the topic when the call can end, even by the passing of time.
+    fn is_watched(&self) -> bool {
+        false
+    }
+
     /// `age` is how long ago the call began, by the node's own clock.
     fn step(
         &mut self,
@@ -163,7 +168,8 @@ impl<C: Command> PendingCommand<C> {
         } else if now - self.reached.1 > MAX_STANDSTILL {
             return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
         }
-        Ok(Poll::Pending((age / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)))
+        let least = if self.command.is_watched() { LOOK_AGAIN_WHEN_OLD } else { LOOK_AGAIN };
+        Ok(Poll::Pending((age / 4).clamp(least, LOOK_AGAIN_WHEN_OLD)))
     }
 }
 

@@ -37,6 +37,8 @@ pub struct SubmitCommand {
     held: Option<Box<Progress>>,
     /// Another call may have sent it, as a [rider](TradeCommand::carry).
     was_carried: bool,
+    /// Its notice is in the log, so the core keeps its time.
+    is_filed: bool,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -63,7 +65,14 @@ impl SubmitCommand {
             false if trade_command.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { trade_command, until, refusal_sent_at: None, held: None, was_carried: false }
+        Self {
+            trade_command,
+            until,
+            refusal_sent_at: None,
+            held: None,
+            was_carried: false,
+            is_filed: false,
+        }
     }
 
     /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
@@ -104,6 +113,10 @@ impl Command for SubmitCommand {
 
     fn was_sent(&self) -> bool {
         self.trade_command.was_sent() || self.refusal_sent_at.is_some()
+    }
+
+    fn is_watched(&self) -> bool {
+        self.is_filed
     }
 
     fn step(
@@ -181,6 +194,7 @@ impl SubmitCommand {
         if let Some(submission) = progress.send {
             node.send(submission).inspect_err(|_| trade_command.was_not_sent())?;
         }
+        self.is_filed = progress.is_sequenced && trade_command.sends_notice();
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;
         let is_far_enough = match self.until {

@@ -76,14 +76,16 @@ impl LedgerSnapshot<'_> {
         term: Term,
         controls: Controls,
     ) -> Answer<DedupStatus> {
-        let (case, hash) =
-            ((side.party.clone(), side.key.clone()), Side::of(&side.legs, SidesDigest::of(side)));
+        let case = (side.party.clone(), side.key.clone());
         if let Some(life) = INSTRUCTION_RECORDS.get(self.db, &case)? {
             if life.term.retries() != term.retries() {
                 let if_open = if term.retries() { conflict } else { given_a_time };
                 return Err(self.claimed(&side.key, &life, if_open).into());
             }
-            let is_same = life.side.as_ref().map(|filed| *filed == hash);
+            let is_same = life
+                .side
+                .as_ref()
+                .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
             let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
             if is_same == Some(true)
                 && ![first, Controls { revision: 0, ..life.controls() }].contains(&controls)
