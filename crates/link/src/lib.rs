@@ -317,6 +317,11 @@ impl Sender {
         self.link.outbox().note_call_wait(wait);
     }
 
+    /// See [`Outbox::set_follow_up_lag`].
+    pub fn set_follow_up_lag(&self, lag: Duration) {
+        self.link.outbox().set_follow_up_lag(lag);
+    }
+
     /// How many first tries in 256 this node refuses, whichever other members they need.
     pub fn shed(&self) -> u8 {
         self.link.outbox().admission().shed(self.link.member)

@@ -322,6 +322,7 @@ fn apply(
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);
     }
+    serving.link.set_follow_up_lag(core.follow_up_lag());
     serving.link.has_read(batch);
     if core.has_caught_up() && !had_caught_up {
         // So a node whose disk is full does not serve for a moment after each attempt.

@@ -343,6 +343,11 @@ impl Participant {
             || self.is_reading_ahead()
     }
 
+    /// How long what the node sends by itself is queueing before it is made.
+    pub fn follow_up_lag(&self) -> Duration {
+        self.scheduler.lag(self.position.offset)
+    }
+
     pub fn in_flight(&self) -> usize {
         self.pending_requests.count()
     }

@@ -22,7 +22,7 @@ mod parking;
 mod waitlist;
 mod waitlists;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
@@ -44,7 +44,8 @@ use crate::overload::Reporter;
 use crate::state::schema::{EXPIRIES, InstructionKey, Timer};
 use crate::{CallError, Context, CoordinatorSignal, LedgerSnapshot, State};
 
-const MAX_APPOINTMENTS: usize = 16_384;
+/// Every open instruction has one for its allegement, and a counterparty may have tens of thousands open.
+const MAX_APPOINTMENTS: usize = 65_536;
 /// A quiet node takes its looks on the thread that votes, so one batch is followed by only so many of them, and
 /// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
 const LOOKS_PER_BATCH: usize = 1024;
@@ -84,7 +85,8 @@ pub struct Scheduler {
     /// What is left of the rescan's share of this period.
     rescan_share: u32,
     pub reporter: Reporter,
-    sets_out: usize,
+    /// When each set of looks that is still out was handed out.
+    sets_out: VecDeque<Offset>,
     reports: Channel<Vec<Result<Report, StoreError>>>,
 }
 
@@ -132,7 +134,7 @@ impl Default for Scheduler {
             refusals: [0; QUEUES],
             rescan_share: 0,
             reporter: Reporter::default(),
-            sets_out: 0,
+            sets_out: VecDeque::new(),
             reports: channel(),
         }
     }
@@ -177,9 +179,15 @@ impl Scheduler {
         now.since(oldest).max(if is_full { TIME_TO_SPARE / 8 } else { Duration::ZERO })
     }
 
+    /// How long the oldest first look has been due, or with another thread. Admission control counts this as a queue.
+    pub fn lag(&self, now: Offset) -> Duration {
+        let oldest = [self.by_due[NEWS].first().map(|(due, _)| due), self.sets_out.front()];
+        oldest.into_iter().flatten().map(|since| now.since(*since)).sum()
+    }
+
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
-            || self.sets_out > 0
+            || !self.sets_out.is_empty()
             || self.waitlists.is_due(now)
             || self.netting.is_due(now)
             || self.deferred.is_due(now, &self.reporter.congestion)
@@ -212,7 +220,7 @@ impl Scheduler {
         now: Offset,
     ) -> Result<Vec<FollowUps>, StoreError> {
         let mut sets = Vec::new();
-        while self.sets_out < MAX_SETS_OUT {
+        while self.sets_out.len() < MAX_SETS_OUT {
             let (db, mut looks) = (state.snapshot(), Vec::new());
             self.begin_period_if_due(&*db, now)?;
             while looks.len() < LOOKS_PER_SET
@@ -225,7 +233,7 @@ impl Scheduler {
             if looks.is_empty() {
                 break;
             }
-            self.sets_out += 1;
+            self.sets_out.push_back(now);
             sets.push(FollowUps {
                 looks,
                 db,
@@ -252,7 +260,7 @@ impl Scheduler {
         };
         let (now, mut sends) = (snapshot.offset(), 0);
         while let Ok(reports) = self.reports.1.try_recv() {
-            self.sets_out -= 1;
+            self.sets_out.pop_front();
             for report in reports {
                 let report = report?;
                 // A case that has changed since then has another appointment, or needs none.

@@ -132,6 +132,9 @@ struct RecipientLimiter {
     /// `None` while it stands open.
     per_s: Option<f64>,
     is_swamped: bool,
+    /// The reader has a level, which stops whole trades. A pace would stop only the busiest sender's side of a
+    /// trade, and so waste the other sides.
+    has_level: bool,
     /// How many it has let through, and how many it has stopped, that its pace has yet to cover.
     ahead: f64,
     line: f64,
@@ -160,7 +163,12 @@ impl RecipientLimiter {
     }
 
     fn may_stop(&self, work: Work) -> bool {
-        work != Work::Unpaced && (work != Work::Preparing || self.is_swamped)
+        match work {
+            Work::Unpaced => false,
+            Work::Preparing => self.is_swamped,
+            Work::Waiting { .. } | Work::Promised(_) => self.is_swamped || !self.has_level,
+            Work::New | Work::Prepared => true,
+        }
     }
 
     fn has_room(&self, lead: Duration) -> bool {
@@ -248,6 +256,9 @@ impl AdmissionControl {
 
     pub fn set_levels(&mut self, now: Duration, status: &Status) {
         self.shedder.set_levels(now, status);
+        for (reader, limiter) in &mut self.limiters {
+            limiter.has_level = status.levels.iter().any(|level| level.member == *reader);
+        }
         self.deferral.set_paused(now, &status.paused);
     }
 
@@ -520,6 +531,27 @@ mod tests {
             admitted[kind] += u32::from(answer.is_ok());
         }
         assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
+    }
+
+    #[test]
+    fn a_pace_splits_no_trade_that_a_level_has_admitted_unless_its_reader_is_swamped() {
+        let (reader, now) = (MemberId(2), Duration::ZERO);
+        let admits_all = |(has_level, is_swamped): (bool, bool)| {
+            let mut admission = AdmissionControl::default();
+            let level = has_level.then_some(crate::wire::Level { member: reader, shed: 9 });
+            admission.set_paces(now, &[RateLimit { reader, per_s: 10, is_swamped }]);
+            admission
+                .set_levels(now, &Status { levels: Vec::from_iter(level), ..Status::default() });
+            let kinds = [Work::Waiting { rank: 0, settle_by: Timestamp::MAX }, Work::Promised(now)];
+            kinds
+                .repeat(50)
+                .into_iter()
+                .all(|it| admission.admit(now, &submission(), it, false).is_ok())
+        };
+        assert_eq!(
+            [(true, false), (false, false), (true, true)].map(admits_all),
+            [true, false, false]
+        );
     }
 
     #[test]

@@ -96,6 +96,8 @@ struct Queue {
     unsent_weight: usize,
     sent: VecDeque<Queued>,
     sent_weight: usize,
+    /// All that the queue holds counts for this much against the quota.
+    quota_bytes: u64,
     /// On this connection.
     settled: u64,
     /// Those up to this number may be in the log by way of an earlier connection.
@@ -162,6 +164,7 @@ pub struct Outbox {
     is_saturation_due: bool,
     /// The least that a call has waited in front of the API since the last report.
     call_wait: Option<Duration>,
+    follow_up_lag: Duration,
     /// Whether the report that is due has had its [`Request::Queueing`].
     has_told_queueing: bool,
     /// The latest time that it has been given.
@@ -208,6 +211,7 @@ impl Outbox {
             is_delay_due: false,
             is_saturation_due: false,
             call_wait: None,
+            follow_up_lag: Duration::ZERO,
             has_told_queueing: false,
             now: Duration::ZERO,
             previews: Vec::new(),
@@ -250,6 +254,7 @@ impl Outbox {
         }
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
+        queue.quota_bytes += submission.quota_bytes();
         queue.unsent.push_back(Queued { number: None, premise, submission });
         Ok(())
     }
@@ -396,10 +401,16 @@ impl Outbox {
         self.call_wait = Some(self.call_wait.map_or(wait, |least| least.min(wait)));
     }
 
+    /// What the member sends by itself, for work that it has taken, is waiting this long to be made.
+    pub fn set_follow_up_lag(&mut self, lag: Duration) {
+        self.follow_up_lag = lag;
+    }
+
     fn take_queueing(&mut self) -> Option<OwnWaits> {
         let calls = self.call_wait.take().unwrap_or_default();
         let in_flight = &self.admission.deferral.in_flight;
         let sends = self.check_quota().map_or(Duration::ZERO, |()| in_flight.wait(self.now));
+        let sends = sends + self.follow_up_lag;
         let waits = match self.admission.is_saturated {
             true => OwnWaits { at_node: sends.saturating_add(calls), at_clients: Duration::ZERO },
             false => OwnWaits { at_node: sends, at_clients: calls },
@@ -627,17 +638,20 @@ impl Outbox {
             {
                 queue.settled += 1;
                 queue.sent_weight -= submission.weight();
+                queue.quota_bytes -= submission.quota_bytes();
             }
             queue.unsent.retain(|Queued { submission, .. }| {
                 let expired = submission.expires_at <= status.time;
-                queue.unsent_weight -= if expired { submission.weight() } else { 0 };
+                if expired {
+                    queue.unsent_weight -= submission.weight();
+                    queue.quota_bytes -= submission.quota_bytes();
+                }
                 !expired
             });
         }
-        let Queue { sent, unsent, .. } = &self.queues[Lane::NewWork as usize];
-        let unsettled = sent.iter().chain(unsent).map(|it| it.submission.quota_bytes());
+        let unsettled = self.queues[Lane::NewWork as usize].quota_bytes;
         let usage = status.usage.filter(|_| status.time >= self.governed_at);
-        self.usage = usage.map(|usage| usage.plus(unsettled.sum()));
+        self.usage = usage.map(|usage| usage.plus(unsettled));
     }
 }
 

@@ -220,7 +220,7 @@ pub struct Status {
 /// How long a member's new work waits before it reaches the leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnWaits {
-    /// This is spent in its outbox, and in front of its API while that is saturated.
+    /// This is spent in its scheduler and its outbox, and in front of its API while that is saturated.
     pub at_node: Duration,
     /// Its clients say that they have spent this. It counts only towards the median of all members, so
     /// that no client can have its node's other work refused.

@@ -16,7 +16,7 @@ use crate::state::schema::InstructionKey;
 /// For all queues together. Any beyond these are left to a rescan.
 const MAX_DEFERRED: usize = 1 << 19;
 /// In a burst, most sides wait for others that are merely behind them in some line. Telling those would
-/// double the work, so allegements and recalls wait this long for the burst to end.
+/// double the work, so allegements and recalls wait this long for the burst to end. Where time is short, they wait for half of it.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +55,8 @@ impl Wait {
         let own: &[Awaited] = match follow_up {
             FollowUp::Assemble => &[],
             FollowUp::Allege | FollowUp::Recall => {
-                until = until.min(due.start.plus(LONGEST_SILENCE));
+                let halfway = due.start.plus(due.end.since(due.start) / 2);
+                until = until.max(halfway).min(due.start.plus(LONGEST_SILENCE));
                 &[Awaited::Calm, Awaited::Window]
             }
             _ => &[Awaited::Window],

@@ -139,6 +139,8 @@ pub struct Waitlists {
     /// How many of those still have a promise.
     turns_out: u32,
     window: f64,
+    /// About how many attempts that needed no turn have ended in the last [`PATIENCE`], since the last dated turn.
+    least_window: f64,
     delay: Delay,
     review_at: Offset,
     /// While the window keeps some from their turns: since when it has.
@@ -155,6 +157,7 @@ impl Waitlists {
             turns: BTreeMap::new(),
             turns_out: 0,
             window: WINDOW.1,
+            least_window: 0.0,
             delay: Delay::default(),
             review_at: Offset::ZERO,
             full_since: None,
@@ -255,6 +258,7 @@ impl Waitlists {
         let list = self.list(&resource);
         (list.promised, list.turns_out) = (list.promised + need, list.turns_out + 1);
         self.turns_out += 1;
+        self.least_window *= f64::from(!is_dated);
         self.stir(&resource);
         let turn = Turn {
             began_at: now,
@@ -272,10 +276,17 @@ impl Waitlists {
 
     pub fn on_outcome(&mut self, case: &InstructionKey, requested_at: Offset, now: Offset) {
         self.delay.on_outcome(requested_at, now);
+        self.least_window += f64::from(!self.turns.contains_key(case));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
             self.resize(STEP_IF_DECIDED, turn.is_dated, now);
             self.take_back(turn.promise, |_| 1);
         }
+    }
+
+    /// However slow the ledger is, turns keep up with new instructions. Otherwise a node that passes on what it
+    /// receives would go on taking receipts, and let the deliveries that they pay for run out of time.
+    fn has_room(&self) -> bool {
+        f64::from(self.turns_out) < self.window.max(self.least_window)
     }
 
     fn resize(&mut self, step: Step, is_dated: bool, now: Offset) {
@@ -286,7 +297,7 @@ impl Waitlists {
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
-        !self.stirred.is_empty() && f64::from(self.turns_out) < self.window
+        !self.stirred.is_empty() && self.has_room()
             || !self.turns.is_empty() && self.review_at <= now
             || self.dates.first().is_some_and(|(date, _)| *date <= now)
             || !self.lists.is_empty() && self.calendar_changes_at.is_some_and(|at| at <= now)
@@ -311,7 +322,7 @@ impl Waitlists {
         self.review(now);
         self.wake(context, now);
         let mut bypasses = MAX_BYPASSES;
-        while f64::from(self.turns_out) < self.window
+        while self.has_room()
             && let Some(resource) = self.stirred.pop_front()
         {
             let list = self.lists.get_mut(&resource).expect("a list stays while it is stirred");
@@ -362,6 +373,8 @@ impl Waitlists {
         if now < self.review_at {
             return;
         }
+        let elapsed = now.since(self.review_at) + PATIENCE / 5;
+        self.least_window *= 1.0 - elapsed.div_duration_f64(PATIENCE).min(1.0);
         self.review_at = now.plus(PATIENCE / 5);
         let mut overdue = Vec::new();
         self.turns.retain(|_, turn| {
@@ -385,5 +398,24 @@ impl Waitlists {
         list.turns_out -= 1;
         self.turns_out -= 1;
         self.stir(&resource);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::TradeKey;
+
+    use super::*;
+
+    #[test]
+    fn turns_keep_up_with_new_instructions_in_a_slow_ledger_but_only_while_those_keep_coming() {
+        let mut lists = Waitlists::load(&store::MemoryStore::default()).unwrap();
+        let key = TradeKey { submitter: "a".parse().unwrap(), id: "t".parse().unwrap() };
+        let (case, now) = ((key.submitter.clone(), key), Offset::ZERO.plus(FORGET_AFTER));
+        lists.turns_out = 400;
+        (0..500).for_each(|_| lists.on_outcome(&case, Offset::ZERO, now));
+        assert!(lists.has_room());
+        lists.review(now.plus(PATIENCE));
+        assert!(!lists.has_room());
     }
 }

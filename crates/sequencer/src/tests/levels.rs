@@ -333,3 +333,14 @@ fn calls_that_queue_in_clients_raise_a_level_only_if_they_do_at_most_members() {
         assert_eq!(market.worst(|_| true).1 > 0, is_shed);
     }
 }
+
+#[test]
+fn a_node_that_reads_promptly_but_cannot_make_its_attempts_gets_a_level_of_its_own() {
+    let mut market = Market::new(1_000_000);
+    let outbox = &mut market.world.members[usize::from(BANKS.start - MEDIATOR)].outbox;
+    outbox.set_follow_up_lag(Duration::from_millis(500));
+    market.offer(2000, 0..2000, false);
+    market.run_until(2000);
+    let refusals = |needs| market.worst(|it| it.members.contains(&BANKS.start) == needs).1;
+    assert!(refusals(true) > 0 && refusals(false) == 0);
+}
