@@ -13,7 +13,6 @@ use socket2::SockRef;
 use stream::Route;
 use stream::wire::{MAX_REPLY_BYTES, Reply, Request};
 use tokio::io::AsyncWrite;
-use tokio::net::TcpStream;
 
 #[derive(Default)]
 pub enum Socket {
@@ -63,13 +62,10 @@ impl Socket {
 
     /// From now on the current runtime watches it. One that is not open yet, or cannot move, is closed.
     pub fn move_here(&mut self) {
-        if let Self::Open(open) = self {
-            let socket = open.replies.source().socket();
-            let twin = SockRef::from(&*socket).try_clone();
-            if let Ok(moved) = twin.and_then(|twin| TcpStream::from_std(twin.into())) {
-                *socket = moved;
-                return;
-            }
+        if let Self::Open(open) = self
+            && open.replies.source().move_here().is_ok()
+        {
+            return;
         }
         *self = Self::Closed;
     }

@@ -1,12 +1,13 @@
 //! The shell around a [`Replica`]: an event loop on one thread, with a second thread for the disk.
 //!
-//! Each connection is a task that does its own encoding and encryption. A turn of the loop reads all
-//! sockets that are ready, polls the core once, and writes once to each socket that has replies.
-//! Connections move to other threads only while the loop is short of time: see [`pool`].
+//! Each connection is a task that does its own encoding and encryption. Those of members run on
+//! [`io_threads`], and the others on the loop unless that is short of time: see [`pool`]. A turn of the
+//! loop takes all that has arrived, and polls the core once.
 
 mod damage;
 mod generation;
 mod handshakes;
+mod io_threads;
 mod members;
 mod metrics;
 mod peers;
@@ -14,16 +15,18 @@ mod pool;
 mod storage;
 mod watchdog;
 
-use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use base::NodeError;
 use generation::Generation;
 use handshakes::Handshakes;
+use io_threads::IoThreads;
 use members::{FromMember, ToMember};
 use metrics::METRICS;
 use peers::{Dialler, Peers};
-use pool::{Offloader, Pool};
+use pool::{Offloader, Pool, run_on};
+use rustc_hash::FxHashMap;
 use shell::tls::Tls;
 use shell::{Addresses, Alarm, DataDir, Health, Identity};
 use storage::{Archiver, DiskThread};
@@ -42,9 +45,6 @@ use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, S
 const QUEUE_CAPACITY: usize = 1024;
 /// How many inputs of each queue are taken before the core is polled.
 const INPUTS_PER_POLL: usize = 256;
-/// While the log is heavy, turns that hear from members are this far apart. Their packets then wake
-/// nobody, and more of them share a read.
-const HEAVY_TURN: Duration = Duration::from_micros(400);
 const MAX_HANDSHAKES: usize = 2048;
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,6 +82,7 @@ pub async fn run(
     let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
     let pool = Pool::start()?;
     let offloader = pool.offloader();
+    let io_threads = Arc::new(IoThreads::start(&member_inputs)?);
     let archiver = Archiver::new(
         &config,
         key,
@@ -98,6 +99,7 @@ pub async fn run(
         offloader.clone(),
         inputs.clone(),
         member_inputs,
+        io_threads.clone(),
     ));
     let (alarm, damage) = watch::channel(None);
     tasks.spawn(damage::watch(data_dir.path().to_owned(), alarm));
@@ -109,7 +111,8 @@ pub async fn run(
         watchdog: Watchdog::start(started)?,
         generation,
         damage,
-        members: HashMap::new(),
+        members: FxHashMap::default(),
+        io_threads,
         peers: Peers::dial(seat, &dialler, &offloader, &inputs, &mut tasks),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
@@ -127,13 +130,6 @@ pub async fn run(
     core.join_all().await.remove(0)
 }
 
-/// Interrupt coalescing. It blocks the thread on purpose, since a runtime that waits is woken by every packet.
-async fn sleep_after_writing(until: Instant) {
-    tokio::task::yield_now().await;
-    std::thread::sleep(until.saturating_duration_since(Instant::now()));
-    tokio::task::yield_now().await;
-}
-
 fn cannot_start_thread(error: std::io::Error) -> NodeError {
     let message = format!("cannot start a thread ({error}); raise the process's limits");
     NodeError::transient("OUT_OF_RESOURCES", message)
@@ -145,7 +141,8 @@ struct Node {
     watchdog: Watchdog,
     generation: Option<Generation>,
     damage: watch::Receiver<Option<String>>,
-    members: HashMap<ConnectionId, ToMember>,
+    members: FxHashMap<ConnectionId, ToMember>,
+    io_threads: Arc<IoThreads>,
     peers: Peers,
     archiver: Archiver,
     disk: DiskThread,
@@ -170,6 +167,7 @@ impl Node {
                 biased;
                 _ = ticks.tick() => {
                     self.publish(health);
+                    self.io_threads.set_period(self.replica.intake_period());
                     if stop_by.is_none() && shutdown.is_cancelled() {
                         stop_by = Some(Instant::now() + HAND_OVER_WITHIN);
                         inside.push(Input::Stopping);
@@ -183,7 +181,7 @@ impl Node {
             inside.extend(std::iter::from_fn(|| from_inside.try_recv().ok()).take(INPUTS_PER_POLL));
             outside
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
-            let (now, has_heard_members) = (self.now(), !outside.is_empty());
+            let now = self.now();
             self.replica.note_running(self.watchdog.begin_turn(now.monotonic));
             // After the inputs have been taken, so that a turn in which a snapshot is restored can
             // only repeat what the original did with them.
@@ -196,11 +194,7 @@ impl Node {
             for output in self.replica.poll(now)? {
                 self.carry_out(output);
             }
-            let (began, is_heavy) = (self.started + now.monotonic, self.replica.is_log_heavy());
-            self.pool.note_turn(began, is_heavy);
-            if is_heavy && has_heard_members {
-                sleep_after_writing(began + HEAVY_TURN).await;
-            }
+            self.pool.note_turn(self.started + now.monotonic, self.replica.is_log_heavy());
             // The connections must write and read between two turns, even if the core need not wait.
             if self.replica.has_work() || !from_inside.is_empty() || !from_members.is_empty() {
                 tokio::task::yield_now().await;
@@ -289,6 +283,7 @@ async fn accept(
     offloader: Offloader,
     inputs: mpsc::Sender<Input>,
     member_inputs: mpsc::Sender<FromMember>,
+    io_threads: Arc<IoThreads>,
 ) {
     let mut handshakes = Handshakes::new(MAX_HANDSHAKES);
     let mut tasks = JoinSet::new();
@@ -306,16 +301,18 @@ async fn accept(
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
         let (handshake, offloader) =
             (handshakes.accept(tls, socket, source.ip()), offloader.clone());
+        let threads = io_threads.clone();
         tasks.spawn(async move {
             let (identity, socket) =
-                timeout(HANDSHAKE_TIMEOUT, offloader.in_pool(handshake)).await??;
+                timeout(HANDSHAKE_TIMEOUT, run_on(&offloader.pool, handshake)).await??;
             let ended = match identity {
                 Identity::Sequencer(from) => {
                     offloader.by_load(peers::listen(from, socket, addresses, inputs)).await
                 }
                 Identity::Member(member) => {
-                    let serve = members::serve(connection, MemberId(member), socket, member_inputs);
-                    offloader.by_load(serve).await
+                    let member = MemberId(member);
+                    members::serve(connection, member, socket, member_inputs, &threads, offloader)
+                        .await
                 }
             };
             ended.inspect_err(|error| tracing::debug!(%identity, %error, "a connection ended"))

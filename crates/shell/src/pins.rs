@@ -110,6 +110,12 @@ impl Connection {
         self.stream.get_mut().0
     }
 
+    /// From now on the current runtime watches the socket.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let twin = socket2::SockRef::from(&*self.socket()).try_clone()?;
+        TcpStream::from_std(twin.into()).map(|moved| *self.socket() = moved)
+    }
+
     pub(crate) fn protocol(&self) -> Option<&[u8]> {
         self.stream.get_ref().1.alpn_protocol()
     }

@@ -1,6 +1,8 @@
 //! One member's connection.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use base::Fingerprint;
@@ -10,6 +12,8 @@ use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
 use tokio::sync::{mpsc, oneshot};
 
+use super::io_threads::IoThreads;
+use super::pool::{Offloader, run_on, run_while};
 use crate::ConnectionId;
 
 /// Well inside the core's window, and rare enough to cost it nothing.
@@ -34,6 +38,13 @@ pub enum FromMember {
     Disconnected(ConnectionId),
 }
 
+impl FromMember {
+    /// Whether more of the connection's requests are probably waiting.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Requests(_, requests) if requests.len() == REQUESTS_PER_INPUT)
+    }
+}
+
 /// Dropping it closes the connection.
 pub struct ToMember {
     /// Each with its weight. Bounded by the core, which sends no more until it hears that these were flushed.
@@ -48,11 +59,42 @@ impl ToMember {
     }
 }
 
+/// A connection begins on an intake thread, and moves to a delivery thread if it turns out to be a reader's.
+/// The mediator's begins on the loop, since previews and their verdicts must not wait for a bundle.
 pub async fn serve(
+    connection: ConnectionId,
+    member: MemberId,
+    mut socket: Connection,
+    to_loop: mpsc::Sender<FromMember>,
+    threads: &IoThreads,
+    offloader: Offloader,
+) -> io::Result<()> {
+    let (is_mediator, is_reader) = (member == MemberId::MEDIATOR, Arc::<AtomicBool>::default());
+    if !is_mediator {
+        let _there = threads.intake.enter();
+        socket.move_here()?;
+    }
+    let inputs = if is_mediator { to_loop } else { threads.inputs.clone() };
+    let mut talk = Box::pin(converse(connection, member, socket, inputs, is_reader.clone()));
+    let beginning = async move {
+        (run_while(|| !is_reader.load(Ordering::Relaxed), talk.as_mut()).await, talk)
+    };
+    let begun = match is_mediator {
+        false => run_on(&threads.intake, beginning).await,
+        true => offloader.by_load(beginning).await,
+    };
+    match begun {
+        (Some(ended), _) => ended,
+        (None, talk) => run_on(threads.delivery(connection), talk).await,
+    }
+}
+
+async fn converse(
     connection: ConnectionId,
     member: MemberId,
     socket: Connection,
     inputs: mpsc::Sender<FromMember>,
+    is_reader: Arc<AtomicBool>,
 ) -> io::Result<()> {
     let tell = async |input| inputs.send(input).await.map_err(|_| io::Error::other("stopping"));
     let ((replies, mut to_write), (_open, closed)) =
@@ -69,6 +111,9 @@ pub async fn serve(
                 && let Some(request) = requests.buffered()?
             {
                 arrived.push(request);
+            }
+            if arrived.iter().any(|it| matches!(it, Request::Subscribe { .. })) {
+                is_reader.store(true, Ordering::Relaxed);
             }
             tell(FromMember::Requests(connection, arrived)).await?;
         }

@@ -1,4 +1,5 @@
 //! Adaptive offloading: a pool of threads to which the event loop's connections move while it is busy.
+//! Those are the other replicas' and the mediator's, since the rest have [threads of their own](super::io_threads).
 //!
 //! Passing a message to another thread costs a wake-up, which is dearer than encrypting and sending
 //! it. So connections run on the loop's own thread for as long as that keeps up. A loop that is merely
@@ -26,8 +27,10 @@ const JUDGE_EVERY: Duration = Duration::from_millis(200);
 /// A trade waits for about ten turns in all.
 const BUSY_SHARE: f64 = 0.85;
 const LONG_TURN: Duration = Duration::from_millis(1);
+/// A heavy log takes long to encrypt and to send, so its connections leave sooner.
+const BUSY_SHARE_IF_HEAVY: f64 = 0.5;
 /// They come back once the loop and the pool together are less busy than this share of one thread.
-const RETURN_BELOW: f64 = 0.75;
+const RETURN_BELOW: f64 = 0.45;
 /// The pool's own wake-ups can keep it above that. So unless the log is heavy, they come back after this
 /// long anyway, to see whether the loop keeps up now.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -88,6 +91,7 @@ impl Pool {
         let turns = std::mem::take(&mut self.turns_since);
         (self.judged_at, self.busy_for) = (now, busy_for);
         self.offloaded_at = match self.offloaded_at {
+            None if is_log_heavy && own > elapsed.mul_f64(BUSY_SHARE_IF_HEAVY) => Some(now),
             None => (own > elapsed.mul_f64(BUSY_SHARE) && own > LONG_TURN * turns).then_some(now),
             Some(_) if own + pool < elapsed.mul_f64(RETURN_BELOW) => None,
             Some(at) => (is_log_heavy || now < at + RETRY_AFTER).then_some(at),
@@ -109,20 +113,32 @@ fn busy_for(runtime: &Handle) -> Duration {
     (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
 }
 
-impl Offloader {
-    /// Runs `work` in the pool. Dropping the result ends it.
-    pub async fn in_pool<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        match AbortOnDropHandle::new(self.pool.spawn(work)).await {
-            Ok(output) => output,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The pool has been shut down, and so the caller is about to be dropped.
-            Err(_) => std::future::pending().await,
-        }
+/// Runs `work` on another runtime. Dropping the result ends it.
+pub async fn run_on<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    match AbortOnDropHandle::new(runtime.spawn(work)).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // That runtime has been shut down, and so the caller is about to be dropped.
+        Err(_) => std::future::pending().await,
     }
+}
 
+/// Returns `None` if the work is woken when it no longer `belongs_here`.
+pub async fn run_while<F: Future>(
+    belongs_here: impl Fn() -> bool,
+    mut work: Pin<&mut F>,
+) -> Option<F::Output> {
+    poll_fn(|context| match belongs_here() {
+        true => work.as_mut().poll(context).map(Some),
+        false => Poll::Ready(None),
+    })
+    .await
+}
+
+impl Offloader {
     /// Runs `work` on the calling thread, or in the pool while the loop is busy. It moves when it is
     /// next woken.
     pub async fn by_load<T: Send + 'static>(
@@ -131,28 +147,20 @@ impl Offloader {
     ) -> T {
         let mut work = Box::pin(work);
         loop {
-            if let Some(output) = self.run_while(false, work.as_mut()).await {
+            if let Some(output) = run_while(|| !self.is_on(), work.as_mut()).await {
                 return output;
             }
             let offloader = self.clone();
-            let away = async move { (offloader.run_while(true, work.as_mut()).await, work) };
-            match self.in_pool(away).await {
+            let away = async move { (run_while(|| offloader.is_on(), work.as_mut()).await, work) };
+            match run_on(&self.pool, away).await {
                 (Some(output), _) => return output,
                 (None, unfinished) => work = unfinished,
             }
         }
     }
 
-    async fn run_while<F: Future>(
-        &self,
-        is_offloading: bool,
-        mut work: Pin<&mut F>,
-    ) -> Option<F::Output> {
-        poll_fn(|context| match self.is_offloading.load(Ordering::Relaxed) == is_offloading {
-            true => work.as_mut().poll(context).map(Some),
-            false => Poll::Ready(None),
-        })
-        .await
+    fn is_on(&self) -> bool {
+        self.is_offloading.load(Ordering::Relaxed)
     }
 }
 
@@ -170,8 +178,8 @@ mod tests {
             let began = Instant::now();
             std::thread::sleep(JUDGE_EVERY);
             tokio::task::yield_now().await;
-            (0..100_000).for_each(|_| pool.note_turn(began, true));
-            pool.note_turn(Instant::now(), true);
+            (0..100_000).for_each(|_| pool.note_turn(began, false));
+            pool.note_turn(Instant::now(), false);
             assert_eq!(pool.offloaded_at, None);
         }
     }

@@ -1,7 +1,7 @@
 //! Admission levels, each steered by a delay with a proportional-integral controller, as in PIE.
 //!
 //! A member's delay is all the queueing that a trade meets at its node: in front of its API, in its
-//! outbox, and in its stream. The ledger's is that of the median member, and that of the log's commits.
+//! scheduler, in its outbox, and in its stream. The ledger's is that of the median member, and that of the log's commits.
 //!
 //! **Invariant.** A member can raise no level but its own, which concerns only the trades that need it.
 //! It holds because a member moves the median by one place at most, and because a reader's delay leaves
@@ -184,6 +184,10 @@ impl Levels {
     /// How long work queues in the ledger as a whole.
     pub fn common_delay(&self) -> Duration {
         self.ledger.delay
+    }
+
+    pub fn fastest_commit(&self) -> Duration {
+        self.commit.least.unwrap_or_default()
     }
 
     pub fn note_commit(&mut self, took: Duration) {

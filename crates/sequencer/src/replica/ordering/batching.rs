@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-/// About 6,000 trades a second. Below it there is no gap, and above it the gaps grow with the square
-/// of the flow, up to about 18,000.
+/// About 7,000 trades a second. Above it, queues are expected to grow with the square of the flow.
 const BUSY_BYTES_PER_S: f64 = 16e6;
 const MAX_STRETCH: f64 = 10.0;
-/// When the log is just busy.
+/// These are the gaps when the log is just heavy. They grow with the cube of the flow.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
 const BATCH_GAP: Duration = Duration::from_millis(2);
 /// This is about 1,500 trades a second. Below it, a wake-up is cheaper than a late answer.
@@ -19,7 +18,7 @@ const DELAYS_ECHOES_FROM_BYTES_PER_S: f64 = 4e6;
 const ECHO_DELAY: Duration = Duration::from_millis(20);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
-/// About 9,000 trades a second. The log is heavy from then until it is no longer busy.
+/// About 11,000 trades a second. Below it there is no gap. The log is heavy from then until it is no longer busy.
 const HEAVY_BYTES_PER_S: f64 = 24e6;
 /// A shorter delay is one slow sync, and no sign that processors are short.
 const SHORT_DELAY: Duration = Duration::from_millis(15);
@@ -63,7 +62,8 @@ impl Batching {
     /// How much longer queues may be expected to be than in a log that is just busy. A dip in a heavy
     /// flow does not lower it at once.
     pub fn queueing_factor(&self) -> f64 {
-        stretch(self.bytes_per_s.max(self.lasting_bytes_per_s)).max(1.0)
+        let load = self.bytes_per_s.max(self.lasting_bytes_per_s) / BUSY_BYTES_PER_S;
+        (load * load).clamp(1.0, MAX_STRETCH)
     }
 
     /// Where the typical member has a queue, processors are short whatever the flow. A gap that is
@@ -93,8 +93,8 @@ impl Batching {
 }
 
 fn stretch(bytes_per_s: f64) -> f64 {
-    let load = bytes_per_s / BUSY_BYTES_PER_S;
-    if load < 1.0 { 0.0 } else { (load * load).min(MAX_STRETCH) }
+    let load = bytes_per_s / HEAVY_BYTES_PER_S;
+    if load < 1.0 { 0.0 } else { (load * load * load).min(MAX_STRETCH) }
 }
 
 /// A moving average of the flow, after `bytes` more in `elapsed`.
@@ -116,6 +116,6 @@ mod tests {
             }
             batching.batch_gap().as_millis()
         });
-        assert_eq!(gaps, [0, 15, 20, 0]);
+        assert_eq!(gaps, [0, 12, 20, 0]);
     }
 }

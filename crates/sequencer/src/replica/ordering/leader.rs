@@ -38,7 +38,7 @@ use crate::replica::ordering::resends::Resends;
 /// What arrives while this many entries are uncommitted shares the next one.
 const EAGER_ENTRIES: usize = 3;
 /// Or those would leave with one submission each, and all that came next would wait for them.
-const EAGER_SPACING: Duration = Duration::from_millis(1);
+const EAGER_SPACING: Duration = Duration::from_micros(900);
 /// Between sites, those three leave together, and all else would wait a round trip for them. So more
 /// may follow, this far apart.
 const ENTRY_SPACING: Duration = Duration::from_millis(5);
@@ -47,8 +47,8 @@ pub const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 /// second while that stays under 50 ms.
 const MAX_WEIGHT_IN_FLIGHT: usize = 12 << 20;
 const MAX_ENTRY_WEIGHT: usize = 512 << 10;
-/// Between two entries, votes are stamped and previewed this often, or four times if entries are further apart.
-const PREVIEW_EVERY: Duration = Duration::from_micros(250);
+/// Members' requests gather for at least and at most this long. The votes among them are then stamped and previewed.
+const INTAKE_PERIOD: (Duration, Duration) = (Duration::from_micros(250), Duration::from_millis(1));
 /// They may take this much of the next entry, so that a flood of them leaves room for new work.
 const MAX_EARLY_WEIGHT: usize = MAX_ENTRY_WEIGHT / 4;
 /// An entry's timestamps run on from its first. So it takes nothing more once those would be this old.
@@ -408,6 +408,13 @@ impl Leader {
         }
     }
 
+    /// This is a small part of the time between two entries.
+    pub fn intake_period(&self) -> Duration {
+        let is_far = self.controllers.fastest_commit() >= ENTRY_SPACING;
+        let spacing = if is_far { ENTRY_SPACING } else { EAGER_SPACING };
+        (spacing.max(self.batching.entry_gap()) / 4).clamp(INTAKE_PERIOD.0, INTAKE_PERIOD.1)
+    }
+
     /// No entry is opened without room, or its timestamps would grow old while it waited for some.
     fn has_room_in_flight(&self) -> bool {
         self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
@@ -472,7 +479,7 @@ impl Leader {
         if self.previews.has_readers()
             && self.queue.has(Lane::Completion)
             && self.backlog < Backlog::Full
-            && now >= self.previewed_at + PREVIEW_EVERY.max(self.batching.entry_gap() / 4)
+            && now >= self.previewed_at + self.intake_period() * 2 / 3
             && self.open.as_ref().is_none_or(is_fresh)
             && self.has_room_in_flight()
         {

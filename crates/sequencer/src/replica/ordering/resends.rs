@@ -1,8 +1,7 @@
 //! How far the log has got with each outbox, so that what a member sends again after a change of
 //! leader is not sequenced again. An outbox sends each lane in order, so one number says it all.
 
-use std::collections::HashMap;
-
+use hashbrown::HashMap;
 use stream::wire::Lane;
 use stream::{Class, MemberId, ONCE_WINDOW, Timestamp};
 
