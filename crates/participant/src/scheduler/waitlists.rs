@@ -404,12 +404,13 @@ impl Waitlists {
 #[cfg(test)]
 mod tests {
     use ledger::TradeKey;
+    use store::{MemoryStore, Store};
 
     use super::*;
 
     #[test]
     fn turns_keep_up_with_new_instructions_in_a_slow_ledger_but_only_while_those_keep_coming() {
-        let mut lists = Waitlists::load(&store::MemoryStore::default()).unwrap();
+        let mut lists = Waitlists::load(&*MemoryStore::default().snapshot()).unwrap();
         let key = TradeKey { submitter: "a".parse().unwrap(), id: "t".parse().unwrap() };
         let (case, now) = ((key.submitter.clone(), key), Offset::ZERO.plus(FORGET_AFTER));
         lists.turns_out = 400;
