@@ -24,3 +24,6 @@ Four seconds of service forgive all. A ledger whose replicas answer quickly neve
 because a leader that audits its log gives members only a second to object.
 
 **Which tests show it.** `a_member_sits_out_the_election_that_follows_an_outage_of_all_replicas` and `members_spread_out_once_slow_connections_keep_ending_but_not_quick_ones`, in `stream/src/route.rs`.
+
+**The storm can still feed itself where processors are short.** With six sequencers and 500 participants on four cores of a busy machine, the first commit came 11.8 s after a restart. After a second restart, leaders kept changing for three minutes, until the run was ended.
+The sequencers spent four fifths of their time in the threads that do handshakes, mostly on P-384, and sessions are never resumed. That was before the fix of [bug 1332](1332-a-refill-made-the-leader-give-way.md), which covers some of those changes of leader.

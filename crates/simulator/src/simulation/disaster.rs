@@ -467,8 +467,10 @@ impl Simulation<'_> {
                             "the operator is asked to give up all after {lost_after}, though a sound disk has the log through {spared}"
                         );
                         let archived = self.nodes.archive.latest("ends").unwrap_or_default();
+                        // If old disks have gone on, the order keeps their branch, and names where it left the other.
+                        let forked_at = self.env.witness.log.cut_at().unwrap_or(archived);
                         require!(
-                            lost_after >= archived,
+                            kept_through >= archived && lost_after >= archived.min(forked_at),
                             "the operator is asked to give up all after {lost_after}, though the archive has the log through {archived}"
                         );
                         let due = self.must_be_archived(wreck);
