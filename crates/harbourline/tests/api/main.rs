@@ -27,6 +27,7 @@ mod instruments;
 mod lagging;
 mod mandates;
 mod net_funding;
+mod netting;
 mod offers;
 mod proxy;
 mod python;

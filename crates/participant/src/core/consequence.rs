@@ -6,7 +6,9 @@ use ledger::{InstructionChange, Offset, Party};
 use store::StoreError;
 
 use crate::core::Step;
-use crate::state::schema::{CHANGES, Expiry, InstructionKey, Rank, Resource, Shortfall, WaitKey};
+use crate::state::schema::{
+    CHANGES, Expiry, InstructionKey, InstructionRecord, Rank, Resource, Shortfall, WaitKey,
+};
 
 pub enum Consequence {
     SetTimer(Expiry),
@@ -34,6 +36,7 @@ pub enum Consequence {
 pub struct Postponed {
     consequences: Vec<Consequence>,
     changes: Vec<(Party, InstructionChange)>,
+    for_netting: Vec<(InstructionKey, InstructionRecord, bool, Offset)>,
 }
 
 impl Step<'_> {
@@ -60,8 +63,26 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// Shows a record to the search for batches. `is_last_side` is as in its assessment.
+    pub(crate) fn show_to_netting(
+        &mut self,
+        case: &InstructionKey,
+        life: &InstructionRecord,
+        is_last_side: bool,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if let Some(postponed) = &mut self.postponed {
+            postponed.for_netting.push((case.clone(), life.clone(), is_last_side, now));
+            return Ok(());
+        }
+        self.scheduler.netting.book.observe(&self.db, self.context, (case, life), is_last_side, now)
+    }
+
     pub(super) fn make_up_for(&mut self, postponed: &Postponed) -> Result<(), StoreError> {
         postponed.consequences.iter().for_each(|it| self.bring_about(it));
+        for (case, life, is_last_side, now) in &postponed.for_netting {
+            self.show_to_netting(case, life, *is_last_side, *now)?;
+        }
         postponed.changes.iter().try_for_each(|(party, change)| self.add_change(party, change))
     }
 

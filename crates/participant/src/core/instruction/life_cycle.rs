@@ -595,8 +595,7 @@ impl Step<'_> {
         self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if Book::concerns(&life) {
-            let book = &mut self.scheduler.netting.book;
-            book.observe(&self.db, self.context, (case, &life), is_last_side, now)?;
+            self.show_to_netting(case, &life, is_last_side, now)?;
         }
         if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
             self.changed_instructions.insert(case.clone());
