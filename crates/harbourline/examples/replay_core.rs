@@ -14,7 +14,7 @@ use cluster::{NodeFile, RoleConfig};
 use participant::{Participant, State, VotesUnread};
 use rustix::time::{ClockId, clock_gettime};
 use store::progress::OWN_ROWS;
-use store::{LsmStore, MemoryDisk, StoreError};
+use store::{LsmStore, MemoryDisk, Store, StoreError};
 use stream::{Batch, Position};
 use tokio::runtime::{Builder, Runtime};
 
@@ -23,7 +23,7 @@ use self::Stage::{Decide, Flush, FollowUp, LookAhead, MergeFiles, MergeLayers, S
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const FLUSH_BYTES: usize = 12 << 20;
+const FLUSH_BYTES: usize = 24 << 20;
 
 #[derive(Parser)]
 struct Options {
@@ -83,6 +83,7 @@ impl Pool {
 fn tidy(state: &State, store: &LsmStore) -> Result<(), StoreError> {
     if state.unflushed_bytes() >= FLUSH_BYTES {
         time(Flush, || state.flush())?;
+        time(MergeFiles, || store.sync())?;
         while time(MergeFiles, || store.maintain())? {}
     }
     time(MergeLayers, || state.merge_layers());

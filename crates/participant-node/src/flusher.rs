@@ -18,9 +18,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// A busy node flushes sooner. Most trades must begin and end between two flushes, since the rows that
 /// they have only while they are open are then never written.
-const DUE_BYTES: usize = 12 << 20;
+const DUE_BYTES: usize = 24 << 20;
 /// Beyond this the core does the flushing itself, and so goes no faster than its disk.
-const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 64 << 20;
 /// The same holds for the layers that are due to be merged, each of which makes lookups longer.
 const MAX_LAYERS_DUE: usize = 256;
 

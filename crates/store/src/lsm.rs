@@ -21,6 +21,7 @@ mod listing;
 mod manifest;
 mod merge;
 mod prefetch;
+mod resident;
 mod run;
 mod table;
 mod view;
@@ -188,7 +189,7 @@ impl LsmStore {
             origin: manifest.label.clone(),
             next_serial: manifest.files().map(|it| it.serial + 1).max().unwrap_or(0).into(),
             // A block that the cache loses would have to come from the backup again.
-            cache: Cache::new(limits.cache_bytes * if absent.is_empty() { 1 } else { 2 }).into(),
+            cache: Cache::new(limits.cache_bytes * if absent.is_empty() { 1 } else { 2 }),
             absent: absent.into(),
         });
         let (manifest, syncing, fresh) = (manifest.into(), Vec::new(), Vec::new());
@@ -224,7 +225,11 @@ impl LsmStore {
         let mut view = self.synced();
         let on_disk = |run: &Arc<Run>| {
             let tables = run.tables.iter().filter(|table| !self.files.is_absent(table));
-            Arc::new(Run { tables: tables.cloned().collect(), ..Run::clone(run) })
+            Arc::new(Run {
+                tables: tables.cloned().collect(),
+                filters: Arc::default(),
+                ..Run::clone(run)
+            })
         };
         let runs = &mut Arc::make_mut(&mut view.manifest).runs;
         *runs = runs[runs.len().saturating_sub(LATEST_RUNS)..].iter().map(on_disk).collect();
@@ -275,7 +280,7 @@ impl LsmStore {
         self.files.disk.sync()?;
         self.files.absent.lock().remove(&table.serial);
         if self.is_whole() {
-            *self.files.cache.lock() = Cache::new(self.limits.cache_bytes);
+            self.files.cache.reset(self.limits.cache_bytes);
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ impl Tags {
     }
 }
 
-fn tag(key: &[u8]) -> u8 {
+pub(crate) fn tag(key: &[u8]) -> u8 {
     key.first().copied().unwrap_or_default()
 }
 

@@ -30,7 +30,9 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
     }
 
     pub fn remove(&mut self, key: &K) {
-        self.keys.remove(key);
+        if self.rest_from.as_ref().is_none_or(|rest| key < rest) {
+            self.keys.remove(key);
+        }
     }
 
     /// `scan` gives the table's keys from one on.

@@ -17,6 +17,7 @@ use crate::{Disk, StoreError};
 
 /// About what an entry of the cache takes beside its block.
 const ENTRY_BYTES: usize = 96;
+const SHARDS: usize = 8;
 
 pub type TableRange = (Table, Range<u64>);
 
@@ -34,7 +35,7 @@ pub struct Files {
     /// The serial numbers of the tables that are not on the disk yet.
     pub absent: Mutex<BTreeSet<u64>>,
     pub next_serial: AtomicU64,
-    pub cache: Mutex<Cache>,
+    pub cache: Cache,
 }
 
 impl Files {
@@ -50,7 +51,7 @@ impl Files {
         pointer: Pointer,
         fills_cache: bool,
     ) -> Result<Block, StoreError> {
-        if let Some(block) = self.cache.lock().get(&pointer.hash) {
+        if let Some(block) = self.cache.get(&pointer.hash) {
             return Ok(block);
         }
         let bytes = match (self.is_absent(table), &self.remote) {
@@ -76,7 +77,7 @@ impl Files {
             return Err(altered(table));
         }
         if fills_cache {
-            self.cache.lock().insert(pointer.hash, block.clone());
+            self.cache.insert(pointer.hash, block.clone());
         }
         Ok(block)
     }
@@ -128,21 +129,43 @@ impl From<io::Error> for StoreError {
     }
 }
 
+/// It is in shards, so that the threads of a busy node seldom wait for each other.
+#[derive(Default)]
+pub struct Cache([Mutex<Shard>; SHARDS]);
+
+impl Cache {
+    pub fn new(bytes: usize) -> Self {
+        let cache = Self::default();
+        cache.reset(bytes);
+        cache
+    }
+
+    pub fn reset(&self, bytes: usize) {
+        for shard in &self.0 {
+            *shard.lock() = Shard { generation_bytes: bytes / SHARDS / 2, ..Shard::default() };
+        }
+    }
+
+    pub fn get(&self, hash: &Hash) -> Option<Block> {
+        self.0[usize::from(hash[0]) % SHARDS].lock().get(hash)
+    }
+
+    fn insert(&self, hash: Hash, block: Block) {
+        self.0[usize::from(hash[0]) % SHARDS].lock().insert(hash, block);
+    }
+}
+
 /// Two generations of blocks. One that is used moves to the recent, and when that is full the older goes.
 #[derive(Default)]
-pub struct Cache {
+struct Shard {
     recent: HashMap<Hash, Block>,
     older: HashMap<Hash, Block>,
     recent_bytes: usize,
     generation_bytes: usize,
 }
 
-impl Cache {
-    pub fn new(bytes: usize) -> Self {
-        Self { generation_bytes: bytes / 2, ..Self::default() }
-    }
-
-    pub fn get(&mut self, hash: &Hash) -> Option<Block> {
+impl Shard {
+    fn get(&mut self, hash: &Hash) -> Option<Block> {
         self.recent.get(hash).cloned().or_else(|| {
             let block = self.older.remove(hash)?;
             self.insert(*hash, block.clone());

@@ -35,7 +35,7 @@ impl RunHead {
             }
             tables = postcard::from_bytes(&list).map_err(|_| block::malformed())?;
         }
-        Ok(Run { from, to, tables: tables.into(), pages })
+        Ok(Run { from, to, tables: tables.into(), pages, filters: Default::default() })
     }
 }
 
@@ -56,7 +56,7 @@ impl Run {
                 pages.extend(files.write(page)?);
             }
         }
-        Ok(Self { from, to, tables: tables.into(), pages })
+        Ok(Self { from, to, tables: tables.into(), pages, filters: Default::default() })
     }
 
     /// Runs with the same head are the same.

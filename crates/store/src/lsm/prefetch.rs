@@ -36,7 +36,7 @@ impl Files {
         if !self.is_absent(table) {
             return Ok(Vec::new());
         }
-        let cached = |pointer: &Pointer| self.cache.lock().get(&pointer.hash);
+        let cached = |pointer: &Pointer| self.cache.get(&pointer.hash);
         let Some(root) = cached(&table.root) else { return Ok(vec![table.root]) };
         let root = Index::new(&root)?;
         let pointer = root.child(root.find(lookup.key)).ok_or_else(block::malformed)?;

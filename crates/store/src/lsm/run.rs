@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Limits;
 use super::block::{self, Hash, RowReader, RowWriter};
 use super::files::Files;
+use super::resident::ResidentFilters;
 use super::table::{Table, TableWriter};
 use crate::StoreError;
 
@@ -39,6 +40,7 @@ pub struct Run {
     pub tables: Arc<[Table]>,
     /// The files that list those tables, if they are many.
     pub pages: Vec<Table>,
+    pub(super) filters: Arc<ResidentFilters>,
 }
 
 impl Run {

@@ -76,13 +76,19 @@ impl Read for View {
         }
         let hash = filter_hash(key);
         let lookup = Lookup { key, filter_hash: Some(hash) };
-        for (number, run) in self.runs().iter().enumerate().rev() {
-            let Some(table) = run.table_around(key) else { continue };
-            if self.manifest.is_partial && !self.files.lacking(table, lookup)?.is_empty() {
-                self.files.prefetch(&self.runs()[..=number], &[lookup])?;
+        for (number, run) in
+            self.runs().iter().enumerate().rev().filter(|(_, it)| it.may_have(key, hash))
+        {
+            if let Some(table) = run.table_around(key) {
+                if self.manifest.is_partial && !self.files.lacking(table, lookup)?.is_empty() {
+                    self.files.prefetch(&self.runs()[..=number], &[lookup])?;
+                }
+                if let Some(value) = table.get(&self.files, key, hash)? {
+                    return Ok(value.map(Cow::Owned));
+                }
             }
-            if let Some(value) = table.get(&self.files, key, hash)? {
-                return Ok(value.map(Cow::Owned));
+            if !self.manifest.is_partial {
+                run.note_miss(key, &self.files);
             }
         }
         Ok(None)

@@ -17,7 +17,7 @@ use crate::state::schema::{EXPIRIES, EXPIRY_CLOCK, Expiry, Timer};
 const SPACING: Duration = Duration::from_micros(20);
 const BURST: Duration = Duration::from_millis(20);
 
-pub type Expiries = Head<Expiry, 4096>;
+pub type Expiries = Head<Expiry, 512>;
 
 /// For a store that has read through `position`. Unless the bucket is behind, no earlier timer is
 /// left, and the scan is spared the tombstones of all those.
