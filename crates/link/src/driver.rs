@@ -15,7 +15,7 @@ use futures::future::poll_fn;
 use stream::fail_slow::SAMPLE_AFTER_MS;
 use stream::route::MAX_TICK;
 use stream::wire::Reply;
-use stream::{Batch, Delivery, EpochHistory, Event, Sample, Start, Subscription, TICK};
+use stream::{Batch, EpochHistory, Event, Sample, Start, Subscription, TICK};
 use tokio::task::{JoinSet, coop};
 use tokio::time::{Sleep, sleep_until};
 
@@ -119,36 +119,36 @@ impl Driver {
         }
     }
 
-    /// The batches that have arrived, as one of about `max_deliveries` or as many KiB at most, and any other
+    /// Adds the batches that have arrived to `merged`, up to about that [size](Batch::size), and returns any other
     /// event that followed them. If it stops before it has read everything, it asks for another turn.
-    pub fn poll_merged(
+    pub fn poll_into(
         &mut self,
         context: &mut Context,
-        max_deliveries: usize,
-    ) -> (Option<Batch>, Option<Event>) {
-        let (mut merged, mut weight) = (None::<Batch>, 0);
+        merged: &mut Option<Batch>,
+        max_size: usize,
+    ) -> Option<Event> {
+        let mut size = merged.as_ref().map_or(0, Batch::size);
         let other = loop {
-            let event = self.poll_event(context);
-            if let Poll::Ready(Event::Batch(batch)) = &event {
-                weight += batch.deliveries.iter().map(Delivery::weight).sum::<usize>();
-            }
-            match (event, &mut merged) {
-                (Poll::Pending, _) => return (merged, None),
-                (Poll::Ready(Event::Batch(batch)), None) => merged = Some(batch),
-                (Poll::Ready(Event::Batch(more)), Some(batch)) => {
+            let more = match self.poll_event(context) {
+                Poll::Pending => return None,
+                Poll::Ready(Event::Batch(more)) => more,
+                Poll::Ready(event) => break Some(event),
+            };
+            size += more.size();
+            match merged {
+                Some(batch) => {
                     batch.deliveries.extend(more.deliveries);
                     batch.through = more.through;
                 }
-                (Poll::Ready(event), _) => break Some(event),
+                None => *merged = Some(more),
             }
-            let count = merged.as_ref().map_or(0, |batch| batch.deliveries.len());
-            if count.max(weight >> 10) >= max_deliveries {
+            if size >= max_size {
                 break None;
             }
         };
         // The next turn comes only after the runtime has looked at its sockets.
         let _ = pin!(tokio::task::yield_now()).poll(context);
-        (merged, other)
+        other
     }
 
     fn read(&mut self, context: &mut Context, now: Duration) -> Poll<io::Result<Option<Event>>> {

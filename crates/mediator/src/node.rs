@@ -104,7 +104,8 @@ impl<'a> Node<'a> {
     }
 
     fn turn(&mut self, context: &mut Context) -> Result<(), Stop> {
-        let (batch, event) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
+        let mut batch = None;
+        let event = self.driver.poll_into(context, &mut batch, MAX_MERGED_DELIVERIES);
         batch.map_or(Ok(()), |batch| self.on_batch(&batch, context)).map_err(Stop::Failed)?;
         event.map_or(Ok(()), |event| self.on_event(event))?;
         self.driver.flush(context);

@@ -1,63 +1,55 @@
-//! The core's event loop. In one turn it gives the core what has arrived of the stream, writes the
-//! votes, and wakes the calls and streams that have news.
+//! The core's event loop. In one turn it gives the core what has arrived of the stream, and writes the votes.
+//!
+//! A large batch is applied on another thread, the *decider*, while the loop sends what the batch before has left and
+//! reads the next. It sends only once for each batch, so a core that is held up still makes its node fall silent.
+
+mod applier;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use backup::Need;
+use futures::FutureExt;
 use ledger::Offset;
 use link::Driver;
-use participant::{CommitOffsets, Fault, OwnVotes, Participant, Theft, VotesUnread};
-use shell::Alarm;
-use store::Store;
-use stream::{AdmissionError, Batch, Delivery, Event, Start, StreamError, Submission, Work};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::Semaphore;
+use stream::{Batch, Event, Start};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 
-use crate::Config;
-use crate::helpers::SerialQueue;
-use crate::metrics::{METRICS, Vitals};
+pub use self::applier::Applier;
+use crate::metrics::METRICS;
 use crate::placement::{Loop, Place};
 use crate::reader::Stop;
-use crate::retractions::Journal;
 use crate::saturation::Saturation;
 use crate::shared::{Serving, Shared};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
-const MAX_MERGED_DELIVERIES: usize = 256;
-/// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
-const WORTH_LOOKING_AHEAD: usize = 16;
-/// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
-const DELIVERIES_PER_OPENER: usize = 32;
-const MAX_OPENERS: usize = 4;
+const MAX_MERGED_DELIVERIES: usize = 512;
+/// The decider gets a batch of this many. For a smaller one, waking it costs more than the link's work.
+const WORTH_A_THREAD: usize = 96;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
-/// For the sequencer to tell the node its own votes, while clients wait too. After that the node
-/// begins again, on the core's own thread.
-const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 
 pub struct Feed {
-    config: Config,
-    core: Participant,
-    journal: Journal,
-    /// The core has yet to be given the retractions of the abandoned histories.
-    awaits_mirror: bool,
+    /// It has either the applier or the loan.
+    applier: Option<Box<Applier>>,
+    loan: Option<Loan>,
+    /// What has been read and not yet applied. The event follows the batch.
+    arrived: (Option<Batch>, Option<Event>),
+    /// How far the core had read when the loop last had it.
+    position: Offset,
     driver: Driver,
-    helpers: Handle,
-    /// It bounds the batches that wait for a helper, since each holds a snapshot.
-    openers: Arc<Semaphore>,
-    /// They tell the calls and streams of each batch, once its rows can be read.
-    announcements: Arc<SerialQueue>,
+    decider: Handle,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
     place: Place,
-    is_connected: bool,
-    vitals: Vitals,
     saturation: Saturation,
     heartbeat_at: Instant,
 }
+
+/// The batch comes back too, to be freed by the thread that has made it.
+type Loan = JoinHandle<(Box<Applier>, Batch, Result<bool, Stop>)>;
 
 impl Loop for Feed {
     type Output = Stop;
@@ -69,25 +61,11 @@ impl Loop for Feed {
     }
 
     fn turn(&mut self, context: &mut Context, now: Instant) -> Poll<Stop> {
-        if let Some(is_saturated) = self.saturation.sample_if_due(now, self.shared.workers.pool()) {
-            self.serving.link.set_saturated(is_saturated);
-        }
-        if let Err(stop) = self.read(context) {
-            return Poll::Ready(stop);
-        }
-        self.driver.set_quiet(!self.core.waits_for_time() && !self.shared.is_awaited());
-        self.driver.flush(context);
-        if now >= self.heartbeat_at {
-            self.heartbeat_at = now + HEARTBEAT_EVERY;
-            self.shared.signals.beat();
-            let Serving { flusher, state, .. } = &*self.serving;
-            flusher.tick(now, self.core.position().offset, state, &self.shared);
-        }
-        self.report().map_or_else(Poll::Ready, |()| Poll::Pending)
+        self.try_turn(context, now).map_or_else(Poll::Ready, |()| Poll::Pending)
     }
 
     fn is_light(&self) -> bool {
-        self.core.has_caught_up()
+        self.applier.as_ref().is_some_and(|it| it.core.has_caught_up())
             && self.serving.store.is_whole()
             && self.serving.flusher.is_keeping_up(&self.serving.state)
     }
@@ -95,265 +73,110 @@ impl Loop for Feed {
 
 impl Feed {
     pub fn new(
-        config: Config,
-        core: Participant,
+        applier: Applier,
         driver: Driver,
-        helpers: Handle,
+        decider: Handle,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
         api: Handle,
     ) -> Self {
-        let saturation = Saturation::new(api);
-        let (place, vitals, is_connected) = (Place::OwnThread, Vitals::default(), false);
-        // Or nodes that started together would go on flushing at the same moment.
-        let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
         Self {
-            journal: Journal::new(&config.data_dir),
-            awaits_mirror: false,
-            announcements: Arc::default(),
-            openers: Semaphore::new(2 * MAX_OPENERS).into(),
-            config,
-            core,
+            position: applier.core.position().offset,
+            applier: Some(applier.into()),
+            loan: None,
+            arrived: (None, None),
             driver,
-            helpers,
+            decider,
             serving,
             shared,
-            place,
-            is_connected,
-            vitals,
-            saturation,
-            heartbeat_at,
+            place: Place::OwnThread,
+            saturation: Saturation::new(api),
+            // Or nodes that started together would go on flushing at the same moment.
+            heartbeat_at: Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random()),
         }
     }
 
-    /// Applies the batches that have arrived as one. Any other event ends the turn.
-    fn read(&mut self, context: &mut Context) -> Result<(), Stop> {
-        let (merged, other) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
-        self.hand_over_retractions()?;
-        let rewinds = merged.map_or(Ok(false), |batch| self.on_batch(&batch))?;
-        if rewinds {
-            self.driver.subscribe(Start::After(self.core.position()));
-            // This asks for the next turn, but only after the runtime has looked at its sockets.
-            let _ = pin!(tokio::task::yield_now()).poll(context);
-        } else if let Some(event) = other {
-            self.on_event(event)?;
+    fn try_turn(&mut self, context: &mut Context, now: Instant) -> Result<(), Stop> {
+        if let Some(is_saturated) = self.saturation.sample_if_due(now, self.shared.workers.pool()) {
+            self.serving.link.set_saturated(is_saturated);
         }
-        Ok(())
-    }
-
-    /// The journal alone will not do, since the disk may be an old copy.
-    fn hand_over_retractions(&mut self) -> Result<(), Stop> {
-        let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
-        let Some(found) = found else { return Ok(()) };
-        let (whole_after, known) = found.with(&self.journal)?;
-        self.core.repeat(known, whole_after);
-        self.awaits_mirror = false;
-        Ok(())
-    }
-
-    fn on_event(&mut self, event: Event) -> Result<(), Stop> {
-        match event {
-            Event::Head(head) => {
-                self.is_connected = true;
-                self.journal.begin(head)?;
-                self.serving.mirror.on_head(head);
-                self.core.on_head(head);
-            }
-            Event::Abandoned(ranges) => {
-                if ranges[..] != self.core.context().abandoned[..] {
-                    self.core.account_for(ranges.clone(), self.config.backup.replica);
-                    self.shared.set_serving(None);
-                    self.awaits_mirror = true;
-                }
-                self.core.on_abandoned(ranges);
-            }
-            Event::Epochs(epochs) => self.core.on_epochs(epochs),
-            Event::Batch(_) => unreachable!("batches are merged"),
-            Event::Disconnected => self.is_connected = false,
-            Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
-            Event::Broken(StreamError::Abandoned(range)) => return Err(Stop::Abandoned(range)),
-            Event::Broken(error) => return Err(Stop::Node(error.into())),
-        }
-        Ok(())
-    }
-
-    /// Returns whether the stream must begin again at the core's position.
-    fn on_batch(&mut self, batch: &Batch) -> Result<bool, Stop> {
-        let Self { core, serving, place, .. } = self;
-        let is_governed = batch.is_governed();
-        let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
-        if is_governed && let Some(keys) = link::reread_keys(&self.config.seed) {
-            core.on_keys(keys)?;
-        }
-        let is_busy = *place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
-        let helpers = is_busy.then_some(&self.helpers);
-        if let Some(helpers) = helpers {
-            let work = core.look_ahead(batch);
-            let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
-            for _ in 0..wanted {
-                let Ok(permit) = self.openers.clone().try_acquire_owned() else { break };
-                let work = work.clone();
-                helpers.spawn_blocking(move || {
-                    work.run();
-                    drop(permit);
-                });
-            }
-        }
-        let later = (helpers, &self.announcements);
-        let own_votes = |after, through| read_own_votes(after, through, serving, *place);
-        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared, later)?;
-        if is_governed {
-            serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
-            if key_epoch != Some(core.context().keyring.key_epoch()) {
-                serving.has_rotated.notify_one();
-            }
-        }
-        Ok(rewinds)
-    }
-
-    fn report(&mut self) -> Result<(), Stop> {
-        let Self { core, awaits_mirror, serving, shared, .. } = self;
-        let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
-            let last = core.last_request_ahead().unwrap_or(requested_at);
-            let awaited = match &core.awaited_under_waiver()[..] {
-                [] => String::new(),
-                names => {
-                    format!("; they are waived, but it has yet to hear from {}", names.join(", "))
-                }
-            };
-            format!(
-                "other nodes to give it its legs of the request at {requested_at} (its last \
-                 decided request is at {last}{awaited})"
-            )
-        });
-        let waiting_for = match (self.is_connected, core.has_caught_up()) {
-            (false, _) => Some("a sequencer"),
-            (true, _) if legs.is_some() => legs.as_deref(),
-            (true, false) if core.is_repeating() && *awaits_mirror => Some(
-                "the head of the log, and the object store with its revocations and cancellations",
-            ),
-            (true, false) if core.is_repeating() => Some(
-                "the log to have its parties' revocations and cancellations again, from each replica",
-            ),
-            (true, false) => Some("the head of the log"),
-            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
-            (true, true) => None,
-        };
-        let (position, head) = (core.position().offset, serving.link.log_time());
-        shared.set_clock(position, head);
-        shared.report(position, waiting_for);
-        shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
-        Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
-    }
-}
-
-/// The core waits for this as it would for its disk, so the asking is done on another thread.
-fn read_own_votes(
-    after: Offset,
-    through: Offset,
-    serving: &Serving,
-    place: Place,
-) -> Result<Vec<Delivery>, VotesUnread> {
-    let patience = if place == Place::ApiThread { PATIENCE_ON_API_THREAD } else { Duration::MAX };
-    let ask = || {
-        let runtime = Builder::new_current_thread().enable_all().build().ok()?;
-        let asking = serving.stop.run_until_cancelled(serving.link.read_sent(after, through));
-        let answer = runtime.block_on(async { tokio::time::timeout(patience, asking).await });
-        runtime.shutdown_background();
-        answer.ok()?
-    };
-    match std::thread::scope(|threads| threads.spawn(ask).join().ok()?) {
-        Some(Ok(sent)) => Ok(sent),
-        Some(Err(StreamError::Pruned { .. })) => Err(VotesUnread::Pruned(through)),
-        _ => Err(VotesUnread::Interrupted),
-    }
-}
-
-/// Returns whether the stream must begin again at the core's position.
-fn apply(
-    core: &mut Participant,
-    batch: &Batch,
-    own_votes: OwnVotes,
-    journal: &Journal,
-    serving: &Arc<Serving>,
-    shared: &Shared,
-    (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
-) -> Result<bool, Fault> {
-    let had_caught_up = core.has_caught_up();
-    if !core.is_pruning()
-        && let Some(pruning) = serving.sweeper.take()
-    {
-        core.prune(pruning);
-    }
-    let effects = core.on_batch_with_journal(batch, own_votes, &|it| journal.append(it))?;
-    let is_accounted_for = core.has_caught_up() && !core.is_repeating();
-    serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
-    if let Some(count) = effects.withdraws_all {
-        let why = "a replica cannot say what was revoked or cancelled in an abandoned history";
-        tracing::error!(
-            code = "CONSENT_WITHDRAWN",
-            count,
-            why,
-            "withdrawing all mandates and instructions"
+        let _applied = self.take_back(context)?;
+        self.read(context);
+        let Some(applier) = self.applier.take() else { return Ok(()) };
+        self.apply(applier, context)?;
+        self.driver.set_quiet(
+            self.applier.as_ref().is_some_and(|it| !it.core.waits_for_time())
+                && !self.shared.is_awaited(),
         );
-    }
-    for Theft { requested_at, committed_at, is_whole } in effects.thefts {
-        let code = Alarm::KeysStolen.code();
-        tracing::error!(code, %requested_at, %committed_at, is_whole, "somebody else approved a trade");
-    }
-    for notice in effects.notices {
-        // A question is repeated until it has been answered.
-        let _ = serving.send(notice);
-    }
-    // It has only read ahead, so it reports no progress, and others find it silent.
-    if effects.rewinds || core.is_reading_ahead() {
-        if !core.has_caught_up() {
-            shared.set_serving(None);
+        self.driver.flush(context);
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT_EVERY;
+            self.shared.signals.beat();
+            let Serving { flusher, state, .. } = &*self.serving;
+            flusher.tick(now, self.position, state, &self.shared);
         }
-        return Ok(effects.rewinds);
+        self.applier.as_mut().map_or(Ok(()), |it| it.report())
     }
-    for vote in effects.votes {
-        // A vote that cannot be sent costs its trade a timeout, and nothing more.
-        let _ = serving.link.send(vote);
+
+    /// If the decider is done, this returns its batch.
+    fn take_back(&mut self, context: &mut Context) -> Result<Option<Batch>, Stop> {
+        let Some(Poll::Ready(done)) = self.loan.as_mut().map(|it| it.poll_unpin(context)) else {
+            return Ok(None);
+        };
+        let (mut applier, batch, rewinds) = done.expect("a panic ends the process");
+        self.note_applied(&applier, rewinds?, context);
+        applier.report()?;
+        (self.applier, self.loan) = (Some(applier), None);
+        Ok(Some(batch))
     }
-    core.on_congestion(serving.link.congestion());
-    let follow_ups = if helpers.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
-    core.follow_up(&mut rand::rng(), offer_to(serving))?;
-    for (sender, statement) in effects.statements {
-        serving.reconciliation.deliver(sender, statement);
-    }
-    serving.link.set_follow_up_lag(core.follow_up_lag());
-    serving.link.has_read(batch);
-    if core.has_caught_up() && !had_caught_up {
-        // So a node whose disk is full does not serve for a moment after each attempt.
-        serving.state.flush()?;
-        serving.store.sync()?;
-        shared.set_serving(Some(serving.clone()));
-        shared.set_alarm(Alarm::ArchiveGap, None);
-    }
-    let (signals, mut touched, through) =
-        (shared.signals.clone(), effects.touched, core.position().offset);
-    let senders = helpers.map(|it| (it.clone(), serving.clone()));
-    // Waking a thread is dear, so a busy core wakes one, and that one wakes the others.
-    announcements.push(helpers, move || {
-        for (set, (helpers, serving)) in follow_ups.into_iter().zip(senders.into_iter().cycle()) {
-            helpers.spawn_blocking(move || set.run(&mut rand::rng(), offer_to(&serving)));
+
+    fn read(&mut self, context: &mut Context) {
+        let (batch, event) = &mut self.arrived;
+        if event.is_none() && batch.as_ref().is_none_or(|it| it.size() < MAX_MERGED_DELIVERIES) {
+            *event = self.driver.poll_into(context, batch, MAX_MERGED_DELIVERIES);
+        } else if self.applier.is_some() {
+            ask_for_a_turn(context);
         }
-        touched.sort_unstable();
-        touched.dedup();
-        signals.raise(&touched, through);
-    });
-    // What it reads again after a start has been counted before.
-    if had_caught_up {
-        METRICS.count_outcomes(&effects.outcomes);
     }
-    serving.flusher.keep_up(&serving.state, &serving.link)?;
-    Ok(false)
+
+    /// Applies the batches that have arrived as one, and then any event that follows them.
+    fn apply(&mut self, mut applier: Box<Applier>, context: &mut Context) -> Result<(), Stop> {
+        applier.hand_over_retractions()?;
+        if let Some(batch) = self.arrived.0.take() {
+            // Only the loop may make the node serve, since it may be stopping.
+            if self.place == Place::OwnThread
+                && batch.deliveries.len() >= WORTH_A_THREAD
+                && applier.core.has_caught_up()
+            {
+                let applying = self.decider.spawn_blocking(move || {
+                    let rewinds = applier.on_batch(&batch, Place::OwnThread);
+                    (applier, batch, rewinds)
+                });
+                self.loan = Some(applying);
+                ask_for_a_turn(context);
+                return Ok(());
+            }
+            let rewinds = applier.on_batch(&batch, self.place)?;
+            self.note_applied(&applier, rewinds, context);
+        }
+        if let Some(event) = self.arrived.1.take() {
+            applier.on_event(event)?;
+        }
+        self.applier = Some(applier);
+        Ok(())
+    }
+
+    fn note_applied(&mut self, applier: &Applier, rewinds: bool, context: &mut Context) {
+        self.position = applier.core.position().offset;
+        if rewinds {
+            self.arrived = (None, None);
+            self.driver.subscribe(Start::After(applier.core.position()));
+            ask_for_a_turn(context);
+        }
+    }
 }
 
-fn offer_to(serving: &Serving) -> impl Fn(Submission, Work) -> Result<(), AdmissionError> {
-    |submission, work| {
-        serving.link.admit(&submission, work)?;
-        serving.send(submission).map_err(|busy| AdmissionError::Overloaded(busy.retry_after))
-    }
+/// That turn comes only after the runtime has looked at its sockets.
+fn ask_for_a_turn(context: &mut Context) {
+    let _ = pin!(tokio::task::yield_now()).poll(context);
 }

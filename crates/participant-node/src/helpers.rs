@@ -23,6 +23,11 @@ pub fn pool() -> io::Result<Runtime> {
     Builder::new_current_thread().max_blocking_threads(threads).thread_name("helper").build()
 }
 
+/// One thread of the same kind, on which the core applies large batches.
+pub fn decider() -> io::Result<Runtime> {
+    Builder::new_current_thread().max_blocking_threads(1).thread_name("decider").build()
+}
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// A serial queue: its jobs run one at a time and in order, whichever threads run them.

@@ -313,6 +313,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The number of its deliveries, or their weight in KiB if that is more.
+    pub fn size(&self) -> usize {
+        self.deliveries.len().max(self.deliveries.iter().map(Delivery::weight).sum::<usize>() >> 10)
+    }
+
     /// Whether it may change the registry.
     pub fn is_governed(&self) -> bool {
         self.deliveries.iter().any(|delivery| delivery.sender == MemberId::GOVERNANCE)

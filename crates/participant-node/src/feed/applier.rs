@@ -1,0 +1,294 @@
+//! The core, and what the node does with each of its batches: it hands work to the helpers, sends the votes, and
+//! wakes the calls and streams that have news.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backup::Need;
+use ledger::Offset;
+use participant::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
+use shell::Alarm;
+use store::Store;
+use stream::{AdmissionError, Batch, Delivery, Event, StreamError, Submission, Work};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+
+use crate::Config;
+use crate::helpers::SerialQueue;
+use crate::metrics::{METRICS, Vitals};
+use crate::placement::Place;
+use crate::reader::Stop;
+use crate::retractions::Journal;
+use crate::shared::{Serving, Shared};
+
+/// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
+const WORTH_LOOKING_AHEAD: usize = 16;
+/// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
+const DELIVERIES_PER_OPENER: usize = 32;
+const MAX_OPENERS: usize = 4;
+/// For the sequencer to tell the node its own votes, while clients wait too. After that the node
+/// begins again, on the core's own thread.
+const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
+
+pub struct Applier {
+    config: Config,
+    pub core: Participant,
+    journal: Journal,
+    /// The core has yet to be given the retractions of the abandoned histories.
+    awaits_mirror: bool,
+    helpers: Handle,
+    /// It bounds the batches that wait for a helper, since each holds a snapshot.
+    openers: Arc<Semaphore>,
+    /// They tell the calls and streams of each batch, once its rows can be read.
+    announcements: Arc<SerialQueue>,
+    serving: Arc<Serving>,
+    shared: Arc<Shared>,
+    is_connected: bool,
+    vitals: Vitals,
+}
+
+impl Applier {
+    pub fn new(
+        config: Config,
+        core: Participant,
+        helpers: Handle,
+        serving: Arc<Serving>,
+        shared: Arc<Shared>,
+    ) -> Self {
+        Self {
+            journal: Journal::new(&config.data_dir),
+            awaits_mirror: false,
+            announcements: Arc::default(),
+            openers: Semaphore::new(2 * MAX_OPENERS).into(),
+            config,
+            core,
+            helpers,
+            serving,
+            shared,
+            is_connected: false,
+            vitals: Vitals::default(),
+        }
+    }
+
+    /// The journal alone will not do, since the disk may be an old copy.
+    pub fn hand_over_retractions(&mut self) -> Result<(), Stop> {
+        let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
+        let Some(found) = found else { return Ok(()) };
+        let (whole_after, known) = found.with(&self.journal)?;
+        self.core.repeat(known, whole_after);
+        self.awaits_mirror = false;
+        Ok(())
+    }
+
+    pub fn on_event(&mut self, event: Event) -> Result<(), Stop> {
+        match event {
+            Event::Head(head) => {
+                self.is_connected = true;
+                self.journal.begin(head)?;
+                self.serving.mirror.on_head(head);
+                self.core.on_head(head);
+            }
+            Event::Abandoned(ranges) => {
+                if ranges[..] != self.core.context().abandoned[..] {
+                    self.core.account_for(ranges.clone(), self.config.backup.replica);
+                    self.shared.set_serving(None);
+                    self.awaits_mirror = true;
+                }
+                self.core.on_abandoned(ranges);
+            }
+            Event::Epochs(epochs) => self.core.on_epochs(epochs),
+            Event::Batch(_) => unreachable!("batches are merged"),
+            Event::Disconnected => self.is_connected = false,
+            Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
+            Event::Broken(StreamError::Abandoned(range)) => return Err(Stop::Abandoned(range)),
+            Event::Broken(error) => return Err(Stop::Node(error.into())),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the stream must begin again at the core's position.
+    pub fn on_batch(&mut self, batch: &Batch, place: Place) -> Result<bool, Stop> {
+        let Self { core, serving, .. } = self;
+        let is_governed = batch.is_governed();
+        let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
+        if is_governed && let Some(keys) = link::reread_keys(&self.config.seed) {
+            core.on_keys(keys)?;
+        }
+        let is_busy = place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD;
+        let helpers = is_busy.then_some(&self.helpers);
+        if let Some(helpers) = helpers {
+            let work = core.look_ahead(batch);
+            let wanted = batch.deliveries.len().div_ceil(DELIVERIES_PER_OPENER).min(MAX_OPENERS);
+            wake_openers(work, wanted, helpers, &self.openers);
+        }
+        let later = (helpers, &self.announcements);
+        let own_votes = |after, through| read_own_votes(after, through, serving, place);
+        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared, later)?;
+        if is_governed {
+            serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
+            if key_epoch != Some(core.context().keyring.key_epoch()) {
+                serving.has_rotated.notify_one();
+            }
+        }
+        Ok(rewinds)
+    }
+
+    pub fn report(&mut self) -> Result<(), Stop> {
+        let Self { core, awaits_mirror, serving, shared, .. } = self;
+        let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
+            let last = core.last_request_ahead().unwrap_or(requested_at);
+            let awaited = match &core.awaited_under_waiver()[..] {
+                [] => String::new(),
+                names => {
+                    format!("; they are waived, but it has yet to hear from {}", names.join(", "))
+                }
+            };
+            format!(
+                "other nodes to give it its legs of the request at {requested_at} (its last \
+                 decided request is at {last}{awaited})"
+            )
+        });
+        let waiting_for = match (self.is_connected, core.has_caught_up()) {
+            (false, _) => Some("a sequencer"),
+            (true, _) if legs.is_some() => legs.as_deref(),
+            (true, false) if core.is_repeating() && *awaits_mirror => Some(
+                "the head of the log, and the object store with its revocations and cancellations",
+            ),
+            (true, false) if core.is_repeating() => Some(
+                "the log to have its parties' revocations and cancellations again, from each replica",
+            ),
+            (true, false) => Some("the head of the log"),
+            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
+            (true, true) => None,
+        };
+        let (position, head) = (core.position().offset, serving.link.log_time());
+        shared.set_clock(position, head);
+        shared.report(position, waiting_for);
+        shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
+        Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
+    }
+}
+
+/// Each helper wakes the next, since the core has no time to wake them all.
+fn wake_openers(work: LookAhead, count: usize, helpers: &Handle, openers: &Arc<Semaphore>) {
+    if count > 0
+        && let Ok(permit) = openers.clone().try_acquire_owned()
+    {
+        let others = helpers.clone();
+        helpers.spawn_blocking(move || {
+            wake_openers(work.clone(), count - 1, &others, permit.semaphore());
+            work.run();
+        });
+    }
+}
+
+/// The core waits for this as it would for its disk, so the asking is done on another thread.
+fn read_own_votes(
+    after: Offset,
+    through: Offset,
+    serving: &Serving,
+    place: Place,
+) -> Result<Vec<Delivery>, VotesUnread> {
+    let patience = if place == Place::ApiThread { PATIENCE_ON_API_THREAD } else { Duration::MAX };
+    let ask = || {
+        let runtime = Builder::new_current_thread().enable_all().build().ok()?;
+        let asking = serving.stop.run_until_cancelled(serving.link.read_sent(after, through));
+        let answer = runtime.block_on(async { tokio::time::timeout(patience, asking).await });
+        runtime.shutdown_background();
+        answer.ok()?
+    };
+    match std::thread::scope(|threads| threads.spawn(ask).join().ok()?) {
+        Some(Ok(sent)) => Ok(sent),
+        Some(Err(StreamError::Pruned { .. })) => Err(VotesUnread::Pruned(through)),
+        _ => Err(VotesUnread::Interrupted),
+    }
+}
+
+/// Returns whether the stream must begin again at the core's position.
+fn apply(
+    core: &mut Participant,
+    batch: &Batch,
+    own_votes: OwnVotes,
+    journal: &Journal,
+    serving: &Arc<Serving>,
+    shared: &Shared,
+    (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
+) -> Result<bool, Fault> {
+    let had_caught_up = core.has_caught_up();
+    if !core.is_pruning()
+        && let Some(pruning) = serving.sweeper.take()
+    {
+        core.prune(pruning);
+    }
+    let effects = core.on_batch_with_journal(batch, own_votes, &|it| journal.append(it))?;
+    let is_accounted_for = core.has_caught_up() && !core.is_repeating();
+    serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
+    if let Some(count) = effects.withdraws_all {
+        let why = "a replica cannot say what was revoked or cancelled in an abandoned history";
+        tracing::error!(
+            code = "CONSENT_WITHDRAWN",
+            count,
+            why,
+            "withdrawing all mandates and instructions"
+        );
+    }
+    for Theft { requested_at, committed_at, is_whole } in effects.thefts {
+        let code = Alarm::KeysStolen.code();
+        tracing::error!(code, %requested_at, %committed_at, is_whole, "somebody else approved a trade");
+    }
+    for notice in effects.notices {
+        // A question is repeated until it has been answered.
+        let _ = serving.send(notice);
+    }
+    // It has only read ahead, so it reports no progress, and others find it silent.
+    if effects.rewinds || core.is_reading_ahead() {
+        if !core.has_caught_up() {
+            shared.set_serving(None);
+        }
+        return Ok(effects.rewinds);
+    }
+    for vote in effects.votes {
+        // A vote that cannot be sent costs its trade a timeout, and nothing more.
+        let _ = serving.link.send(vote);
+    }
+    core.on_congestion(serving.link.congestion());
+    let follow_ups = if helpers.is_some() { core.hand_out_follow_ups()? } else { Vec::new() };
+    core.follow_up(&mut rand::rng(), offer_to(serving))?;
+    for (sender, statement) in effects.statements {
+        serving.reconciliation.deliver(sender, statement);
+    }
+    serving.link.set_follow_up_lag(core.follow_up_lag());
+    serving.link.has_read(batch);
+    if core.has_caught_up() && !had_caught_up {
+        // So a node whose disk is full does not serve for a moment after each attempt.
+        serving.state.flush()?;
+        serving.store.sync()?;
+        shared.set_serving(Some(serving.clone()));
+        shared.set_alarm(Alarm::ArchiveGap, None);
+    }
+    let (signals, mut touched, through) =
+        (shared.signals.clone(), effects.touched, core.position().offset);
+    let senders = helpers.map(|it| (it.clone(), serving.clone()));
+    // Waking a thread is dear, so a busy core wakes one, and that one wakes the others.
+    announcements.push(helpers, move || {
+        for (set, (helpers, serving)) in follow_ups.into_iter().zip(senders.into_iter().cycle()) {
+            helpers.spawn_blocking(move || set.run(&mut rand::rng(), offer_to(&serving)));
+        }
+        touched.sort_unstable();
+        touched.dedup();
+        signals.raise(&touched, through);
+    });
+    // What it reads again after a start has been counted before.
+    if had_caught_up {
+        METRICS.count_outcomes(&effects.outcomes);
+    }
+    serving.flusher.keep_up(&serving.state, &serving.link)?;
+    Ok(false)
+}
+
+fn offer_to(serving: &Serving) -> impl Fn(Submission, Work) -> Result<(), AdmissionError> {
+    |submission, work| {
+        serving.link.admit(&submission, work)?;
+        serving.send(submission).map_err(|busy| AdmissionError::Overloaded(busy.retry_after))
+    }
+}
