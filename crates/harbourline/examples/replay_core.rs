@@ -117,7 +117,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         };
         if !options.quiet {
             let work = time(Decide, || core.look_ahead(&batch));
-            for work in std::iter::repeat_n(work, options.helpers.clamp(1, 4)) {
+            for work in std::iter::repeat_n(work, options.helpers.clamp(1, 6)) {
                 helpers.run(|| time(LookAhead, || work.run()));
             }
         }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// About half of them open the next batch, while the others follow up the last.
-const MAX_THREADS: usize = 6;
+const MAX_THREADS: usize = 12;
 const MAX_WAITING_JOBS: usize = 8;
 
 /// Only its pool for blocking work is used. Dropping it waits for the work that has begun.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use backup::Need;
 use ledger::Offset;
+use parking_lot::Mutex;
 use participant::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
 use shell::Alarm;
 use store::Store;
@@ -25,7 +26,9 @@ use crate::shared::{Serving, Shared};
 const WORTH_LOOKING_AHEAD: usize = 16;
 /// One helper is woken for each so many deliveries, up to the number that keeps ahead of the core.
 const DELIVERIES_PER_OPENER: usize = 32;
-const MAX_OPENERS: usize = 4;
+const MAX_OPENERS: usize = 6;
+/// One batch's follow-ups take no more helpers than this, since the next batch needs the others at once.
+const MAX_SENDERS: usize = 3;
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node
 /// begins again, on the core's own thread.
 const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
@@ -271,8 +274,14 @@ fn apply(
     let senders = helpers.map(|it| (it.clone(), serving.clone()));
     // Waking a thread is dear, so a busy core wakes one, and that one wakes the others.
     announcements.push(helpers, move || {
-        for (set, (helpers, serving)) in follow_ups.into_iter().zip(senders.into_iter().cycle()) {
-            helpers.spawn_blocking(move || set.run(&mut rand::rng(), offer_to(&serving)));
+        let threads = follow_ups.len().min(MAX_SENDERS);
+        let sets = Arc::new(Mutex::new(follow_ups.into_iter()));
+        for (helpers, serving) in senders.into_iter().cycle().take(threads) {
+            let sets = sets.clone();
+            let sets = std::iter::from_fn(move || sets.lock().next());
+            helpers.spawn_blocking(move || {
+                sets.for_each(|it| it.run(&mut rand::rng(), offer_to(&serving)))
+            });
         }
         touched.sort_unstable();
         touched.dedup();
