@@ -12,5 +12,6 @@
 
 The tests run on a real cluster, and an interceptor loses or alters real answers. Two of them kill a twin with trades in flight, and require that 400 trades settle once each and come once each on the stream.
 Seven faults were put in together, and nine tests failed, at least one for each: no doubt, a refusal passed on too early, a repeat with a new deadline, a stream that starts over, the other TLS, a stale read, and a stream that ends with its token.
+The test of netted trades found a real fault: `coordinate` with a span waited for the outcome, because the client decided that before it had filled in the settle-by time.
 
 The tests do not cover a stream that meets a twin which has pruned its history, or a node that is cut off from the log.

@@ -42,3 +42,5 @@ My wrong guess was that the first three would do. But `json.loads` alone took lo
 - **Each command spends about 43 ms of CPU before it dials**, in the TLS library's gathering of entropy from CPU jitter. The library's build has a switch for that, `AWS_LC_SYS_NO_JITTER_ENTROPY`.
   It would change the source of every node's TLS randomness too, so it is a question of security, and has not been tried.
 - An open offer costs 30 µs to list through gRPC, which is thirty times a contract. The likely cause is its seven searches for near misses.
+
+The listings in columns were timed while the node still quoted their large numbers, and Python left them as strings by mistake. The timing only counted rows, so it was the client's tests that showed this.

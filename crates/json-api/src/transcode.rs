@@ -239,6 +239,7 @@ impl<'a> Writer<'a> {
             Form::Message(fields) => return self.message(fields, bytes),
             Form::Bool => serde_json::to_writer(json, &(number != 0)),
             Form::Uint32 => serde_json::to_writer(json, &number),
+            Form::Uint64 if self.lists == Lists::Columns => serde_json::to_writer(json, &number),
             Form::Uint64 => serde_json::to_writer(json, itoa::Buffer::new().format(number)),
             Form::Enum(names) => serde_json::to_writer(json, names.get(&number)?),
             Form::String => serde_json::to_writer(json, str::from_utf8(bytes).ok()?),
@@ -325,6 +326,20 @@ mod tests {
             (Json::String(digits), Json::Number(number)) => digits.parse().ok() == number.as_u64(),
             _ => standard == other,
         }
+    }
+
+    #[test]
+    fn a_listing_in_columns_has_an_array_for_each_field_and_bare_numbers() {
+        let id = Some(api::v1::ContractId { offset: 7, leg: 1, serial: 0 });
+        let contracts = vec![api::v1::Contract { id, amount: u64::MAX, ..Default::default() }];
+        let page = api::v1::ListContractsResponse { contracts, ..Default::default() };
+        let descriptor = DEFINITION.get_message_by_name("harbourline.v1.ListContractsResponse");
+        let text = to_json(&descriptor.unwrap(), &page.encode_to_vec(), Lists::Columns).unwrap();
+        let expected = serde_json::json!({
+            "id": { "offset": [7], "leg": [1], "serial": [0] },
+            "owner": [""], "instrument": [""], "amount": [u64::MAX], "lot": [""],
+        });
+        assert_eq!(serde_json::from_slice::<Json>(&text).unwrap()["contracts"], expected);
     }
 
     #[test]

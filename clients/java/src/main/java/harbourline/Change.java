@@ -29,7 +29,7 @@ final class Change<Q extends Message, A extends Message> {
   Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
     this.calls = calls;
     this.method = method;
-    this.request = calls.complete(request);
+    this.request = Fields.spokenFor(calls.party(), request);
   }
 
   A make() {
