@@ -13,6 +13,10 @@ on their net debits, although no node sees them all and the agent that puts them
 | | Count it everywhere, and vote it down (built). | Chosen. An instruction can so be in a batch and in a doomed attempt at once, and stays in flight until both have ended. |
 | how a coordinator knows that the trade is its own | Check that the coordination is open (modelled). | This was the plan, and is not enough. A coordinator that is no side sees no leg, so the agent could commit its own legs under the id, and the coordinator would show as settled what its sides had never been asked about. |
 | | Each side tags the outline of its release for the coordinator's node, which rebuilds the tree (built). | Chosen. It shows that node nothing that it does not see of an attempt. |
+| how an issuer's node knows that the coordinator has asked | It does not (built first). | The agent could [hold any id](bugs/1340-agent-holds-guessed-id.md) there. |
+| | Let an attempt pass a batch (argued). | A hostile coordinator could commit twice under one id. |
+| | The coordinator signs (argued). | It costs each confirmer a signature check for each trade. |
+| | The coordinator tags a *warrant* for each confirmer that the agent names (built). | Chosen. The coordinator's node learns those members from an attempt too. |
 | how a vote names its leaves | A bit for each header, leg and set of sides (argued). | That is 128 bits, and would lengthen every vote from 53 to 62 bytes, as all are padded alike. |
 | | A bit for each leg, and counts of headers and sides (built). | Chosen. A node can rebuild the root only with headers and sides that are truly its own, so equal counts mean equal sets. The 77 bits fit the old padding, because a timestamp needs 9 of its 10 bytes at most. |
 | where a parcel says how it is funded | A field (argued). | It adds a byte to each copy of every parcel, or else shows in the length. |
@@ -31,6 +35,4 @@ a hold and a cancellation come in any order. It takes the commit of one request 
 
 ## What is left
 
-- An agent can hold an id at an issuer's node with legs of its own, for as long as it goes on sending. That node cannot tell that the coordinator never asked, because the coordinator does not know the issuers of other parties' legs and so cannot vouch to them.
-  Letting an attempt pass a batch there would allow a hostile coordinator two commits under one id. The remedy is governance's.
 - One rejection aborts the whole batch, and the agent is not told whose it was.

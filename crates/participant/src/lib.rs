@@ -35,7 +35,7 @@ pub use commands::{
 };
 pub use inspect::Inspection;
 pub use netting::{
-    Answer as NettingAnswer, NettingNotice, ProposalId, Question as NettingQuestion,
+    Answer as NettingAnswer, NettingNotice, ProposalId, Prospect, Question as NettingQuestion,
 };
 pub use notice::{CommitOffsets, CoordinatorSignal, Notice, Rider, SharedLegs, SurveyId};
 pub use offer_notice::OfferNotice;

@@ -72,6 +72,8 @@ pub struct Assessment {
     pub next: Option<(Offset, FollowUp)>,
     /// The party coordinates, and every side but its own has released.
     pub is_last_side: bool,
+    /// The same, whether or not it has released itself, perhaps under keys that are now retired.
+    pub others_are_ready: bool,
     /// If it has a settle-by time: the nodes that its trade is known to need.
     pub needed_members: FlatSet<MemberId>,
 }
@@ -88,6 +90,7 @@ impl Assessment {
             high_needs: Vec::new(),
             next: None,
             is_last_side: false,
+            others_are_ready: false,
             needed_members: FlatSet::new(),
         }
     }
@@ -216,10 +219,13 @@ impl MatchState {
             let confirms = |member| it.parcels.contains_key(&member);
             it.release.is_some_and(|release| !context.has_rekeyed(release.edition, confirms))
         };
-        let can_serve = !released.is_empty()
+        let is_own = |it: &Contribution| it.party == self.case.0;
+        let others_can_serve = !released.is_empty()
             && !restraints.is_held
-            && released.iter().all(is_current)
+            && released.iter().all(|it| is_own(it) || is_current(it))
             && !obstacles.iter().any(Obstacle::is_objection);
+        let can_serve = others_can_serve && released.iter().all(|it| !is_own(it) || is_current(it));
+        let others_are_ready = others_can_serve && unready.iter().all(|it| **it == self.case.0);
         let is_ready = can_serve && unready.len() == usize::from(self.pays_directly());
         let is_last_side = can_serve && unready == [&self.case.0];
         let state = if obstacles.is_empty() {
@@ -287,6 +293,7 @@ impl MatchState {
             high_needs,
             next,
             is_last_side,
+            others_are_ready,
             needed_members,
         })
     }

@@ -32,7 +32,7 @@ use stream::{AdmissionError, Congestion, Delivery, MemberId, Submission, Work};
 use self::agent::Agent;
 pub use self::book::{Book, Placing, Usefulness};
 use self::host::Host;
-pub use self::message::{Answer, NettingNotice, ProposalId, Question};
+pub use self::message::{Answer, NettingNotice, ProposalId, Prospect, Question};
 use crate::state::schema::Resource;
 use crate::{CallError, Context, LedgerSnapshot, Notice};
 

@@ -2,6 +2,7 @@
 //!
 //! The agent takes the place of each trade's coordinator, and is trusted no more than one. A side's node
 //! checks its legs, and a parcel proves to an issuer's node that the sender released it for netting.
+//! A [`Warrant`] proves to every node that the coordinator has lent the agent its id.
 //!
 //! **Invariant:** a trade commits in a batch only with the very legs that each of its coordinator's
 //! sides has released. A coordinator that assembles a trade sees to that itself. Here each side
@@ -24,8 +25,8 @@ use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::no_key;
 use crate::{
-    Contribution, Directory, Draft, Funding, Opened, Release, Salted, Sealed, View, assemble,
-    check_contributions, compact, coordination_terms,
+    Contribution, Directory, Draft, Funding, Opened, Release, Salted, Sealed, View, Warrant,
+    assemble, check_contributions, compact, coordination_terms,
 };
 
 const VIEW: Purpose = "harbourline batch view";
@@ -78,6 +79,7 @@ pub struct BatchTrade {
     pub coordination: Coordination,
     /// There is one for each side, in any order.
     pub releases: Vec<BatchRelease>,
+    pub warrant: Warrant,
 }
 
 impl BatchTrade {
@@ -132,6 +134,7 @@ pub struct PlacedView {
     pub index: u8,
     pub legs_before: u8,
     pub view: View,
+    pub warrant: Warrant,
     /// The coordinator's node gets each side's release, without its parcels.
     pub outlines: Vec<BatchRelease>,
 }
@@ -174,10 +177,16 @@ impl BatchDraft {
         for (index, ((legs_before, tree), views)) in (0..).zip(blind.numbered().zip(views)) {
             for (member, view) in views {
                 let coordinates = tree.leaves[0].confirmers.contains(&member);
-                let releases = trades[usize::from(index)].releases.iter().filter(|_| coordinates);
+                let BatchTrade { releases, warrant, .. } = &trades[usize::from(index)];
+                let releases = releases.iter().filter(|_| coordinates);
                 let outlines = releases.map(BatchRelease::outline).collect();
-                let placed =
-                    PlacedView { index, legs_before, view: View { terms: None, ..view }, outlines };
+                let placed = PlacedView {
+                    index,
+                    legs_before,
+                    view: View { terms: None, ..view },
+                    warrant: warrant.narrow_to(member),
+                    outlines,
+                };
                 shown.entry(member).or_default().push(placed);
             }
         }
@@ -257,13 +266,15 @@ impl BatchView {
         drop(keys);
 
         let (mut opened, mut shown, mut legs_so_far) = (Vec::new(), Vec::new(), 0);
-        for PlacedView { index, legs_before, view, outlines } in trades {
+        for PlacedView { index, legs_before, view, warrant, outlines } in trades {
+            warrant.check(&view.header.value.key, reader, directory)?;
             require(legs_so_far <= usize::from(legs_before))?;
             legs_so_far = usize::from(legs_before) + view.blinding.leaf_count().saturating_sub(1);
             require(legs_so_far <= MAX_LEGS)?;
             let mut trade =
                 View { terms: None, ..view }.open(Funding::IN_BATCH, reader, directory)?;
             require(trade.released_as_of.is_some())?;
+            trade.released_as_of = trade.released_as_of.min(Some(warrant.as_of));
             if directory.is_hosted_by(&trade.header.key.submitter, reader.me()) {
                 check_endorsements(&mut trade, outlines, reader, directory)?;
             }
@@ -299,7 +310,7 @@ fn check_endorsements(
     require(outlines.len() <= ledger::MAX_SIDES)?;
     let sides = outlines.iter().map(|it| it.contribution.party.clone()).collect();
     let coordination = Coordination { key: trade.header.key.clone(), sides };
-    let whole = BatchTrade { coordination, releases: outlines };
+    let whole = BatchTrade { coordination, releases: outlines, warrant: Warrant::default() };
     whole.check().map_err(|_| Malformed)?;
     for BatchRelease { contribution: side, endorsement } in &whole.releases {
         let host = directory.host(&side.party).map_err(|_| Malformed)?;

@@ -29,6 +29,7 @@ mod sealed;
 mod section;
 mod sides;
 mod view;
+mod warrant;
 
 pub use additions::{Additions, NewInstrument, NewParty};
 pub use batch::{
@@ -53,6 +54,7 @@ pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{
     Authority, CommandHash, Contents, Header, Opened, PlacedParcel, Salted, TreeProof, View, open,
 };
+pub use warrant::Warrant;
 
 /// The problem with something of another version that a client has handed in.
 pub fn version_problem(mismatch: base::version::Mismatch) -> ledger::Problem {

@@ -81,7 +81,8 @@ fn ring(stage: &Stage) -> [InstructionState; 3] {
 fn ask_for_releases(stage: &mut Stage, host: &str, names: &[&str]) -> Vec<seal::BatchRelease> {
     let (now, keyring, read) = (stage.now(), stage.keyring(member("mallory")), stage.log.len());
     let cases = names.iter().map(|name| (party(host), key(name))).collect();
-    let question = NettingQuestion { id: (now, 0), cases, wants_releases: true };
+    let question =
+        NettingQuestion { id: (now, 0), cases, wants_releases: true, to_warrant: Vec::new() };
     let notices = [(member(host), Notice::Netting(NettingNotice::Questions(vec![question])))];
     let once = DedupKey((read as u128).to_be_bytes());
     let question = Notice::submission(notices, once, now.plus(SECOND), &keyring).unwrap();
@@ -97,7 +98,7 @@ fn ask_for_releases(stage: &mut Stage, host: &str, names: &[&str]) -> Vec<seal::
         _ => Vec::new(),
     });
     let releases = answers.flat_map(|(_, answer)| match answer {
-        NettingAnswer::Released(releases) => releases,
+        NettingAnswer::Released(releases, _) => releases,
         _ => Vec::new(),
     });
     releases.collect()
@@ -221,6 +222,19 @@ fn a_batch_leaves_what_a_high_priority_needs() {
     assert!(stage.changes("b").iter().all(|it| it.state != InFlight));
     stage.cancel("a", "a/high").unwrap();
     pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "a/1"), Settled);
+}
+
+#[test]
+fn a_coordinator_has_its_turn_although_it_has_released_under_keys_that_are_retired() {
+    let mut stage = market("registrar");
+    stage.pause("registrar");
+    let dated = Controls { settle_from: Some(stage.now().plus(5 * SECOND)), ..netting() };
+    let controls = |who: &str| if who == "c" { dated } else { netting() };
+    agree_with(&mut stage, ("a/1", "a pays b 50 EUR, b pays c 20 EUR"), controls);
+    pass(&mut stage, 2 * SECOND);
+    stage.rotate_keys("a");
+    pass(&mut stage, 10 * SECOND);
     assert_eq!(state(&stage, "a/1"), Settled);
 }
 

@@ -63,25 +63,31 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Shows a record to the search for batches. `is_last_side` is as in its assessment.
+    /// Shows a record to the search for batches. `others_are_ready` is as in its assessment.
     pub(crate) fn show_to_netting(
         &mut self,
         case: &InstructionKey,
         life: &InstructionRecord,
-        is_last_side: bool,
+        others_are_ready: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
         if let Some(postponed) = &mut self.postponed {
-            postponed.for_netting.push((case.clone(), life.clone(), is_last_side, now));
+            postponed.for_netting.push((case.clone(), life.clone(), others_are_ready, now));
             return Ok(());
         }
-        self.scheduler.netting.book.observe(&self.db, self.context, (case, life), is_last_side, now)
+        self.scheduler.netting.book.observe(
+            &self.db,
+            self.context,
+            (case, life),
+            others_are_ready,
+            now,
+        )
     }
 
     pub(super) fn make_up_for(&mut self, postponed: &Postponed) -> Result<(), StoreError> {
         postponed.consequences.iter().for_each(|it| self.bring_about(it));
-        for (case, life, is_last_side, now) in &postponed.for_netting {
-            self.show_to_netting(case, life, *is_last_side, *now)?;
+        for (case, life, others_are_ready, now) in &postponed.for_netting {
+            self.show_to_netting(case, life, *others_are_ready, *now)?;
         }
         postponed.changes.iter().try_for_each(|(party, change)| self.add_change(party, change))
     }

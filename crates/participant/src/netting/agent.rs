@@ -8,12 +8,12 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::{MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
+use commit::{Confirmers, MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
 use ledger::{Coordination, Offset, Party, TradeKey};
-use seal::{BatchRelease, BatchTrade};
+use seal::{BatchRelease, BatchTrade, Warrant};
 use stream::MemberId;
 
-use super::message::{Answer, ProposalId, Question};
+use super::message::{Answer, ProposalId, Prospect, Question};
 
 /// Beyond this many proposals, each member is held to its [equal share](MIN_PROPOSALS_PER_MEMBER).
 const MAX_PROPOSALS: usize = 1024;
@@ -50,7 +50,9 @@ struct ProposedTrade {
     is_confirmed: bool,
     /// It has the host of each side and of the coordinator, and whether that has accepted for the party.
     parties: BTreeMap<Party, (MemberId, bool)>,
+    confirmers: Confirmers,
     releases: Vec<BatchRelease>,
+    warrant: Warrant,
 }
 
 impl Agent {
@@ -62,7 +64,7 @@ impl Agent {
         &mut self,
         id: ProposalId,
         sponsor: MemberId,
-        suggested: Vec<Coordination>,
+        suggested: Vec<Prospect>,
         host_of: HostOf,
     ) {
         let is_full = self.proposals.len() >= MAX_PROPOSALS;
@@ -93,8 +95,10 @@ impl Agent {
         }
         let stands = match answer {
             Answer::Accepted(trades) => proposal.accept(host, trades, host_of),
-            Answer::Released(releases) if proposal.wants_releases => proposal.keep(host, releases),
-            Answer::Released(_) | Answer::Declined => None,
+            Answer::Released(releases, warrants) if proposal.wants_releases => {
+                proposal.keep(host, releases, warrants)
+            }
+            Answer::Released(..) | Answer::Declined => None,
         };
         match stands {
             Some(()) if !proposal.awaited.is_empty() => {}
@@ -127,7 +131,18 @@ impl Agent {
             for (host, cases) in proposal.cases_by_host() {
                 if wants_releases || undecided.contains(&host) {
                     proposal.awaited.insert(host);
-                    questions.entry(host).or_default().push(Question { id, cases, wants_releases });
+                    let coordinated = cases
+                        .iter()
+                        .filter(|(party, key)| wants_releases && *party == key.submitter);
+                    let to_warrant = coordinated
+                        .map(|(_, key)| (key.clone(), proposal.trades[key].confirmers.clone()))
+                        .collect();
+                    questions.entry(host).or_default().push(Question {
+                        id,
+                        cases,
+                        wants_releases,
+                        to_warrant,
+                    });
                 }
             }
             (proposal.wants_releases, proposal.deadline) = (wants_releases, deadline);
@@ -156,9 +171,9 @@ impl Agent {
 impl Proposal {
     /// Returns `None` if the proposal cannot stand. An answer that stands has accepted something new,
     /// so no host can keep a proposal alive for ever.
-    fn accept(&mut self, host: MemberId, trades: Vec<Coordination>, host_of: HostOf) -> Option<()> {
+    fn accept(&mut self, host: MemberId, trades: Vec<Prospect>, host_of: HostOf) -> Option<()> {
         let mut has_news = false;
-        for Coordination { key, sides } in trades {
+        for Prospect { coordination: Coordination { key, sides }, confirmers } in trades {
             let trade = self.trades.entry(key.clone()).or_default();
             let coordinates = host_of(&key.submitter)? == host;
             let mut has_a_party = false;
@@ -176,6 +191,10 @@ impl Proposal {
                 return None;
             }
             trade.sides.extend(sides);
+            trade.confirmers.extend(&confirmers);
+            if trade.confirmers.len() > Warrant::MAX_CONFIRMERS {
+                return None;
+            }
             trade.is_confirmed |= coordinates;
         }
         let sides: usize = self.trades.values().map(|it| it.sides.len()).sum();
@@ -183,7 +202,16 @@ impl Proposal {
             .then_some(())
     }
 
-    fn keep(&mut self, host: MemberId, releases: Vec<BatchRelease>) -> Option<()> {
+    fn keep(
+        &mut self,
+        host: MemberId,
+        releases: Vec<BatchRelease>,
+        warrants: Vec<(TradeKey, Warrant)>,
+    ) -> Option<()> {
+        for (key, warrant) in warrants {
+            let trade = self.trades.get_mut(&key)?;
+            (trade.parties.get(&key.submitter)?.0 == host).then(|| trade.warrant = warrant)?;
+        }
         releases.into_iter().try_for_each(|release| {
             let trade = self.trades.get_mut(&release.contribution.key)?;
             let (its_host, _) = trade.parties.get(&release.contribution.party)?;
@@ -207,9 +235,10 @@ impl Proposal {
     }
 
     fn into_batch(self) -> Vec<BatchTrade> {
-        let trade = |(key, ProposedTrade { sides, releases, .. })| BatchTrade {
+        let trade = |(key, ProposedTrade { sides, releases, warrant, .. })| BatchTrade {
             coordination: Coordination { key, sides },
             releases,
+            warrant,
         };
         self.trades.into_iter().map(trade).collect()
     }

@@ -48,6 +48,8 @@ pub(super) struct Entry {
     pub case: InstructionKey,
     /// These are all of the trade's sides if the party coordinates, and otherwise itself and its counterparties.
     pub sides: FlatSet<Party>,
+    /// These are the confirmers of the trade that the party knows of.
+    pub confirmers: commit::Confirmers,
     pub moves: Vec<Move>,
     pub rank: Rank,
     /// It says whether the party has instructed, and whether it coordinates.
@@ -147,6 +149,7 @@ impl Entry {
         Self {
             case: case.clone(),
             sides,
+            confirmers: life.needed_members.clone(),
             moves,
             rank: Rank::default(),
             roles: roles_of(life),
@@ -182,13 +185,13 @@ impl Book {
         life.control.as_ref().is_some_and(|it| it.controls.netting || it.coordinates_netting)
     }
 
-    /// Brings the entry of a case up to date. `is_last_side` is as in its assessment.
+    /// Brings the entry of a case up to date. `others_are_ready` is as in its assessment.
     pub fn observe(
         &mut self,
         db: &dyn Read,
         context: &Context,
         (case, life): (&InstructionKey, &InstructionRecord),
-        is_last_side: bool,
+        others_are_ready: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
         let mut serial = self.serial(case);
@@ -216,7 +219,7 @@ impl Book {
         }
         entry.rank = life.control.as_ref().map(|it| it.rank).unwrap_or_default();
         entry.settle_by = life.term.end();
-        entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !is_last_side;
+        entry.awaits_other_side = entry.roles.1 && entry.sides.len() > 1 && !others_are_ready;
         let stops = |it: &Obstacle| it.is_suspension() || matches!(it, Obstacle::Hold(_));
         let lacked = life.lack.as_ref().map(|(resource, _)| resource);
         let is_open = is_pending

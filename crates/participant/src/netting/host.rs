@@ -6,15 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use commit::{MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
+use commit::{Confirmers, MAX_BATCH_TRADES, MAX_SIDE_LEAVES};
 use ledger::Coordination;
 use rand::CryptoRng;
-use seal::BatchRelease;
+use seal::{BatchRelease, Warrant};
 use store::StoreError;
 
 use super::book::{Book, Serial};
 use super::links::{Funds, Group};
-use super::message::{Answer, Question};
+use super::message::{Answer, Prospect, Question};
 use super::{PATIENCE, Surroundings};
 use crate::Context;
 use crate::state::high_needs;
@@ -46,10 +46,7 @@ impl Surroundings<'_> {
 }
 
 impl Host<'_> {
-    pub fn suggest(
-        &mut self,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Vec<Vec<Coordination>>, StoreError> {
+    pub fn suggest(&mut self, rng: &mut impl CryptoRng) -> Result<Vec<Vec<Prospect>>, StoreError> {
         let snapshot = self.surroundings.snapshot;
         let (context, now) = (snapshot.context(), snapshot.offset());
         let most = (SHARED_SUGGESTIONS / context.keyring.roster().members.len().max(1))
@@ -72,7 +69,7 @@ impl Host<'_> {
 
     pub fn answer(
         &mut self,
-        Question { cases, wants_releases, .. }: &Question,
+        Question { cases, wants_releases, to_warrant, .. }: &Question,
         rng: &mut impl CryptoRng,
     ) -> Result<Answer, StoreError> {
         let snapshot = self.surroundings.snapshot;
@@ -103,7 +100,12 @@ impl Host<'_> {
             self.book.note_release(serial, now);
             releases.extend(self.release(serial, rng)?);
         }
-        Ok(Answer::Released(releases))
+        let coordinated = cases.iter().filter(|(party, key)| *party == key.submitter);
+        let warrants = coordinated.take(MAX_BATCH_TRADES).filter_map(|(_, key)| {
+            let (_, confirmers) = to_warrant.iter().find(|(it, _)| it == key)?;
+            Some((key.clone(), Warrant::new(key, now, confirmers, &context.keyring)))
+        });
+        Ok(Answer::Released(releases, warrants.collect()))
     }
 
     /// A party that only coordinates has nothing to release.
@@ -123,13 +125,19 @@ impl Host<'_> {
     }
 
     /// Returns `None` if no batch has room for them.
-    fn trades_of(&self, members: &[Serial]) -> Option<Vec<Coordination>> {
-        let mut trades = BTreeMap::<_, BTreeSet<_>>::new();
+    fn trades_of(&self, members: &[Serial]) -> Option<Vec<Prospect>> {
+        let mut trades = BTreeMap::<_, (BTreeSet<_>, Confirmers)>::new();
         for entry in members.iter().map(|it| self.book.entry(*it)) {
-            trades.entry(entry.case.1.clone()).or_default().extend(entry.sides.iter().cloned());
+            let (sides, confirmers) = trades.entry(entry.case.1.clone()).or_default();
+            sides.extend(entry.sides.iter().cloned());
+            confirmers.extend(&entry.confirmers);
         }
-        let sides: usize = trades.values().map(BTreeSet::len).sum();
+        let sides: usize = trades.values().map(|(sides, _)| sides.len()).sum();
+        let prospect = |(key, (sides, confirmers))| Prospect {
+            coordination: Coordination { key, sides },
+            confirmers,
+        };
         (trades.len() <= MAX_BATCH_TRADES && sides <= MAX_SIDE_LEAVES)
-            .then(|| trades.into_iter().map(|(key, sides)| Coordination { key, sides }).collect())
+            .then(|| trades.into_iter().map(prospect).collect())
     }
 }

@@ -1,8 +1,9 @@
 //! What the netting agent and the other participants tell each other. None of it has an instrument or an amount.
 
+use commit::Confirmers;
 use ledger::{Coordination, Offset, Party, TradeKey};
-use seal::BatchRelease;
 use seal::compact::MAX_NAMES;
+use seal::{BatchRelease, Warrant};
 use serde::{Deserialize, Serialize};
 
 /// A proposal is named by the offset of its suggestion, and by its place in that message.
@@ -11,11 +12,18 @@ pub type ProposalId = (Offset, u16);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum NettingNotice {
     /// A host tells the agent of sets of trades that its parties could fund together, with the sides that it knows.
-    Suggestions(Vec<Vec<Coordination>>),
+    Suggestions(Vec<Vec<Prospect>>),
     /// The agent sends these to a host.
     Questions(Vec<Question>),
     /// The host sends these back.
     Answers(Vec<(ProposalId, Answer)>),
+}
+
+/// A trade that might be in a batch, with the sides and the confirmers that one host knows of.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prospect {
+    pub coordination: Coordination,
+    pub confirmers: Confirmers,
 }
 
 /// It asks whether the host's parties could settle all of these trades at once.
@@ -25,6 +33,8 @@ pub struct Question {
     pub cases: Vec<(Party, TradeKey)>,
     /// Every host has accepted, so the proposal can grow no more.
     pub wants_releases: bool,
+    /// With the releases it wants a warrant of each trade that the host coordinates, for these confirmers.
+    pub to_warrant: Vec<(TradeKey, Confirmers)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,31 +42,31 @@ pub enum Answer {
     /// It gives no reason.
     Declined,
     /// These are the trades of the question, and the links that they need.
-    Accepted(Vec<Coordination>),
-    Released(Vec<BatchRelease>),
+    Accepted(Vec<Prospect>),
+    Released(Vec<BatchRelease>, Vec<(TradeKey, Warrant)>),
 }
 
 impl NettingNotice {
-    pub(super) fn suggestions(all: Vec<Vec<Coordination>>) -> Vec<Self> {
+    pub(super) fn suggestions(all: Vec<Vec<Prospect>>) -> Vec<Self> {
         split(all, |it| names_in(it), Self::Suggestions)
     }
 
     pub(super) fn questions(all: Vec<Question>) -> Vec<Self> {
-        split(all, |it| 2 * it.cases.len(), Self::Questions)
+        split(all, |it| 2 * it.cases.len() + it.to_warrant.len(), Self::Questions)
     }
 
     pub(super) fn answers(all: Vec<(ProposalId, Answer)>) -> Vec<Self> {
         let count_names = |(_, answer): &(_, Answer)| match answer {
             Answer::Declined => 0,
             Answer::Accepted(trades) => names_in(trades),
-            Answer::Released(releases) => 2 * releases.len(),
+            Answer::Released(releases, warrants) => 2 * releases.len() + warrants.len(),
         };
         split(all, count_names, Self::Answers)
     }
 }
 
-fn names_in(trades: &[Coordination]) -> usize {
-    trades.iter().map(|it| 1 + it.sides.len()).sum()
+fn names_in(trades: &[Prospect]) -> usize {
+    trades.iter().map(|it| 1 + it.coordination.sides.len()).sum()
 }
 
 /// Makes as few notices as the limit on the names in one allows.

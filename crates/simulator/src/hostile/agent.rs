@@ -1,9 +1,9 @@
 //! Attacks by the netting agent. It has the sides' releases, and may put them together as it likes.
 
 use commit::{Ballot, BlindBatch, LeafSet, SealedPart, TradeSecret};
-use ledger::TradeKey;
+use ledger::{Coordination, Instruction, Offset, TradeKey};
 use rand::RngExt;
-use seal::{BatchDraft, BatchTrade, BatchView};
+use seal::{BatchDraft, BatchRelease, BatchTrade, BatchView, Release, Warrant};
 use stream::{MemberId, Submission};
 use tree::Blinding;
 
@@ -51,6 +51,22 @@ impl Hostile {
         let (me, directory) = (self.keyring.me(), &self.registry.directory);
         BatchDraft::assemble_unchecked(trades, me, directory, &mut self.rng)
             .expect("the legs add up")
+    }
+
+    /// Returns a trade whose only side is its own. It makes the warrant itself, whoever the coordinator is.
+    pub fn own_batch_trade(&mut self, side: &Instruction, now: Offset) -> BatchTrade {
+        let (keyring, directory) = (&self.keyring, &self.registry.directory);
+        let release = Release { as_of: now, edition: keyring.roster().edition };
+        let release =
+            BatchRelease::new(side, Offset::MAX, release, keyring, directory, &mut self.rng);
+        BatchTrade {
+            coordination: Coordination {
+                key: side.key.clone(),
+                sides: [side.party.clone()].into(),
+            },
+            releases: vec![release.expect("its legs are valid")],
+            warrant: Warrant::new(&side.key, now, &self.members().into_iter().collect(), keyring),
+        }
     }
 
     pub fn batch(&mut self, trades: &[BatchTrade]) -> Submission {

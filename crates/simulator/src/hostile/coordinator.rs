@@ -31,7 +31,7 @@ impl Cover {
 }
 
 impl Hostile {
-    pub(super) fn notices_in(&self, sender: MemberId, submission: &Submission) -> Vec<Notice> {
+    pub fn notices_in(&self, sender: MemberId, submission: &Submission) -> Vec<Notice> {
         let delivery = submission.delivery_to(self.keyring.me(), sender, Timestamp::ZERO);
         let delivery = delivery.filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
         delivery

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::{Hostile, Tampering, approval_of, hide_trade};
-use harbourline_simulator::stage::{key, keys, legs, member, party, trade};
+use harbourline_simulator::stage::{NODES, key, keys, legs, member, party, trade};
 use ledger::{
     Amendment, Code, Controls, Coordination, Instruction, InstructionState, MAX_ATTEMPTS, Offset,
     Outcome, Priority, Term, TradeState,
 };
-use seal::{BatchRelease, BatchTrade, BatchView, Change, Release};
+use seal::{BatchRelease, BatchTrade, BatchView, Change, Release, Warrant};
 
 use crate::instructions::{assemble, contributions};
 use crate::thieves::{alarmed, assert_in_agreement};
@@ -66,16 +66,24 @@ impl Scene {
         self.stage.coordinate_with(coordination(sides), Term::SettleBy(END), netting).unwrap();
     }
 
-    /// Returns what the sides' nodes would give the agent now.
+    /// Returns what the nodes of the sides and the coordinator would give the agent now.
     fn release(&mut self, sides: &[Instruction]) -> BatchTrade {
+        self.release_until(sides, END)
+    }
+
+    fn release_until(&mut self, sides: &[Instruction], expiry: Offset) -> BatchTrade {
         let release =
             Release { as_of: self.stage.now(), edition: self.stage.registry.roster.edition };
         let releases = sides.iter().map(|side| {
             let keyring = self.stage.keyring(member(side.party.as_str()));
             let (directory, rng) = (&self.stage.registry.directory, &mut self.stage.rng);
-            BatchRelease::new(side, END, release, &keyring, directory, rng).unwrap()
+            BatchRelease::new(side, expiry, release, &keyring, directory, rng).unwrap()
         });
-        BatchTrade { releases: releases.collect(), coordination: coordination(sides) }
+        let (releases, key) = (releases.collect(), &sides[0].key);
+        let coordinator = self.stage.keyring(member(key.submitter.as_str()));
+        let everybody = NODES.map(member).into();
+        let warrant = Warrant::new(key, release.as_of, &everybody, &coordinator);
+        BatchTrade { releases, warrant, coordination: coordination(sides) }
     }
 
     fn releases(&mut self, trades: &[(&str, &str)]) -> Vec<BatchTrade> {
@@ -272,6 +280,33 @@ fn a_trade_that_its_sender_could_pay_twice_cannot_be_in_a_batch_twice() {
     assert_eq!(scene.euros(), [90, 10, 0]);
 }
 
+/// It is the coordinator and the only side too, so it can date its releases as late as it likes.
+#[test]
+fn an_issuer_lets_no_id_of_the_agents_own_settle_twice() {
+    let mut scene = Scene::with_agent(&[]);
+    let own = sides_of(("mallory/t", "mallory pays mallory 1 EUR"));
+    let own = scene.stage.hostile().own_batch_trade(&own[0], Offset::MAX);
+    scene.stage.pause("mediator");
+    let twice = scene.send_batch(&[own.clone(), own.clone()]);
+    assert_eq!(scene.ballot("mint", twice), Ballot::Reject(Reason::Malformed));
+
+    let draft = scene.stage.hostile().draft(&trade("mallory/t", "a pays b 10 EUR"), END);
+    let request = scene.stage.hostile().request(&draft);
+    scene.send(request);
+    let beside_request = scene.send_batch(&[own]);
+    assert_eq!(scene.ballot("mint", beside_request), POSTPONED);
+}
+
+#[test]
+fn a_release_serves_no_batch_after_its_expiry() {
+    let mut scene = Scene::with_agent(&RING);
+    let expiry = scene.stage.now().plus(SECOND);
+    let trades = RING.map(|it| scene.release_until(&sides_of(it), expiry));
+    scene.wait(SECOND);
+    scene.send_batch(&trades);
+    scene.assert_ring_is_unharmed();
+}
+
 #[test]
 fn neither_the_mediator_nor_a_node_takes_a_batch_from_any_member_but_the_agent() {
     let mut scene = Scene::with_agent(&RING);
@@ -447,11 +482,21 @@ fn an_agent_cannot_forge_a_sides_endorsement() {
 }
 
 #[test]
-fn an_id_that_the_agent_has_guessed_is_free_again_afterwards() {
-    let mut scene = Scene::with_agent(&[]);
-    scene.batch(&[("a/after", "mallory pays mallory 1 EUR")]);
-    assert_eq!(scene.shown(), NOTHING);
-    scene.assert_unharmed();
+fn an_agent_cannot_hold_an_id_that_it_has_guessed_nor_twice_under_one_warrant() {
+    for has_old_warrant in [false, true] {
+        let mut scene = Scene::with_agent(&[]);
+        let own = sides_of(("a/after", "mallory pays mallory 1 EUR"));
+        let mut forged = [scene.stage.hostile().own_batch_trade(&own[0], Offset::MAX)];
+        if has_old_warrant {
+            forged[0].warrant = scene.release(&own).warrant;
+            scene.send_batch(&forged);
+        }
+        let mut request = scene.stage.hostile().batch(&forged);
+        request.parts.retain(|(to, _)| *to == member("mint"));
+        scene.send(request);
+        assert_eq!(scene.shown(), NOTHING);
+        scene.assert_unharmed();
+    }
 }
 
 #[test]

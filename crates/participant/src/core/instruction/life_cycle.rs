@@ -575,7 +575,7 @@ impl Step<'_> {
             rank,
             high_needs,
             next,
-            is_last_side,
+            others_are_ready,
             needed_members,
             ..
         }: Assessment,
@@ -595,7 +595,7 @@ impl Step<'_> {
         self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if Book::concerns(&life) {
-            self.show_to_netting(case, &life, is_last_side, now)?;
+            self.show_to_netting(case, &life, others_are_ready, now)?;
         }
         if key.id.as_str().starts_with(OfferLink::ID_PREFIX) {
             self.changed_instructions.insert(case.clone());

@@ -14,12 +14,13 @@ fn host_of(party: &Party) -> Option<MemberId> {
 }
 
 /// Each word has a trade's sides, of which the first coordinates.
-fn trades(words: &str) -> Vec<Coordination> {
+fn trades(words: &str) -> Vec<Prospect> {
     let trade = |word: &str| Coordination {
         key: TradeKey { submitter: word[..1].parse().unwrap(), id: "t".parse().unwrap() },
         sides: word.chars().map(|it| it.to_string().parse().unwrap()).collect(),
     };
-    words.split_whitespace().map(trade).collect()
+    let prospect = |coordination| Prospect { coordination, confirmers: Confirmers::new() };
+    words.split_whitespace().map(trade).map(prospect).collect()
 }
 
 fn suggested(sponsor: char, words: &str) -> Agent {
