@@ -379,6 +379,11 @@ impl Clients {
             env.tally.count(Group::Outcomes, outcome);
         }
 
+        let committed = self.deals.iter().filter(|deal| deal.is_committed());
+        crate::witness::batches::audit(env, |at| {
+            committed.clone().filter(|it| it.offsets.0 == at).count()
+        })?;
+
         let trades: Vec<_> = self.deals.iter().map(|deal| &deal.terms[deal.winner()]).collect();
         let mut record = Record::new(&env.consortium.world, trades.clone());
         let answers = self.answers.iter().filter(|(terms, answer)| {

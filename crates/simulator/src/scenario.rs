@@ -120,9 +120,11 @@ pub const UPGRADE_SEEDS: Range<u64> = 70_000_000_000..71_000_000_000;
 pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
 /// These are like those, and there is a netting agent. Most trades allow netting, and some form rings that need it.
 pub const NETTING_SEEDS: Range<u64> = 74_000_000_000..75_000_000_000;
+/// In these, the hostile member is that agent.
+pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 34] = [
+const KINDS: [u64; 35] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -157,6 +159,7 @@ const KINDS: [u64; 34] = [
     SITE_SEEDS.start,
     OFFER_SEEDS.start,
     NETTING_SEEDS.start,
+    HOSTILE_AGENT_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -413,6 +416,15 @@ impl Scenario {
             let first = dice.pick(&[FIRST_MIXING_SEED, FIRST_STORAGE_SEED, RECYCLING_SEEDS.start]);
             let storm = Self::draw(first + seed % 100_000_000, dice);
             return Self { is_upgraded: true, ..storm };
+        }
+        if HOSTILE_AGENT_SEEDS.contains(&seed) {
+            let storm = Self::draw(NETTING_SEEDS.start + seed % 100_000_000, dice);
+            let netting_agent = Some(crate::nodes::HostileNode::MEMBER);
+            return Self {
+                netting_agent,
+                attacks: vec![Attack::Replay, Attack::ForgedVotes],
+                ..storm
+            };
         }
         if NETTING_SEEDS.contains(&seed) {
             let storm = Self::draw(CONTROL_SEEDS.start + seed % 100_000_000, dice);

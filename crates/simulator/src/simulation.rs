@@ -61,6 +61,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
         witness: Witness {
             log: TrueLog::new(scenario.sequencers, consortium.governance.public()),
             ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
+            batches: Default::default(),
             promises: Default::default(),
             suspensions: Default::default(),
             retractions: Default::default(),

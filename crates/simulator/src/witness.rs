@@ -1,6 +1,7 @@
 //! What only a simulator can check, because it sees inside every process at once.
 
 mod ballots;
+pub mod batches;
 mod canaries;
 mod clocks;
 mod log;
@@ -25,6 +26,7 @@ pub use self::reader::Reader;
 pub struct Witness {
     pub log: TrueLog,
     pub ballots: Ballots,
+    pub batches: batches::Batches,
     pub promises: stores::Promises,
     pub suspensions: suspensions::Suspensions,
     /// Each member's retractions, in place of the journal that its shell keeps. Only runs with offers repeat them.

@@ -7,11 +7,11 @@ use harbourline_simulator::{
     CONTROL_SEEDS, COUNCIL_SEEDS, CRAMPED_SEEDS, DAMAGE_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED,
     FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
-    FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, LONE_LEADER_SEEDS,
-    LONG_OUTAGE_SEEDS, MARKED_OUT_SEEDS, MOVING_SEEDS, NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS,
-    OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
-    SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS,
-    UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
+    FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, HOSTILE_AGENT_SEEDS,
+    LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MARKED_OUT_SEEDS, MOVING_SEEDS, NETTING_SEEDS,
+    OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
+    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
+    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -67,6 +67,21 @@ fn every_ring_that_allows_netting_settles_and_no_other_trade_is_netted() {
         &[
             (Group::Instructions, "settled in a batch"),
             (Group::Instructions, "settled after a hold"),
+            (Group::Recovery, "backups restored"),
+        ],
+    );
+}
+
+#[test]
+fn a_hostile_agent_splits_no_batch_settles_nothing_twice_and_strands_no_funded_trade() {
+    exercising(
+        HOSTILE_AGENT_SEEDS,
+        40,
+        &[
+            (Group::Checked, "batches of a hostile agent committed"),
+            (Group::Attacks, "a batch with a trade hidden"),
+            (Group::Attacks, "a batch without the mediator"),
+            (Group::Attacks, "a batch of old releases"),
             (Group::Recovery, "backups restored"),
         ],
     );

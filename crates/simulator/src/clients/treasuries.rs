@@ -125,7 +125,9 @@ impl Clients {
         for Trade { controls, .. } in trades.iter_mut().filter(|_| has_agent) {
             (controls.netting, controls.net_funding) = (env.dice.chance(90), env.dice.chance(25));
         }
-        let must_net = is_ring && trades.iter().all(|it| it.controls.netting);
+        let must_net = is_ring
+            && env.scenario.netting_agent != Some(HostileNode::MEMBER)
+            && trades.iter().all(|it| it.controls.netting);
         let first = self.treasuries.plans.len();
         let ring = first..first + if must_net { trades.len() } else { 0 };
         for trade in trades {

@@ -5,6 +5,8 @@
 //! them are judged as in any other run. Honest parties also make it their coordinator, and it then
 //! always leaves sides out or adds one.
 
+mod netting;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -42,6 +44,7 @@ pub struct HostileNode {
     contributions: BTreeMap<TradeKey, Vec<Contribution>>,
     /// The offers that honest parties have made to it.
     targets: Vec<Target>,
+    schemes: netting::Schemes,
 }
 
 impl HostileNode {
@@ -68,6 +71,7 @@ impl HostileNode {
             floods_at,
             contributions: BTreeMap::new(),
             targets: Vec::new(),
+            schemes: netting::Schemes::default(),
         }
     }
 
@@ -133,7 +137,14 @@ impl HostileNode {
             }
         }
         let now = log.head().offset;
-        self.seen = log.submissions.len();
+        let unseen = std::mem::replace(&mut self.seen, log.submissions.len())..self.seen;
+        if env.scenario.netting_agent.is_some() {
+            for index in unseen {
+                let entry = env.witness.log.submissions[index].clone();
+                submissions.extend(self.schemes.read(env, &mut self.hostile, &entry));
+            }
+            submissions.extend(self.schemes.act(env, &mut self.hostile));
+        }
         let is_whole = |sides: &[Contribution]| matches!(sides[0].ties, Ties::Sides { count, .. } if count == sides.len());
         for (_, sides) in self.contributions.extract_if(.., |_, sides| is_whole(sides)) {
             submissions.push(tamper(env, &mut self.hostile, sides));

@@ -130,7 +130,7 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, directory: &Directory, readabl
 
 fn contributions_in(notice: Notice) -> Vec<Contribution> {
     let released = |(_, answer)| match answer {
-        NettingAnswer::Released(releases) => releases,
+        NettingAnswer::Released(releases, _) => releases,
         NettingAnswer::Declined | NettingAnswer::Accepted(_) => Vec::new(),
     };
     match notice {
