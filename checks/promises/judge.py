@@ -18,6 +18,7 @@ import rules_governance  # noqa: F401
 import rules_harsh  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
+import rules_netting
 import rules_offers
 import rules_operation  # noqa: F401
 import rules_overload  # noqa: F401
@@ -38,7 +39,7 @@ from promises import (
 )  # fmt: skip
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES | rules_gateways.FORGERIES
-ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES
+ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES | rules_netting.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 

@@ -20,6 +20,7 @@ import offers
 import probes
 import quorums
 import quotas
+import rings
 import scripted
 import short
 import storage
@@ -98,6 +99,9 @@ class Check:
             bystanders.register(self.faults, offers.HOST, offers.ISSUER)
             if not (self.extended or self.short):
                 bystanders.register(self.faults, gateways.HOST, gateways.ISSUER, "cash")
+            bystanders.register(self.faults, rings.HOST, rings.ISSUER)
+            if self.cluster.has_new_format:
+                rings.name_the_agent(self.faults)
         if self.extended:
             self.history.open(rng)
         self.api.calm = False

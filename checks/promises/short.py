@@ -10,6 +10,7 @@ import controls
 import faults
 import limping
 import offers
+import rings
 import scripted
 import storage
 from sides import MUDDLES
@@ -62,6 +63,7 @@ class Cases:
         "a repeated key was refused", "a stranger asked for a register", "a reconciliation was listed",
         *(f"{node} compared its books" for node in PARTICIPANTS),
         *(f"offers were {plot}" for plot in offers.PLOTS),
+        *(f"a ring was {plot}" for plot in rings.PLOTS),
     }  # fmt: skip
 
     def __init__(self, record):
@@ -142,6 +144,8 @@ class Cases:
                     yield "a cancellation followed its instruction"
             case {"event": "controlled"} if entry[controls.PLOTS[entry["plot"]]]:
                 yield f"an instruction was {entry['plot']}"
+            case {"event": "ring_end"}:
+                yield f"a ring was {entry['plot']}"
             case {"event": "deal_receipt"}:
                 yield "an id that was also submitted had a receipt"
             case {"event": "allegement", "legs": [_, *_]}:

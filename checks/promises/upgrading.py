@@ -10,6 +10,7 @@ from pathlib import Path
 
 import controls
 import faults
+import rings
 from api import Record
 from cluster import Cluster
 from faults import RECOVERY_S, Faults
@@ -113,6 +114,7 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         _upgrade_as_the_leader_dies(f)
         _the_rest_trade(f, "S22", "in the new format")
         controls.set_calendar(f)
+        rings.name_the_agent(f)
         cluster.has_new_format = True
 
         cluster.binary = cluster.old_build

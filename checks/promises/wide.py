@@ -12,6 +12,7 @@ from governing import Governing
 from offers import Offers
 from receipts import Receipts
 from refusals import Refusals
+from rings import Rings
 from watching import Watching
 from world import HOSTED, PARTICIPANTS
 
@@ -29,6 +30,7 @@ class Wide:
         self.governing = Governing(self.api, check.trading)
         self.watching = Watching(self.api, check.trading)
         self.offers = Offers(self.api, check.trading)
+        self.rings = Rings(self.api, check.trading)
         self.all_parties = AllParties(self.api)
         self.provider = None
 
@@ -49,6 +51,7 @@ class Wide:
             jobs += self.controls.jobs()
             deadlines = Deadlines(self.deals)
             jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
+            jobs += [] if self.check.extended else self.rings.open()
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
             if not (self.check.extended or self.check.short):
@@ -64,4 +67,5 @@ class Wide:
         self.deals.close(rng)
         self.receipts.close(rng)
         self.offers.close()
+        self.rings.close()
         self.all_parties.close(rng)

@@ -415,6 +415,31 @@ async fn offers_are_fed_into_tables_that_an_earlier_release_made() {
     assert_eq!(office.database.query(joined), "|withdrawn|\nO'Hara\\1|settled|7");
 }
 
+#[tokio::test]
+async fn the_trades_of_one_batch_are_fed_apart_into_tables_that_an_earlier_release_filled() {
+    let consortium = Consortium { netting_agent: Some("bank-c".into()), ..support::consortium(3) };
+    let office = BackOffice::open(&consortium).await;
+    let old_row = "INSERT INTO trades VALUES ('bank-c', 2, 1, 'bank-a', 'old', 'committed', NULL);";
+    office.database.query(&format!("BEGIN; {} {old_row} COMMIT", include_str!("../../../feed/src/schema.sql")));
+    let _feed = office.feed("bank-c");
+    for words in [
+        "deliver 5000007 EUR --to bank-c --as bank-a --reference out",
+        "receive 5000007 EUR --from bank-a --as bank-c --reference in",
+        "deliver 5000000 EUR --to bank-a --as bank-c --reference out",
+        "receive 5000000 EUR --from bank-c --as bank-a --reference in --wait",
+    ] {
+        let mut command = harbourline();
+        command.arg("offer").args(words.split(' ')).args(["--netting", "--settle-within", "1h", "--dir"]).arg(office.test.dir());
+        eventually("it is taken", async || command.output().ok().filter(|it| it.status.success())).await;
+    }
+    office.has_reached("bank-c", office.pay("after", 1).await).await;
+    let joined = "SELECT amount, count(*) OVER (PARTITION BY requested_at), receipt::json ->> 'trade_id' = trade_id
+        FROM trades NATURAL JOIN legs NATURAL JOIN receipts ORDER BY amount";
+    assert_eq!(office.database.query(joined), "1|1|t\n5000000|2|t\n5000007|2|t");
+    assert_eq!(office.database.query("SELECT trade_number FROM trades WHERE trade_id = 'old'"), "1");
+    office.assert_balances_are_the_nodes("bank-c").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_feed_writes_all_of_a_nodes_parties_once_and_takes_on_those_that_are_added() {
     let office = BackOffice::open(&support::consortium(3)).await;
