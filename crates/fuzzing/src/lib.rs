@@ -29,7 +29,8 @@ macro_rules! with_targets {
         $apply! {
             replicas::requests, replicas::replies, replicas::peer_messages, replicas::log_files,
             replicas::archive_objects, members::messages, members::views, members::parcels,
-            members::trees, members::votes, members::notices, clients::api_messages,
+            members::trees, members::batches, members::votes, members::notices,
+            clients::api_messages,
             clients::json_messages, clients::queries, clients::tokens, clients::provider_tokens,
             clients::page_tokens, files::store_rows, files::backups, files::traces,
             files::configuration, files::iso_messages,

@@ -1,7 +1,9 @@
 //! What one member can send another. The input is the plaintext, which `mallory` encrypts and tags.
 
 use commit::codec::{decode, encode};
-use commit::{Ballot, BlindTree, Decision, Message, Preamble, Root, SealedPart, Verdict};
+use commit::{
+    Ballot, BlindTree, Decision, Message, Preamble, Root, SealedPart, TradeSecret, Verdict,
+};
 use envelope::SymmetricKey;
 use ledger::{Amount, Offset};
 use seal::{Draft, Sealed};
@@ -11,6 +13,7 @@ use stream::{Class, Delivery, MemberId, Submission};
 /// Spelt out again, as an attacker would. If one changes, its target's samples stop getting through.
 const VIEW: &str = "harbourline compact view";
 const OLD_VIEW: &str = "harbourline view";
+const BATCH_VIEW: &str = "harbourline batch view";
 const HEADER_KEY: &str = "harbourline header key";
 const PARCEL: &str = "harbourline compact parcel";
 const OLD_PARCEL: &str = "harbourline parcel";
@@ -120,12 +123,23 @@ fn show(mut stage: Stage, (header, view): Plaintexts) -> bool {
     let part = vouch(&stage, opened.root, victim, ciphertext);
     let requested_at =
         send(&mut stage, Preamble::common(preamble).into(), vec![(victim, part)]).expect("taken");
-    if let [Ballot::Approve { root, .. }] = stage.ballots("a", requested_at)[..] {
-        let verdict = Verdict { requested_at, root, decision: Decision::Commit };
-        let verdict = verdict.seal(Some(&opened.secret), &keys(MemberId::MEDIATOR));
-        stage.send(MemberId::MEDIATOR, verdict.submission(&[victim], Offset::MAX));
-    }
+    commit_if_approved(&mut stage, "a", requested_at, &opened.secret);
     assert_survived(stage);
+    true
+}
+
+fn commit_if_approved(
+    stage: &mut Stage,
+    node: &str,
+    requested_at: Offset,
+    secret: &TradeSecret,
+) -> bool {
+    let [Ballot::Approve { root, .. }] = stage.ballots(node, requested_at)[..] else {
+        return false;
+    };
+    let verdict = Verdict { requested_at, root, decision: Decision::Commit };
+    let verdict = verdict.seal(Some(secret), &keys(MemberId::MEDIATOR));
+    stage.send(MemberId::MEDIATOR, verdict.submission(&[member(node)], Offset::MAX));
     true
 }
 
@@ -252,6 +266,57 @@ pub mod trees {
 
     pub fn samples() -> Vec<Vec<u8>> {
         drafts().map(|draft| encode(&draft.tree)).collect()
+    }
+}
+
+/// The mediator's part of a batch and an issuer's, from `mallory` as the netting agent.
+pub mod batches {
+    use commit::BlindBatch;
+    use ledger::{Instruction, Trade};
+    use seal::{BatchDraft, BatchView, Change, compact};
+    use simulator::stage::party;
+
+    use super::*;
+
+    fn sound_batch() -> (Stage, BatchDraft) {
+        let mut stage = stage();
+        stage.govern(&Change::SetNettingAgent { name: "mallory".into() }).expect("a participant");
+        stage.brief_the_hostile();
+        let trades = ["mallory/t1", "mallory/t2"].map(|name| {
+            let Trade { key, legs } =
+                trade(name, "mallory pays mallory 5 EUR, mallory issues mallory 1 JUNK");
+            let side = Instruction { party: party("mallory"), key, legs, sides: None };
+            stage.hostile().own_batch_trade(&side, Offset::MAX)
+        });
+        let draft = stage.hostile().batch_draft(&trades);
+        (stage, draft)
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let Ok((blind, view)) = decode::<(Vec<u8>, Vec<u8>)>(input) else { return false };
+        let ((mut stage, draft), sender, victim) =
+            (sound_batch(), member("mallory"), member("mint"));
+        let (reader, directory) = (&stage.keyring(victim), &stage.registry.directory);
+        let sealed = draft.encrypt(&stage.keyring(sender), directory).expect("all are members");
+        let ciphertext = &encrypt_for(&stage, victim, BATCH_VIEW, &view);
+        let part = SealedPart { sender, preamble: &sealed.preamble, ciphertext };
+        let opened =
+            BatchView::decrypt(part, reader, directory).and_then(|it| it.open(reader, directory));
+        let Ok(opened) = opened else { return false };
+        let blind = encrypt_for(&stage, MemberId::MEDIATOR, BlindBatch::PURPOSE, &blind);
+        let parts = [(victim, ciphertext), (MemberId::MEDIATOR, &blind)]
+            .map(|(to, part)| (to, vouch(&stage, opened.root, to, part)));
+        let parts = parts.into_iter().chain([(sender, Vec::new())]).collect();
+        let requested_at = send(&mut stage, sealed.common().into(), parts).expect("it is taken");
+        let is_approved = commit_if_approved(&mut stage, "mint", requested_at, &opened.secret);
+        assert_survived(stage);
+        is_approved
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let (stage, draft) = sound_batch();
+        let view = compact::write(&draft.views[&member("mint")], &stage.registry.directory);
+        vec![encode(&(encode(&draft.blind), view))]
     }
 }
 

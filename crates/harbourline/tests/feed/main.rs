@@ -420,7 +420,10 @@ async fn the_trades_of_one_batch_are_fed_apart_into_tables_that_an_earlier_relea
     let consortium = Consortium { netting_agent: Some("bank-c".into()), ..support::consortium(3) };
     let office = BackOffice::open(&consortium).await;
     let old_row = "INSERT INTO trades VALUES ('bank-c', 2, 1, 'bank-a', 'old', 'committed', NULL);";
-    office.database.query(&format!("BEGIN; {} {old_row} COMMIT", include_str!("../../../feed/src/schema.sql")));
+    office.database.query(&format!(
+        "BEGIN; {} {old_row} COMMIT",
+        include_str!("../../../feed/src/schema.sql")
+    ));
     let _feed = office.feed("bank-c");
     for words in [
         "deliver 5000007 EUR --to bank-c --as bank-a --reference out",
@@ -429,14 +432,22 @@ async fn the_trades_of_one_batch_are_fed_apart_into_tables_that_an_earlier_relea
         "receive 5000000 EUR --from bank-c --as bank-a --reference in --wait",
     ] {
         let mut command = harbourline();
-        command.arg("offer").args(words.split(' ')).args(["--netting", "--settle-within", "1h", "--dir"]).arg(office.test.dir());
-        eventually("it is taken", async || command.output().ok().filter(|it| it.status.success())).await;
+        command
+            .arg("offer")
+            .args(words.split(' '))
+            .args(["--netting", "--settle-within", "1h", "--dir"])
+            .arg(office.test.dir());
+        eventually("it is taken", async || command.output().ok().filter(|it| it.status.success()))
+            .await;
     }
     office.has_reached("bank-c", office.pay("after", 1).await).await;
     let joined = "SELECT amount, count(*) OVER (PARTITION BY requested_at), receipt::json ->> 'trade_id' = trade_id
         FROM trades NATURAL JOIN legs NATURAL JOIN receipts ORDER BY amount";
     assert_eq!(office.database.query(joined), "1|1|t\n5000000|2|t\n5000007|2|t");
-    assert_eq!(office.database.query("SELECT trade_number FROM trades WHERE trade_id = 'old'"), "1");
+    assert_eq!(
+        office.database.query("SELECT trade_number FROM trades WHERE trade_id = 'old'"),
+        "1"
+    );
     office.assert_balances_are_the_nodes("bank-c").await;
 }
 
