@@ -332,8 +332,10 @@ impl Treasuries {
             let mut may_wait = env.witness.log.has_had_a_disaster()
                 || shown.iter().all(|(_, it)| plan.deadline().min(plan.may_end_at) < it.offset);
             let mut ring = all[plan.ring.clone()].iter().flatten();
-            let can_net =
-                !plan.ring.is_empty() && ring.all(|(_, it)| it.state == InstructionState::Pending);
+            // A party whose amendment came too late gives up, and may leave its hold on.
+            let can_net = !plan.ring.is_empty()
+                && ring
+                    .all(|(_, it)| it.state == InstructionState::Pending && !it.controls.is_held);
             for (node, status) in shown.iter().filter(|(_, it)| is_open(it) && !can_net) {
                 let own = all
                     .iter()
