@@ -638,6 +638,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1332: [a refill made the leader give way](bugs/1332-a-refill-made-the-leader-give-way.md)
 - 1333: [a simulated node stopped renewing its hold](bugs/1333-a-simulated-node-stopped-renewing-its-hold.md)
 - 1334: [the simulator forgot that a fork names its parting](bugs/1334-the-simulator-forgot-that-a-fork-names-its-parting.md)
+- 1335: [a very late message halts the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md) (open)
 - 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
 - 986: [a cold start waits for every sequencer](bugs/986-a-cold-start-waits-for-every-sequencer.md)
 - 987: [the ledger waited for a member that had left](bugs/987-the-ledger-waited-for-a-member-that-had-left.md)

@@ -27,3 +27,4 @@ because a leader that audits its log gives members only a second to object.
 
 **The storm can still feed itself where processors are short.** With six sequencers and 500 participants on four cores of a busy machine, the first commit came 11.8 s after a restart. After a second restart, leaders kept changing for three minutes, until the run was ended.
 The sequencers spent four fifths of their time in the threads that do handshakes, mostly on P-384, and sessions are never resumed. That was before the fix of [bug 1332](1332-a-refill-made-the-leader-give-way.md), which covers some of those changes of leader.
+With that fix and 125 participants on those cores, which is still twice as crowded as 500 on a whole machine, every node was ready after 1.4, 1.5, 1.7 and 2.5 s. A run with 500 there gave no figure within its 210 s.
