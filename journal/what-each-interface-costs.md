@@ -12,7 +12,7 @@ The stock clients are in Python, keep their connections, and only count the rows
 | stock gRPC | 0.45 | 10 | 13 | 1.8 | 1.0 | 0.59 |
 | stock JSON | 0.29 | 8 | 15 | 3.6 (5.2) | 3.9 (8.1) | 0.94 (1.4) |
 | Java, once warm | 0.28 | 6 | 12 | 5.3 | 1.2 | 0.59 |
-| Python | 0.47 (9.0) | 12 (27) | 15 (39) | 4.9 (37) | 4.1 (39) | 0.78 (4.3) |
+| Python | 0.47 (9.0) | 12 (27) | 15 (39) | 6.8 (37) | 4.9 (39) | 1.0 (4.3) |
 | the command line | 51 | 71 | 148 | 68 | 2.7 | 1.6 |
 
 The feed had a trade in PostgreSQL 7 ms after its submitter had the outcome. It caught up with 21,000 trades and their receipts in 4.2 s, and with 20,000 offers in 1.5 s.
@@ -35,7 +35,7 @@ My wrong guess was that the first three would do. But `json.loads` alone took lo
 
 ## What was not done
 
-- **Python's long listing still takes four times as long as the best stock client's**, and the aim was three. That client decodes lazily, and makes no object. It takes 1.9 s with default pages, and 2.8 s if it reads every field.
+- **Python's long listing still takes four to five times as long as the best stock client's**, and the aim was three. That client decodes lazily, and makes no object. It takes 1.9 s with default pages, and 2.8 s if it reads every field.
   What is left is the making of two objects for each contract. `slots=True` takes 25 to 30% off the parsing, but breaks `vars(contract)` in programs that exist.
 - Generated source for each type parsed rows 19% faster than closures. That is not worth an `exec`. Pages of 2,000 to 10,000 were within the noise of each other.
 - `grpcio` as an optional extra would be a second transport with the same rules to keep, and would have to make the same objects.
@@ -44,3 +44,4 @@ My wrong guess was that the first three would do. But `json.loads` alone took lo
 - An open offer costs 30 µs to list through gRPC, which is thirty times a contract. The likely cause is its seven searches for near misses.
 
 The listings in columns were timed while the node still quoted their large numbers, and Python left them as strings by mistake. The timing only counted rows, so it was the client's tests that showed this.
+With both put right, two alternate runs took 4.8 and 5.1 s for the million, against gRPC's 1.2 and 1.1 s. A read took 0.61 and 0.40 ms, against 0.55 and 0.49.
