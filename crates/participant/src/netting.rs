@@ -45,6 +45,7 @@ const SUGGESTION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_UNREAD: usize = 32;
 /// A node answers this many questions between two rounds of suggestions, so that the agent cannot keep it from voting.
 const MAX_ANSWERS: usize = 2048;
+const MAX_SLOWDOWN: u32 = 3;
 
 #[derive(Default)]
 pub struct Netting {
@@ -54,6 +55,8 @@ pub struct Netting {
     ask_at: Offset,
     suggest_at: Offset,
     answers_left: usize,
+    /// The rate of suggestions is halved this many times.
+    slowdown: u32,
 }
 
 /// All that the search reads.
@@ -63,6 +66,7 @@ pub struct Surroundings<'a> {
     pub congestion: &'a Congestion,
     /// It tells how much of a resource gross settlement is about to take.
     pub promised: &'a dyn Fn(&Resource) -> u128,
+    pub is_ledger_slow: bool,
 }
 
 impl Netting {
@@ -102,7 +106,13 @@ impl Netting {
 
         if self.suggest_at <= now {
             (self.suggest_at, self.answers_left) = (now.plus(SUGGESTION_INTERVAL), MAX_ANSWERS);
-            let suggestions = host.suggest(rng)?;
+            let is_agent_paced =
+                roster.netting_agent.is_some_and(|it| congestion.paced.contains(&it));
+            self.slowdown = match surroundings.is_ledger_slow || is_agent_paced {
+                true => MAX_SLOWDOWN.min(self.slowdown + 1),
+                false => self.slowdown.saturating_sub(1),
+            };
+            let suggestions = host.suggest(self.slowdown, rng)?;
             if let Some(agent) = roster.netting_agent.filter(|it| !is_absent(*it)) {
                 let round = now.since(Offset::ZERO).as_micros() / SUGGESTION_INTERVAL.as_micros();
                 let notices = NettingNotice::suggestions(suggestions);

@@ -279,7 +279,9 @@ impl Scheduler {
             }
             let (congestion, promised) =
                 (&self.reporter.congestion, &|it: &_| self.waitlists.promised(it));
-            let surroundings = Surroundings { db, snapshot: &snapshot, congestion, promised };
+            let is_ledger_slow = self.waitlists.is_ledger_slow(now);
+            let surroundings =
+                Surroundings { db, snapshot: &snapshot, congestion, promised, is_ledger_slow };
             self.netting.follow_up(&surroundings, rng, &mut send)?;
             self.wants_rescan |= self.netting.book.take_wants_rescan();
         }

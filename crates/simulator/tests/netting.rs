@@ -315,6 +315,32 @@ fn new_cash_is_saved_for_a_ring_and_then_spent_even_if_the_agent_is_silent() {
 }
 
 #[test]
+fn a_node_makes_an_eighth_of_its_suggestions_while_the_agent_is_overloaded() {
+    let mut stage = market("registrar");
+    stage.pause("registrar");
+    (0..70).for_each(|it| agree(&mut stage, &[(&format!("a/{it}"), "a pays b 200 EUR")]));
+    agree(&mut stage, &[("b/back", "b pays a 200 EUR")]);
+    let (agent, directory) = (member("registrar"), stage.context("a").directory);
+    let most_at_once = |stage: &mut Stage, span| {
+        let read = stage.log.len();
+        pass(stage, span);
+        let notices = stage.log[read..].iter().filter_map(|it| {
+            let delivery = it.submission.delivery_to(agent, it.sender, it.timestamp)?;
+            Notice::open(&delivery, &stage.keyring(agent), &directory).ok()
+        });
+        let counts = notices.flatten().map(|notice| match notice {
+            Notice::Netting(NettingNotice::Suggestions(all)) => all.len(),
+            _ => 0,
+        });
+        counts.max()
+    };
+    assert_eq!(most_at_once(&mut stage, 3 * SECOND), Some(64));
+    stage.pace("registrar", Some(1000));
+    pass(&mut stage, 4 * SECOND);
+    assert_eq!(most_at_once(&mut stage, 5 * SECOND), Some(8));
+}
+
+#[test]
 fn netting_needs_a_deadline_an_upgraded_ledger_and_a_participant_as_its_agent() {
     let name_agent = |stage: &mut Stage, name: &str| {
         stage.govern(&Change::SetNettingAgent { name: name.into() })

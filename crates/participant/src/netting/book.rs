@@ -50,6 +50,8 @@ pub(super) struct Entry {
     pub sides: FlatSet<Party>,
     /// These are the confirmers of the trade that the party knows of.
     pub confirmers: commit::Confirmers,
+    /// These are the node's other parties among those sides and the coordinator.
+    pub neighbours: Vec<Party>,
     pub moves: Vec<Move>,
     pub rank: Rank,
     /// It says whether the party has instructed, and whether it coordinates.
@@ -146,8 +148,10 @@ impl Entry {
         let sides = life.coordinates.clone().unwrap_or_else(|| {
             side.iter().flat_map(|it| it.counterparties()).chain([party]).cloned().collect()
         });
+        let others = sides.iter().chain([&case.1.submitter]).filter(|it| *it != party);
         Self {
             case: case.clone(),
+            neighbours: others.filter(|it| context.hosts(it)).cloned().collect(),
             sides,
             confirmers: life.needed_members.clone(),
             moves,
@@ -251,6 +255,10 @@ impl Book {
     /// Whether there is room again for the instructions that found none. It says so once.
     pub fn take_wants_rescan(&mut self) -> bool {
         self.entries.len() < MAX_ENTRIES / 2 && std::mem::take(&mut self.has_overflowed)
+    }
+
+    pub fn contains(&self, case: &InstructionKey) -> bool {
+        self.serials.contains_key(case)
     }
 
     pub fn placing(&self, case: &InstructionKey, now: Offset) -> Placing {

@@ -46,12 +46,17 @@ impl Surroundings<'_> {
 }
 
 impl Host<'_> {
-    pub fn suggest(&mut self, rng: &mut impl CryptoRng) -> Result<Vec<Vec<Prospect>>, StoreError> {
+    pub fn suggest(
+        &mut self,
+        slowdown: u32,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<Vec<Prospect>>, StoreError> {
         let snapshot = self.surroundings.snapshot;
         let (context, now) = (snapshot.context(), snapshot.offset());
         let most = (SHARED_SUGGESTIONS / context.keyring.roster().members.len().max(1))
             .max(self.book.candidates.count() / CANDIDATES_PER_SUGGESTION)
-            .clamp(*SUGGESTIONS.start(), *SUGGESTIONS.end());
+            .clamp(*SUGGESTIONS.start(), *SUGGESTIONS.end())
+            .div_ceil(1 << slowdown);
         let mut suggestions = Vec::new();
         for _ in 0..most * LOOKS_PER_SUGGESTION {
             let Some(serial) = self.book.candidates.next(now) else { break };

@@ -166,12 +166,10 @@ impl<'a> Group<'a> {
     fn parts_of_trade(&self, serial: Serial) -> Option<Vec<Serial>> {
         let (mut parts, mut checked) = (vec![serial], 0);
         while let Some(entry) = parts.get(checked).map(|it| self.book.entry(*it)) {
-            let (party, key) = entry.is_free(self.context, self.now).then_some(&entry.case)?;
-            for other in entry.sides.iter().chain([&key.submitter]) {
-                if other != party && self.context.hosts(other) {
-                    let part = self.book.serial(&(other.clone(), key.clone()))?;
-                    parts.extend(Some(part).filter(|it| !parts.contains(it)));
-                }
+            let (_, key) = entry.is_free(self.context, self.now).then_some(&entry.case)?;
+            for other in &entry.neighbours {
+                let part = self.book.serial(&(other.clone(), key.clone()))?;
+                parts.extend(Some(part).filter(|it| !parts.contains(it)));
             }
             checked += 1;
         }

@@ -25,7 +25,7 @@ use crate::state::schema::{
 };
 
 /// A [`Delay`] within this long widens the window, and a longer one narrows it. The second is for dated
-/// instructions, which fall due in great numbers and can give way to all others.
+/// instructions and those that allow netting, which fall due in great numbers and can give way to all others.
 const PROMPT: (Duration, Duration) = (Duration::from_millis(120), Duration::from_millis(80));
 /// After this long a turn holds up no other, since its counterparty may never be ready.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -120,6 +120,8 @@ struct Step {
 
 struct Turn {
     is_dated: bool,
+    /// It is dated, or allows netting.
+    gives_way: bool,
     began_at: Offset,
     /// `None` once it has run out of patience.
     promise: Option<Shortfall>,
@@ -264,6 +266,7 @@ impl Waitlists {
             began_at: now,
             promise: Some((resource, need)),
             is_dated,
+            gives_way: is_dated,
             awaits_other_turns: false,
         };
         let earlier = self.turns.insert(case.clone(), turn);
@@ -278,7 +281,7 @@ impl Waitlists {
         self.delay.on_outcome(requested_at, now);
         self.least_window += f64::from(!self.turns.contains_key(case));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
-            self.resize(STEP_IF_DECIDED, turn.is_dated, now);
+            self.resize(STEP_IF_DECIDED, turn.gives_way, now);
             self.take_back(turn.promise, |_| 1);
         }
     }
@@ -289,8 +292,8 @@ impl Waitlists {
         f64::from(self.turns_out) < self.window.max(self.least_window)
     }
 
-    fn resize(&mut self, step: Step, is_dated: bool, now: Offset) {
-        self.window = match self.delay.is_within(if is_dated { PROMPT.1 } else { PROMPT.0 }, now) {
+    fn resize(&mut self, step: Step, gives_way: bool, now: Offset) {
+        self.window = match self.delay.is_within(if gives_way { PROMPT.1 } else { PROMPT.0 }, now) {
             true => self.window.max(step.widest.min(self.window + step.wider)),
             false => WINDOW.0.max(self.window - step.narrower),
         };
@@ -306,6 +309,11 @@ impl Waitlists {
     /// Returns what the turns that are out need of the resource.
     pub fn promised(&self, resource: &Resource) -> u128 {
         self.lists.get(resource).map_or(0, |it| it.promised)
+    }
+
+    /// Whether the ledger is so slow that narrowing the window has not been enough.
+    pub fn is_ledger_slow(&self, now: Offset) -> bool {
+        !self.delay.is_within(2 * PROMPT.1, now)
     }
 
     pub fn is_behind(&self, now: Offset) -> bool {
@@ -352,6 +360,11 @@ impl Waitlists {
             let case = (party.clone(), place.key);
             let promise = largest_part(db, &case)?.unwrap_or((resource, place.need));
             self.begin_turn(&case, promise, place.hours != Hours::Always, now);
+            if book.contains(&case)
+                && let Some(turn) = self.turns.get_mut(&case)
+            {
+                turn.gives_way = true;
+            }
             return Ok(Some(case));
         }
         self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());
@@ -386,7 +399,7 @@ impl Waitlists {
         });
         for turn in overdue {
             let step = if turn.awaits_other_turns { STEP_IF_AHEAD } else { STEP_IF_OVERDUE };
-            self.resize(step, turn.is_dated, now);
+            self.resize(step, turn.gives_way, now);
             self.take_back(turn.promise, |it| it.saturating_mul(2));
         }
     }
