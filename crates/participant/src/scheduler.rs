@@ -147,6 +147,9 @@ impl Scheduler {
 
     /// The case has changed, and next has something to send at that offset, if at all.
     pub fn set(&mut self, case: &InstructionKey, due: Option<Offset>) {
+        if due.is_some_and(|due| self.appointments.get(case) == Some(&(due, Kind::News))) {
+            return;
+        }
         let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
         match due {
             Some(due) => self.put(case.clone(), due, kind),

@@ -2,7 +2,7 @@
 //!
 //! A node wakes with cold caches, so what a lookup costs is the memory that it touches. Here that
 //! is one slot of a hash table and one stretch of bytes, and a write allocates nothing. The price
-//! is that the first scan looks at every change, and that a value which is replaced keeps its space.
+//! is that the first scan looks at every change, and that a value which a longer one replaces keeps its space.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -73,6 +73,10 @@ struct Change {
 }
 
 impl Change {
+    fn length(&self) -> usize {
+        self.key_bytes as usize + self.value_bytes as usize
+    }
+
     fn key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
         &bytes[self.start..][..self.key_bytes as usize]
     }
@@ -91,8 +95,10 @@ impl Overlay {
         small
     }
 
-    /// The net effect of some overlays, oldest first, without the space of the values that were replaced.
-    pub(crate) fn merged<'a>(layers: impl Iterator<Item = &'a Self> + Clone) -> Self {
+    /// The last change to each key in some overlays, oldest first. Each comes with its overlay, and whether it is new.
+    fn net<'a>(
+        layers: impl Iterator<Item = &'a Self> + Clone,
+    ) -> HashTable<(&'a Change, &'a Self, bool)> {
         let mut latest = HashTable::with_capacity(layers.clone().map(Self::count).sum());
         for (layer, change) in layers.flat_map(|it| iter::repeat(it).zip(&it.changes)) {
             let is_same = |(it, of, _): &(&Change, &Self, bool)| {
@@ -106,11 +112,20 @@ impl Overlay {
             ));
         }
         latest.retain(|(change, _, is_new)| !(*is_new && change.is_deletion));
-        let bytes = latest.iter().map(|(it, ..)| it.key_bytes as usize + it.value_bytes as usize);
+        latest
+    }
+
+    /// The net effect of some overlays, oldest first, without the space of the values that were replaced.
+    pub(crate) fn merged<'a>(layers: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let latest = Self::net(layers);
+        let bytes = latest.iter().map(|(it, ..)| it.length());
         let mut merged = Self::default();
         merged.reserve(latest.len(), bytes.sum());
         for (change, Self { bytes, .. }, is_new) in latest {
-            merged.set(change.hash, change.key(bytes), change.value(bytes), is_new);
+            let copy = Change { start: merged.bytes.len(), is_new, ..*change };
+            merged.changes.insert_unique(copy.hash, copy, |it| it.hash);
+            merged.tags.add(&[copy.tag]);
+            merged.bytes.extend_from_slice(&bytes[change.start..][..change.length()]);
         }
         merged
     }
@@ -157,7 +172,13 @@ impl Overlay {
                 return;
             }
             Entry::Occupied(mut entry) => {
-                *entry.get_mut() = Change { is_new: entry.get().is_new, ..change };
+                let earlier = entry.get_mut();
+                if change.value_bytes <= earlier.value_bytes {
+                    *earlier = Change { is_new: earlier.is_new, start: earlier.start, ..change };
+                    let row = &mut self.bytes[earlier.start..][..earlier.length()];
+                    return row[key.len()..].copy_from_slice(value.unwrap_or_default());
+                }
+                *earlier = Change { is_new: earlier.is_new, ..change };
             }
             Entry::Vacant(entry) => _ = entry.insert(change),
         }
@@ -174,10 +195,16 @@ impl Overlay {
         }
     }
 
-    /// What must be written to the store beneath, in the order of the keys.
-    pub(crate) fn sorted(&self) -> Vec<crate::Change<'_>> {
-        let changes = self.in_order(&(0..=u8::MAX), |_| true);
-        changes.iter().map(|it| (it.key(&self.bytes), it.value(&self.bytes))).collect()
+    /// What must be written to the store beneath some overlays, in the order of the keys.
+    pub(crate) fn sorted<'a>(
+        layers: impl Iterator<Item = &'a Self> + Clone,
+    ) -> Vec<crate::Change<'a>> {
+        let mut changes =
+            Vec::from_iter(Self::net(layers).into_iter().map(|(it, Self { bytes, .. }, _)| {
+                (prefix(it.key(bytes)), it.key(bytes), it.value(bytes))
+            }));
+        changes.sort_unstable_by_key(|(prefix, key, _)| (*prefix, *key));
+        changes.into_iter().map(|(_, key, value)| (key, value)).collect()
     }
 
     /// The value that it gives a key, if it changes it.

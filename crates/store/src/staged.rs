@@ -117,16 +117,11 @@ impl StagedStore {
     pub fn flush(&self, amend: impl FnOnce(&[Change], &mut Changes)) -> Result<(), StoreError> {
         let _flushing = lock(&self.flushing);
         let due = lock(&self.current).overlays.clone();
-        let all;
-        let mut added = Changes::new();
-        let mut changes = match &due[..] {
-            [] => return Ok(()),
-            [only] => only.sorted(),
-            several => {
-                all = Overlay::merged(several.iter().map(Arc::as_ref));
-                all.sorted()
-            }
-        };
+        if due.is_empty() {
+            return Ok(());
+        }
+        let (mut changes, mut added) =
+            (Overlay::sorted(due.iter().map(Arc::as_ref)), Changes::new());
         amend(&changes, &mut added);
         changes.extend(added.iter().map(|(key, value)| (&key[..], value.as_deref())));
         // All but the last few are in order already, which this sort notices.

@@ -14,7 +14,8 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::Outcome;
+use base::FlatSet;
+use ledger::{Outcome, Party};
 use store::{Draft, Read, StoreError, Transaction};
 
 use crate::core::consequence::Postponed;
@@ -45,15 +46,16 @@ impl<P: DerefMut> DerefMut for Watched<'_, P> {
 }
 
 /// What the work has returned.
-#[derive(Clone, Copy)]
 pub enum Conclusion {
-    Done,
+    Filed,
     Judged(Judgement),
+    /// These parties here are to get an update.
+    Closed(FlatSet<Party>),
 }
 
 pub struct Speculation {
     pub draft: Arc<Draft>,
-    conclusion: Conclusion,
+    pub conclusion: Conclusion,
     postponed: Postponed,
     touched: Vec<Topic>,
     outcomes: Vec<(Outcome, Duration)>,
@@ -94,7 +96,7 @@ pub fn with_scratch_step(
     });
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
     /// It is for a scratch step that was made with this `context`. `index` is the delivery's place in its batch.
     /// Whatever goes wrong here, the core meets again and deals with.
     pub(crate) fn speculate(
@@ -145,7 +147,7 @@ impl Step<'_> {
 
     /// Takes over what a helper has done for the delivery that is being read. If it returns `None`, the caller
     /// must do that work.
-    pub(crate) fn adopt(&mut self) -> Result<Option<Conclusion>, StoreError> {
+    pub(crate) fn adopt(&mut self) -> Result<Option<&'a Conclusion>, StoreError> {
         let Some((done, ahead)) = self.speculation.take().zip(self.ahead) else { return Ok(None) };
         if !(self.last_theft.is_none()
             && self.context.decides_as(&ahead.context)
@@ -158,6 +160,6 @@ impl Step<'_> {
         self.effects.outcomes.extend_from_slice(&done.outcomes);
         self.changed_instructions.extend(done.changed_instructions.iter().cloned());
         self.effects.adopted += 1;
-        Ok(Some(done.conclusion))
+        Ok(Some(&done.conclusion))
     }
 }

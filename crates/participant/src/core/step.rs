@@ -39,7 +39,7 @@ use crate::state::schema::{
 };
 use crate::{Context, overload};
 
-const CHANGES_PER_DELIVERY: usize = 6;
+const CHANGES_PER_DELIVERY: usize = 7;
 
 /// Whatever a rule can read here, beside the rows and the context, must be [`Watched`].
 pub struct Step<'a> {

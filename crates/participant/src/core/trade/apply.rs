@@ -12,6 +12,7 @@ use seal::{Authority, BatchPlace};
 use store::StoreError;
 use stream::Delivery;
 
+use crate::core::speculation::Conclusion;
 use crate::core::trade::invariants::{NetChange, assert_sound};
 use crate::core::trade::look_ahead::Opened;
 use crate::core::trade::needs::{Movement, labels, movements};
@@ -344,8 +345,11 @@ impl Step<'_> {
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let parties = trade.hosted_parties(self.context);
-        for party in &parties {
+        let parties = match self.speculation.map(|it| &it.conclusion) {
+            Some(Conclusion::Closed(parties)) => parties,
+            _ => &trade.hosted_parties(self.context),
+        };
+        for party in parties {
             let previous = self.cache.latest_updates.get(&self.db, party)?;
             let place = UpdatePlace::first(at, requested_at).after(previous);
             self.cache.latest_updates.set(&mut self.db, party, Some(place));
@@ -360,7 +364,7 @@ impl Step<'_> {
         }
         match self.adopt()? {
             Some(_) => Ok(()),
-            None => self.close_id(trade, &parties, outcome, requested_at, at),
+            None => self.close_id(trade, parties, outcome, requested_at, at),
         }
     }
 

@@ -193,7 +193,7 @@ impl Step<'_> {
         let is_held = self.pending_requests.is_held_by_batch(&opened.trade.key);
         let adopted = if is_held { None } else { self.adopt()? };
         let judgement = match adopted {
-            Some(Conclusion::Judged(judgement)) => judgement,
+            Some(Conclusion::Judged(judgement)) => *judgement,
             _ => self.judge_request(&mut opened, is_held, request)?,
         };
         pending.tree = Some(opened.tree);

@@ -115,8 +115,9 @@ impl Task {
         } else if let Some((trade, requested_at)) = &self.committed {
             let parties = trade.hosted_parties(step.context);
             step.close_id(trade, &parties, Outcome::Committed, *requested_at, delivery.timestamp)?;
+            return Ok(Conclusion::Closed(parties));
         }
-        Ok(Conclusion::Done)
+        Ok(Conclusion::Filed)
     }
 }
 
