@@ -15,6 +15,7 @@ use commit::{Decision, Message, Tagged};
 use hashbrown::DefaultHashBuilder;
 use ledger::{Offset, Outcome, TradeKey};
 use parking_lot::Mutex;
+use seal::Authority;
 use store::{Read, StoreError};
 use stream::{Batch, Delivery};
 
@@ -80,9 +81,11 @@ impl Task {
             Message::Verdict(verdict) => {
                 let pending = PENDING_REQUESTS.get(db, &verdict.requested_at).ok()??;
                 let (tagged, decision) = pending.read_verdict(&verdict, delivery, context)?;
-                committed = pending
-                    .trade
-                    .zip((decision == Decision::Commit).then_some(verdict.requested_at));
+                // Closing the id of a trade under mandates is one write, which costs less than a draft.
+                let is_worth_it = |it: &LocalTrade| {
+                    decision == Decision::Commit && it.authority == Authority::Instructions
+                };
+                committed = pending.trade.filter(is_worth_it).map(|it| (it, verdict.requested_at));
                 Opened::Verdict(tagged, decision)
             }
             Message::Notice if !delivery.is_copied() => {
