@@ -2,6 +2,7 @@
 
 **Decision:** helper threads open, check and prefetch ahead of a busy core, and assemble attempts and wake calls after it. The core still decides
 everything on one thread, over encoded rows. **This misses its aim.** A counterparty's core was to take under 20 µs a trade, and it takes over 100.
+[Speculation](speculation-in-the-participant.md) has since replaced the prefetching.
 
 ## The problem, and how we knew
 

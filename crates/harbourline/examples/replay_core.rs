@@ -1,6 +1,7 @@
 //! Replays one participant's part of a recorded log through a new core, times each stage, and hashes the rows.
 //!
 //! Two builds that print the same hash have made the same of the log. docs/develop/measuring.md says how to record one.
+//! Nothing that the core sends comes back, so its follow-ups are only roughly those of the recorded run.
 
 use std::error::Error;
 use std::path::PathBuf;

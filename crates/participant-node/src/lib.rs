@@ -4,7 +4,8 @@
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
 //! | the API's | takes clients' calls to the ledger snapshot, waits for the log, and copies retractions to the object store | `server.rs`, `service.rs`, `calls.rs`, `mirror.rs` |
-//! | `helper`, several | on a busy node, open the envelopes of a batch ahead of the core, and assemble attempts after it | `helpers.rs` |
+//! | `decider` | applies large batches, while the `core` thread keeps the link going | `feed/applier.rs` |
+//! | `helper`, several | on a busy node, open the envelopes of a batch and speculate on them ahead of the core, and assemble attempts after it | `helpers.rs` |
 //! | `api-worker` | these do the work of calls and streams while the API's thread is busy | `workers.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
