@@ -70,3 +70,13 @@ So dates, the calendar and restarts needed no second mechanism.
 
 ## On real clusters
 
+These ran on four cores of a busy machine, with 15 participants and 20 to 50 ordinary trades a second. Each is one run, and the checker found nothing in any.
+
+| wave | within 60 s | in all | the second model | |
+| --- | --- | --- | --- | --- |
+| 5,000, before saving was built | 82.7 | 82.7 | 92.6 | With `--audit`, which found no leak in files, memory, traffic or backups |
+| 20,000 | 97.3 | 97.3 | 97.6 | The last settled after 16 s. Ordinary trades had a p99 of 247 ms |
+| 100,000, open for 90 s | 91.8 | 98.3 | 98.3 | The cores were saturated at about 1,000 trades a second, and some ordinary trades were refused |
+
+In the last, the search's own functions took 5 to 8% of a node's time. But it kept its full rate while gross settlement backed off. A node now halves its suggestions, up to three times,
+while the ledger's delay is over 160 ms, and such turns keep to the 80 ms of [dated ones](trades-that-fall-due-together.md). What those two changes gain by themselves was not measured.
