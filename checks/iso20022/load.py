@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 EXAMPLES = Path(__file__).parents[2] / "examples/iso20022"
@@ -23,6 +23,11 @@ def command(binary: str, words: str) -> dict:
 def cpu_seconds(process: subprocess.Popen) -> float:
     fields = Path(f"/proc/{process.pid}/stat").read_text().split()
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def delete(files: list[str]) -> None:
+    for file in files:
+        os.unlink(file)
 
 
 def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: int, began: float, kills: list[float]) -> dict:
@@ -43,6 +48,7 @@ def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: in
 
     ids: dict[int, str] = {}
     gateway, waits, messages, repeats, cpu, heard_at = start(), [], 0, 0, 0.0, began
+    deleters = ThreadPoolExecutor(32)
     threading.Thread(target=write, daemon=True).start()
     try:
         while len(ids) < len(quantities):
@@ -53,9 +59,10 @@ def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: in
                 gateway.kill()
                 gateway.wait()
                 gateway = start()
-            for name in [it for it in os.listdir(folder / "outbox") if it.endswith(".xml")]:
-                file, messages = f"{folder}/outbox/{name}", messages + 1
-                if "sese.025" in name:
+            files = [f"{folder}/outbox/{it}" for it in os.listdir(folder / "outbox") if it.endswith(".xml")]
+            messages += len(files)
+            for file in files:
+                if file.endswith("sese.025.xml"):
                     text = Path(file).read_text()
                     ((message, reference, quantity, cash),) = CONFIRMATION.findall(text)
                     if reference.isdigit():
@@ -67,7 +74,8 @@ def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: in
                         else:
                             ids[number] = message
                             waits.append(heard_at - written_at[number])
-                os.unlink(file)
+            # On some disks, deleting a file that has been synced waits for a millisecond.
+            list(deleters.map(delete, (files[first : first + 32] for first in range(0, len(files), 32))))
         cpu += cpu_seconds(gateway)
     finally:
         gateway.kill()

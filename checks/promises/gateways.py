@@ -136,7 +136,7 @@ class Gateways:
                     break
                 self._play(rng, number)
                 self._collect()
-                if rng.random() < 0.03:
+                if number % 25 == 24:
                     time.sleep(rng.uniform(0, 0.1))
                     self._restart(rng.choice(list(HOST)))
             self._close()

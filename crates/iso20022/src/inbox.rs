@@ -27,6 +27,7 @@ use crate::{Gateway, GatewayError, blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 const FILES_PER_CLAIM: usize = 1024;
+const FILES_PER_THREAD: usize = 64;
 const CLAIM: &str = ".claim-";
 const STATEMENTS: &str = ".statements";
 
@@ -145,6 +146,17 @@ impl Inbox {
     }
 }
 
+/// On some disks, deleting a file that has been synced waits for a millisecond. Several threads overlap those waits.
+fn delete(claim: &Path) -> io::Result<()> {
+    let files = fs::read_dir(claim)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    std::thread::scope(|scope| {
+        for share in files.chunks_exact(FILES_PER_THREAD) {
+            scope.spawn(|| share.iter().try_for_each(fs::remove_file));
+        }
+    });
+    fs::remove_dir_all(claim)
+}
+
 impl Session {
     pub async fn keep_reading_inbox(
         &self,
@@ -204,7 +216,7 @@ impl Session {
             Ok(())
         });
         take.await?;
-        Ok(blocking(|| fs::remove_dir_all(claim).map(|()| inbox)).await?)
+        Ok(blocking(move || delete(&claim).map(|()| inbox)).await?)
     }
 
     /// A file's name is `DATE.statements`, or `PARTY.DATE.statements`.
