@@ -93,17 +93,13 @@ impl<'a> Run<'a> {
         Ok(balances)
     }
 
-    fn cash_pages(&'a self, currency: Asset, mut balance: u128) -> Pages<'a, Posting> {
+    fn cash_pages(&'a self, currency: Asset, opening: u128) -> Pages<'a, Posting> {
+        // A page may end between the debit and the credit of trades that fund each other, so this can be negative.
+        let mut balance = opening.cast_signed();
         self.pages(&format!("cash {}", currency.instrument), move |page, entries: &[Posting]| {
-            let total = |is_credit| -> u128 {
-                entries
-                    .iter()
-                    .filter(|it| it.is_credit == is_credit)
-                    .map(|it| u128::from(it.units))
-                    .sum()
-            };
+            let signed = |it: &Posting| i128::from(it.units) * if it.is_credit { 1 } else { -1 };
             let before = balance;
-            balance = before + total(true) - total(false);
+            balance += entries.iter().map(signed).sum::<i128>();
             page.cash(&currency, before, entries, balance)
         })
     }

@@ -6,7 +6,8 @@ use futures::StreamExt;
 use ledger::{Code, Offset};
 
 use crate::bank::{
-    BUY, Bank, HOLD, RELEASE, SELL, TRADE, field, market, market_with_history, modification, with,
+    BUY, Bank, HOLD, RELEASE, SELL, TRADE, field, market, market_with_history, modification, run,
+    with,
 };
 use crate::support::disaster::resume_from_the_last_replica;
 use crate::support::eventually;
@@ -165,4 +166,23 @@ async fn history_that_was_pruned_unreported_stops_the_gateway_until_the_gap_is_a
     bank.expect("admi.007", &["GAPS"]).await;
     bank.send(BUY);
     bank.expect("sese.024", &["P-77", "<AckdAccptd>"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_takes_a_renewed_token_from_its_profile() {
+    let test = market().await;
+    let mut bank = Bank::start(&test, "bank-a", "");
+    bank.send(BUY);
+    bank.expect("sese.024", &[]).await;
+    let (old, client) = (test.profile("bank-a").token, test.client("bank-a").await);
+    let (file, new) = (
+        test.dir().join("clients/bank-a.toml"),
+        run(&test, "token nodes/bank-a/node.toml --act bank-a"),
+    );
+    let profile = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, profile.replace(&old, new["token"].as_str().unwrap())).unwrap();
+    run(&test, &format!("token nodes/bank-a/node.toml --revoke {old}"));
+    eventually("it is revoked", async || client.offset().await.err()).await;
+    bank.send(&modification("after", "P-77", HOLD));
+    bank.expect("sese.031", &["<Cmpltd>"]).await;
 }

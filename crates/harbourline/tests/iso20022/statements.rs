@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ledger::{BusinessDay, Leg};
 
-use crate::bank::{BUY, Bank, SELL, field, market, with};
+use crate::bank::{BUY, Bank, SELL, command, field, market, run, with};
+use crate::support::success;
 use crate::support::trading::{commit, fund, leg, trade, trust};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -67,4 +68,44 @@ async fn a_close_brings_statements_whose_pages_add_up_and_marks_what_is_left_as_
     let pending = buyer.expect("semt.018", &["<Flng>", "MONY"]).await;
     assert_eq!(pending.matches("<Txs>").count(), 1);
     buyer.expect("sese.024", &["<Flng>", "MONY"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_ends_inside_a_net_funded_trade_may_show_a_debit_balance() {
+    let test = market().await;
+    let cluster = test.cluster();
+    let opens_at = fund(cluster, "bank-a", "EUR", 998).await.offset;
+    let closes_at = opens_at.plus(Duration::from_secs(86_400));
+    let days = vec![BusinessDay {
+        date: "2026-03-03".into(),
+        opens_at,
+        cash_cut_off: closes_at,
+        closes_at,
+    }];
+    let mut governance =
+        cluster::Governance::open(cluster.clone(), &test.dir().join("governance")).await.unwrap();
+    governance.enact(seal::Change::SetCalendar(days.try_into().unwrap()).into()).await.unwrap();
+    trust(cluster, "bank-b", "bank-a", &["EUR"]).await;
+    for (id, legs) in vec![leg("bank-a", "bank-b", "EUR", 1); 998].chunks(64).enumerate() {
+        commit(cluster, trade("bank-a", &format!("pay-{id}"), legs.to_vec())).await;
+    }
+    let mut circle = command(&test, "submit --net-funding --as bank-a");
+    success(circle.args(["500 EUR from bank-a to bank-b", "500 EUR from bank-b to bank-a"]));
+    let mut bank = Bank::start(&test, "bank-a", "");
+    bank.write("2026-03-03.statements", "");
+    bank.expect("camt.053", &["<PgNb>2<", "</Tp><Amt Ccy=\"EUR\">5.00</Amt><CdtDbtInd>DBIT"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offers_from_the_api_that_strain_isos_types_still_make_valid_messages() {
+    let test = market().await;
+    let [mut buyer, mut seller] = ["bank-a", "bank-b"].map(|it| Bank::start(&test, it, ""));
+    let (most, terms) = (i64::MAX, "--to bank-a --settle-within 1h --as bank-b --reference");
+    run(&test, &format!("offer deliver {most} LU0001 {terms} {}", "é".repeat(64)));
+    buyer.expect("sese.028", &[&format!("<DgtlTknUnit>{most}<"), "<OthrId><Id>LU0001<"]).await;
+    seller.expect("sese.024", &["éé~"]).await;
+    success(
+        command(&test, &format!("offer deliver 1 XS0001 {terms} swap")).args(["--for", "3 LU0001"]),
+    );
+    buyer.expect("admi.007", &["NSNT", "sese.028", "3 LU0001"]).await;
 }

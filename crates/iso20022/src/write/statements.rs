@@ -131,9 +131,9 @@ impl Page<'_> {
     pub fn cash(
         &self,
         currency: &Asset,
-        before: u128,
+        before: i128,
         entries: &[Posting],
-        after: u128,
+        after: i128,
     ) -> Document {
         Document::new("camt.053.001.10", "BkToCstmrStmt", |x| {
             group_header(x, &self.id);
@@ -147,7 +147,7 @@ impl Page<'_> {
                 for (kind, units) in [(first, before), (last, after)] {
                     x.group("Bal", |x| {
                         x.leaf("Tp/CdOrPrtry/Cd", kind);
-                        x.money(currency, units, "CdtDbtInd", true);
+                        x.money(currency, units.unsigned_abs(), "CdtDbtInd", units >= 0);
                         x.leaf("Dt/Dt", self.period.date);
                     });
                 }
