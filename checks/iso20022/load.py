@@ -6,13 +6,13 @@ import random
 import re
 import subprocess
 import sys
-import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 EXAMPLES = Path(__file__).parents[2] / "examples/iso20022"
 CONFIRMATION = re.compile(r"<BizMsgIdr>(.*?)<.*<AcctOwnrTxId>(.*?)<.*<FaceAmt>(\d+)<.*\"EUR\">([\d.]+)<", re.DOTALL)
+SAMPLES = {"bank-a": "buy.xml", "bank-b": "sell.xml"}
 PATIENCE_S = 120
 
 
@@ -25,35 +25,27 @@ def cpu_seconds(process: subprocess.Popen) -> float:
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
-def delete(files: list[str]) -> None:
-    for file in files:
-        os.unlink(file)
-
-
-def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: int, began: float, kills: list[float]) -> dict:
-    template, written_at = (EXAMPLES / sample).read_text(), {}
+def write(folder: Path, quantities: list[int], rate: int, began: float) -> None:
+    template = (EXAMPLES / SAMPLES[folder.name]).read_text()
     for name, value in [("TxId", "{0}"), ("FaceAmt", "{1}"), ('Amt Ccy="EUR"', "{1}.00")]:
         template = re.sub(f"<{name}>[^<]*", f"<{name}>{value}", template)
+    for number, quantity in enumerate(quantities):
+        if number % 20 == 0:
+            time.sleep(max(0, began + number / rate - time.time()))
+        with open(f"{folder}/inbox/{number:09}.xml", "wb", buffering=0) as file:
+            file.write(template.format(number, quantity).encode())
 
-    def write() -> None:
-        for number, quantity in enumerate(quantities):
-            if number % 20 == 0:
-                time.sleep(max(0, began + number / rate - time.time()))
-            written_at[number] = began + number / rate
-            with open(f"{folder}/inbox/{number:09}.xml", "w") as file:
-                file.write(template.format(number, quantity))
 
+def bank(binary: str, folder: Path, quantities: list[int], rate: int, began: float, kills: list[float]) -> dict:
     def start() -> subprocess.Popen:
         return subprocess.Popen([binary, "iso20022", folder, "--as", folder.name])
 
     ids: dict[int, str] = {}
     gateway, waits, messages, repeats, cpu, heard_at = start(), [], 0, 0, 0.0, began
-    deleters = ThreadPoolExecutor(32)
-    threading.Thread(target=write, daemon=True).start()
     try:
         while len(ids) < len(quantities):
             assert time.time() < heard_at + PATIENCE_S, f"{len(quantities) - len(ids)} confirmations never came"
-            time.sleep(0.02)
+            time.sleep(0.1)
             if kills and began + kills[0] < time.time():
                 kills, cpu = kills[1:], cpu + cpu_seconds(gateway)
                 gateway.kill()
@@ -66,16 +58,16 @@ def bank(binary: str, folder: Path, sample: str, quantities: list[int], rate: in
                     text = Path(file).read_text()
                     ((message, reference, quantity, cash),) = CONFIRMATION.findall(text)
                     if reference.isdigit():
-                        number, heard_at = int(reference), time.time()
+                        number, heard_at = int(reference), max(heard_at, written_at := os.stat(file).st_mtime)
                         assert (quantity, cash) == (f"{quantities[number]}", f"{quantities[number]}.00"), text
                         if number in ids:
                             assert ids[number] == message and "<PssblDplct>true" in text, text
                             repeats += 1
                         else:
                             ids[number] = message
-                            waits.append(heard_at - written_at[number])
+                            waits.append(written_at - began - number / rate)
             # On some disks, deleting a file that has been synced waits for a millisecond.
-            list(deleters.map(delete, (files[first : first + 32] for first in range(0, len(files), 32))))
+            subprocess.run(["xargs", "-0rP16", "-n200", "rm"], check=True, input="\0".join(files).encode())
         cpu += cpu_seconds(gateway)
     finally:
         gateway.kill()
@@ -101,11 +93,12 @@ def main(binary: str, folder: Path, rate: int, seconds: int, kills: int = 0) -> 
         return int(command(binary, "balances XS0001 --as bank-a")["balances"][0]["amount"])
 
     before, began = bought(), time.time() + 2
-    with ProcessPoolExecutor(2) as pool:
+    with ProcessPoolExecutor(4) as pool:
         runs = {}
-        for party, sample in [("bank-a", "buy.xml"), ("bank-b", "sell.xml")]:
+        for party in SAMPLES:
+            pool.submit(write, folder / party, quantities, rate, began)
             moments = sorted(random.uniform(0, seconds) for _ in range(kills))
-            runs[party] = pool.submit(bank, binary, folder / party, sample, quantities, rate, began, moments)
+            runs[party] = pool.submit(bank, binary, folder / party, quantities, rate, began, moments)
         figures = {party: run.result() for party, run in runs.items()}
     assert bought() - before == sum(quantities), "the ledger has moved more or less than was confirmed"
     print(f"{rate}/s for {seconds} s, {kills} kills:", json.dumps(figures))
