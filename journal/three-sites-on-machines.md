@@ -50,3 +50,22 @@ We kept only its last line, so that cause is inferred.
 
 The counterparty's core, its notices and the leader's loop have since changed, and on one machine the driver and 150 other nodes hide what they gain.
 So the question is again which rate holds across three sites, and what is full there. A third driver is added, since two were nearly full.
+
+They ran at `9b7701c5`, on 20 machines with 152 cores. Each site had a mediator, and the counterparty had a twin in another site.
+
+| load | the counterparty's quota | seconds | goodput | p50, ms | refused as overloaded | the busiest threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6,000/s | the default | 40 | 3,416 | 488 | 32% | the leader's loop 60%, the counterparty's decider 38% |
+| 8,000/s | 256 MiB/s | 30 | 6,898 | 257 | 4.4% | the leader's loop 55%, the decider 60% |
+| 5,000/s | 256 MiB/s | 30 | 4,590 | 163 | 2.0% | the leader's loop 64% |
+
+Every p99 was infinite, since over 1% was refused. Every guarantee held, and the canary audit passed on each machine after the last run. It was not made after the other two.
+
+**The first runs had lacked a setting.** A sender with the default quota may be only 512 envelopes ahead of all others at a reader. Across sites that comes to 5,000 or 6,000 trades a second,
+which is where both builds stopped. With its quota raised, the counterparty settled 12,000 a second at the top of the swing, with a median of 230 ms.
+
+**What is left is the response to a hiccup.** At 5,000 a second, one of the counterparty's twins fell a second behind while it used less than one core, for a cause that we did not find.
+Trades were then refused for about 3 s, although both twins had caught up. In the other 20 s, each second's p99 was between 146 and 253 ms, at up to 7,400 a second.
+At 8,000, two machines of ordinary participants lost over 40% of their time to their hosts.
+
+Two kinds of waste showed. Both twins assemble and send every attempt, and up to 4% of attempts abort as `POSTPONED`.
