@@ -73,6 +73,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Dates and controls](dates-and-controls.md) | A party's own vote enforces its dates, holds and high priorities, as of the request's timestamp. | current |
 | [Batches](batches.md) | A netting batch is one request, and one that aborts leaves gross settlement as it found it. | current |
 | [Searching for batches](searching-for-batches.md) | The agent asks each host what it needs, in place of collecting releases. Scarce cash goes first where it may come back. | current |
+| [The ISO 20022 gateway](the-iso-20022-gateway.md) | An ordinary client with a transactional outbox, whose reader drops no element unseen. | current |
 | [Offers](offers.md) | Only the receiver's node matches offers, and ordinary instructions settle them. | current |
 | [Trades that fall due together](trades-that-fall-due-together.md) | Waiting instructions take their turns at a pace that follows the ledger's own delay. | current |
 

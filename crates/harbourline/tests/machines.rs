@@ -220,7 +220,7 @@ fn a_bundle_has_no_log_and_no_secret_but_those_of_its_own_nodes() {
             let mut found = holders(&secret);
             assert!(found.remove(&estate.machine_of(&node.name)));
             // Replicas of one member are one identity, and a server must know its tenants' keys.
-            // The three sequencers share the key of their archive.
+            // The three sequencers share the key of their archive, and the three mediators their seed.
             let sharers = estate.cluster.nodes.iter().filter(|other| match path.file_name() {
                 Some(name) if name == "objects.key" => other.role == Role::Objects,
                 Some(name) if name == "archive.key" => other.role == Role::Sequencer,
@@ -230,7 +230,8 @@ fn a_bundle_has_no_log_and_no_secret_but_those_of_its_own_nodes() {
                 _ => false,
             });
             let allowed = sharers.filter_map(|other| other.machine.clone()).collect();
-            let most = if path.ends_with("archive.key") { 2 } else { 1 };
+            let is_of_three = path.ends_with("archive.key") || node.role == Role::Mediator;
+            let most = if is_of_three { 2 } else { 1 };
             assert!(found.len() <= most && found.is_subset(&allowed), "{found:?} have {path:?}");
         }
     }
