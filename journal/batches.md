@@ -36,3 +36,4 @@ a hold and a cancellation come in any order. It takes the commit of one request 
 ## What is left
 
 - One rejection aborts the whole batch, and the agent is not told whose it was.
+- Two seeds failed at `9e0d3ee7`, and their causes are not known. In 74000000178 a ring of two was still waiting 30 s after the last fault. In 75000000443 an amendment got `ID_CONFLICT` for its revision.
