@@ -44,8 +44,6 @@ struct Located {
     timestamp: Timestamp,
     sender: MemberId,
     is_urgent: bool,
-    /// Any part for its own sender is an [echo](Addressee::is_echo).
-    is_for_one_peer: bool,
     entry: u32,
     common: Range<u32>,
     parts: Range<u32>,
@@ -53,12 +51,6 @@ struct Located {
 
 fn widen(range: &Range<u32>) -> Range<usize> {
     range.start as usize..range.end as usize
-}
-
-pub struct Addressee {
-    pub member: MemberId,
-    /// It gets only its own part of new work that it has sent to one other participant. The next step is then that one's.
-    pub is_echo: bool,
 }
 
 impl Segment {
@@ -101,13 +93,13 @@ impl Segment {
         Some(whole)
     }
 
-    /// `records` must have been read from `data`. Their recipients are added to `addressed`.
+    /// `records` must have been read from `data`. Each of their recipients is added to `addressed` once.
     pub(crate) fn push(
         &mut self,
         position: Position,
         data: &Bytes,
         records: &[Record<'_>],
-        addressed: &mut Vec<Addressee>,
+        addressed: &mut Vec<MemberId>,
     ) {
         let first_submission = self.submissions.len() as u32;
         let locate = |bytes: &[u8]| {
@@ -117,22 +109,14 @@ impl Segment {
         for record in records.iter().filter(|record| record.class != Class::Registry) {
             let first_part = self.parts.len() as u32;
             let mut payload_bytes = record.common.len();
-            let is_for_one_peer = record.class == Class::NewWork
-                && record.parts.len() == 2
-                && record.parts.iter().all(|(recipient, _)| *recipient != MemberId::MEDIATOR);
             for (recipient, part) in &record.parts {
                 let index = usize::from(recipient.0);
                 if index >= self.by_recipient.len() {
                     self.by_recipient.resize_with(index + 1, Vec::new);
                 }
                 let slots = &mut self.by_recipient[index];
-                let was_echo = |slot: &Slot| {
-                    let earlier = self.submissions.get(slot.submission as usize);
-                    earlier.is_some_and(|it| it.is_for_one_peer && it.sender == *recipient)
-                };
-                if slots.last().is_none_or(|it| it.submission < first_submission || was_echo(it)) {
-                    let is_echo = is_for_one_peer && record.origin.sender == *recipient;
-                    addressed.push(Addressee { member: *recipient, is_echo });
+                if slots.last().is_none_or(|slot| slot.submission < first_submission) {
+                    addressed.push(*recipient);
                 }
                 slots.push(Slot {
                     timestamp: record.timestamp,
@@ -146,7 +130,6 @@ impl Segment {
                 timestamp: record.timestamp,
                 sender: record.origin.sender,
                 is_urgent: record.class == Class::Urgent,
-                is_for_one_peer,
                 entry: self.entries.len() as u32,
                 common: locate(record.common),
                 parts: first_part..self.parts.len() as u32,

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use base::NodeError;
 use base::version::Protocol;
-use stream::{Abandoned, Class, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp};
+use stream::{
+    Abandoned, Class, MemberId, ONCE_WINDOW, OverloadMark, Policy, Position, Premise, Timestamp,
+};
 
 use crate::archive::{Job, Local, Task};
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
@@ -18,7 +20,7 @@ use crate::replica::flow_control::overloads::INHERITED_FOR;
 use crate::replica::flow_control::shares::Written;
 use crate::replica::ordering::dedup::DedupKeys;
 use crate::replica::ordering::resends::Resends;
-use crate::segment::{Addressee, Segment};
+use crate::segment::Segment;
 use crate::upgrades;
 
 pub struct History {
@@ -95,11 +97,7 @@ impl History {
     }
 
     /// Adds the entry's recipients to `addressed`.
-    pub fn apply(
-        &mut self,
-        entry: &Entry,
-        addressed: &mut Vec<Addressee>,
-    ) -> Result<(), NodeError> {
+    pub fn apply(&mut self, entry: &Entry, addressed: &mut Vec<MemberId>) -> Result<(), NodeError> {
         assert_eq!(entry.id.index, self.applied_index + 1, "entries are applied in order");
         self.applied_index = entry.id.index;
         if entry.data.is_empty() {

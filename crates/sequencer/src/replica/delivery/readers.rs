@@ -62,8 +62,6 @@ struct Reader {
     heartbeat: Duration,
     /// It is sent no batch before then.
     rests_until: Duration,
-    /// It has an envelope that can wait until then.
-    due_by: Option<Duration>,
     /// Where the log was when it subscribed.
     head: Timestamp,
     /// It has been made to wait for its member's quota, and is sent one batch after that, whatever others take.
@@ -78,8 +76,6 @@ pub struct Readers {
     due: BTreeSet<ConnectionId>,
     /// Those who are due once they have rested.
     resting: BTreeSet<(Duration, ConnectionId)>,
-    /// Those who are due at a time, unless they are served sooner.
-    postponed: BTreeSet<(Duration, ConnectionId)>,
     admitted_through: (u64, bool),
     rereading: Rereading,
 }
@@ -142,17 +138,6 @@ impl Readers {
 
     pub fn wake(&mut self, connections: impl IntoIterator<Item = ConnectionId>) {
         self.due.extend(connections.into_iter().filter(|it| self.readers.contains_key(it)));
-    }
-
-    /// For an envelope that is not worth a batch of its own until `time`.
-    pub fn wake_by(&mut self, time: Duration, connections: impl IntoIterator<Item = ConnectionId>) {
-        for connection in connections {
-            if let Some(reader) = self.readers.get_mut(&connection).filter(|it| it.due_by.is_none())
-            {
-                reader.due_by = Some(time);
-                self.postponed.insert((time, connection));
-            }
-        }
     }
 
     pub fn wake_all(&mut self) {
@@ -227,7 +212,6 @@ impl Readers {
                 sent_at: Duration::ZERO,
                 heartbeat: HEARTBEAT,
                 rests_until: Duration::ZERO,
-                due_by: None,
                 head,
                 has_waited: false,
             };
@@ -294,19 +278,14 @@ impl Readers {
         history: &History,
         connections: &mut Connections,
     ) {
-        for waiting in [&mut self.resting, &mut self.postponed] {
-            let ripe = waiting.extract_if(..=(now, ConnectionId(u64::MAX)), |_| true);
-            self.due.extend(ripe.map(|(_, connection)| connection));
-        }
+        let rested = self.resting.extract_if(..=(now, ConnectionId(u64::MAX)), |_| true);
+        self.due.extend(rested.map(|(_, connection)| connection));
         let epochs = LazyCell::new(|| branches::describe(history.epochs(), &history.head));
         while let Some(connection) = self.due.pop_first() {
             let Some(reader) = self.readers.get_mut(&connection) else { continue };
             if now < reader.rests_until {
                 self.resting.insert((reader.rests_until, connection));
                 continue;
-            }
-            if let Some(time) = reader.due_by.take() {
-                self.postponed.remove(&(time, connection));
             }
             let epoch = history.head.position.epoch;
             if reader.only_from.is_none() && reader.told_epoch.replace(epoch) != Some(epoch) {

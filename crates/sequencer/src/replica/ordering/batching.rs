@@ -12,10 +12,6 @@ const MAX_STRETCH: f64 = 10.0;
 /// These are the gaps when the log is just heavy. They grow with the cube of the flow.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
 const BATCH_GAP: Duration = Duration::from_millis(2);
-/// This is about 1,500 trades a second. Below it, a wake-up is cheaper than a late answer.
-const DELAYS_ECHOES_FROM_BYTES_PER_S: f64 = 4e6;
-/// A coordinator's request nearly always follows a side's instruction within this.
-const ECHO_DELAY: Duration = Duration::from_millis(20);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
 /// About 11,000 trades a second. Below it there is no gap. The log is heavy from then until it is no longer busy.
@@ -79,11 +75,6 @@ impl Batching {
 
     pub fn is_entry_due(&self, now: Duration) -> bool {
         now >= self.last_entry_at + self.entry_gap()
-    }
-
-    /// How long an [echo](crate::segment::Addressee::is_echo) may wait for its reader's next batch.
-    pub fn echo_delay(&self) -> Option<Duration> {
-        (self.bytes_per_s >= DELAYS_ECHOES_FROM_BYTES_PER_S).then(|| ECHO_DELAY + self.batch_gap())
     }
 
     /// For a reader that has little to read.
