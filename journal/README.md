@@ -182,6 +182,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What the demo shows](what-the-demo-shows.md) | The demo takes its evidence of privacy from the nodes' disks, and not from their APIs. | current |
 | [One stream for all parties](one-stream-for-all-parties.md) | One stream serves all of a node's parties, and reads only those that the core has touched. | current |
 | [An API on several threads](an-api-on-several-threads.md) | A busy node shares its calls' work among several threads, and writes to each client once a turn. | current |
+| [Two roles in one notice](two-roles-in-one-notice.md) | A coordinator that is also a side logs one notice if its two calls arrive together. | current |
 | [Importing positions](importing-positions.md) | Opening positions are imported from a file through the public API, with the consent of their holders. | current |
 
 ### Running and upgrading

@@ -61,3 +61,25 @@ Runs of one build range from 2.76 to 3.05 ms with what the host withholds, so mu
 | The allocator has one arena and returns no memory. Quiet main threads then take 70% fewer page faults. | 12.1, 28 | 2.90 |
 
 So we were wrong to suspect syncs, backups and merges of the p99. Syncs cost 3 ms of every wait, and little of the tail.
+
+## More trials that gave too little
+
+These are single runs of `c4f92034` with switches, made in the same way. Two runs with no switch took 3.08 and 2.94 ms, so a difference under 5% means little.
+
+| trial | load | quiet nodes' wake-ups a trade, without and with | CPU in ms, without and with |
+| --- | --- | --- | --- |
+| A side's own notice waits up to 20 ms for its next batch (`a2780912`, since taken out). | the peak | 5.84; 5.75 and 5.70 | 3.12; 3.08 and 2.94 |
+| | all instructed | 6.29; 5.92 | 3.77; 3.81 |
+| The client lets calls gather, which it had done untimed. It stays. | 16,000 a second | 1.49; 1.35 | 1.28; 1.28 |
+| A node also sleeps on the log's socket alone, for up to 12 ms. | 16,000 a second | 1.35; 1.04 | 1.28; 1.21 |
+
+**We had expected a side's own notice to be two or three wake-ups of eleven, and it was 0.4 of six.** Probably most sides are on nodes that get another envelope within milliseconds anyway.
+It made each answer to `Instruct` late for no gain that we could show, so it went.
+
+The sleep on one socket again looks like 5% near capacity, and is still not built. It holds up every call and read, so it needs a rule for when the log's batches are both frequent and spaced out.
+
+**The driver did not get cheaper.** With 4 or 6 threads in place of 16 it took 6 to 11% more CPU at 4,000 and 7,000 a second, although the p99 of its lateness fell from 2 ms to about 1.
+At 16,000, 8 threads and a pacer that ticks each millisecond took 216 µs against 222. We guessed that large futures were its cost, but a call's come to only 2 or 3 KB.
+
+A build with fixed addresses and for `x86-64-v3` was meant to bound what flags can give. Our script did not find its binary, so that is not measured.
+A committed profile for the compiler was only argued: it goes stale with every change.
