@@ -23,6 +23,7 @@ The list of trades in flight is no longer read.
 
 The ids no longer prove a batch done. For an account that has traded since, the command reads the series' legs instead. That also works for an edited file, but only until history is pruned, after which it asks for `--skip-existing`.
 
-`runs_that_begin_together_on_overlapping_files_issue_each_position_once` starts six runs at once. Before the fix, it found positions issued several times.
+`runs_that_begin_together_on_overlapping_files_issue_each_position_once` starts six runs at once. Before the fix, it found positions issued several times. With few accounts it had passed by luck, so it first imports 10,000, which widens the window.
+One run each, on four busy cores, imported 100,000 of an issuer's own positions in 3.2 s before and 3.6 s after.
 
 The first fix's test is `an_edited_file_issues_nothing_that_a_killed_run_has_in_flight`. Without the fix its second run was not refused, and was still running when the test was stopped after 100 seconds.
