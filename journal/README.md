@@ -48,6 +48,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Tags in place of signatures](tags-for-signatures.md) | Recipients authenticate requests and verdicts by symmetric tags, verdicts stay signed for third parties, and votes travel in batches. | current |
 | [Compact messages](compact-messages.md) | Names travel as their numbers in the directory, a header is sent once, and a parcel is bound to its trade as associated data. | current |
 | [Votes before their entry](votes-before-their-entry.md) | The leader previews votes as they come, at every load, to the mediator that answers soonest. | current |
+| [Sockets off the loop](sockets-off-the-loop.md) | Other threads read and write for members, and the loop handles bundles. | current |
 
 ### Contracts and mandates
 
@@ -666,4 +667,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1143: [an open entry grew old](bugs/1143-an-open-entry-grew-old.md)
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
 - 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
+- 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)
