@@ -75,6 +75,16 @@ In two of the three runs at 10,000, a few funded deliveries never settled, thoug
 **At 16,000 the decider was full.** It took twice as long as in a replay, probably because it did the helpers' share: six threads served both speculation and follow-ups, and late trades bring allegements too.
 `9b7701c5` gave the pool up to twelve threads, of which one batch's follow-ups take three. In a replay, nine threads in place of three took the core from 48 µs to between 28 and 42. That was not timed on the quiet machine.
 
+## On separate machines
+
+One run at `9b7701c5` had three sites, a twin for the counterparty, and a raised quota. At a mean of 8,000 a second, 94% of the trades committed. The decider was at most 60% busy, and the node took 430 µs a trade.
+So no thread of it was the limit there. Three things are open: both twins assemble and send every attempt, 4% of attempts were postponed, and calls were refused for about 5 s after one hiccup.
+
+## How it is tested
+
+`simulator/tests/helpers.rs` mixes calls at random, and compares a core that works alone with one whose helpers run ahead or race it, in batches of four sizes. It failed when the validation of rows was taken out, and when that of balances was.
+It still passed without the flag on the core's memory, so that has a unit test of its own. No test drives the decider on purpose. It ran in one bench of 60 s with random faults, in which every guarantee held.
+
 ## Each stage beside its roofline
 
 | stage | now, in a replay | roofline, estimated | what is left |

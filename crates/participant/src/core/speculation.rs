@@ -163,3 +163,39 @@ impl<'a> Step<'a> {
         Ok(Some(&done.conclusion))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use envelope::{SecretKeys, Seed};
+    use store::MemoryStore;
+    use stream::MemberId;
+
+    use super::*;
+    use crate::Participant;
+
+    #[test]
+    fn a_speculation_is_dropped_if_it_goes_beyond_the_rows_and_the_next_is_kept() {
+        let keys = SecretKeys::derive(&Seed::random(&mut rand::rng()));
+        let (governance, store) = (keys.public(), Arc::new(MemoryStore::default()));
+        let core = Participant::open(MemberId(7), keys, governance, store).unwrap();
+        let strays: [fn(&mut Step); 4] = [
+            |step| _ = step.pending_requests.count(),
+            |step| step.reminders.wake(),
+            |step| step.context.may_have_high_needs = true,
+            |step| step.effects.rewinds = true,
+        ];
+        with_scratch_step(&core.state().snapshot().into(), core.context(), |step| {
+            let mut is_kept = |work: fn(&mut Step)| {
+                let done = step.speculate(core.context(), (0, None), |step| {
+                    work(step);
+                    Ok(Conclusion::Filed)
+                });
+                done.is_some()
+            };
+            for stray in strays {
+                assert!(!is_kept(stray));
+                assert!(is_kept(|step| step.pass_barrier(1).unwrap()));
+            }
+        });
+    }
+}
