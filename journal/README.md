@@ -610,6 +610,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 506: [tests that could fail by chance, or hang](bugs/506-tests-that-fail-by-chance.md)
 - 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)
 - 1250: [a submitter's node could send hidden legs again under another id](bugs/1250-hidden-legs-under-another-header.md)
+- 1340: [the netting agent could hold any id at an issuer's node](bugs/1340-agent-holds-guessed-id.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)
@@ -642,6 +643,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1332: [a refill made the leader give way](bugs/1332-a-refill-made-the-leader-give-way.md)
 - 1333: [a simulated node stopped renewing its hold](bugs/1333-a-simulated-node-stopped-renewing-its-hold.md)
 - 1334: [the simulator forgot that a fork names its parting](bugs/1334-the-simulator-forgot-that-a-fork-names-its-parting.md)
+- 1341: [a coordinator that allowed netting never released again after a rotation](bugs/1341-coordinator-idle-after-rotation.md)
 - 1335: [a very late message halts the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md) (open)
 - 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
 - 986: [a cold start waits for every sequencer](bugs/986-a-cold-start-waits-for-every-sequencer.md)

@@ -31,6 +31,7 @@ pub struct Database {
     /// Those whose rows are whole up to the offset.
     parties: BTreeSet<Party>,
     offset: Offset,
+    holds_batches: bool,
 }
 
 impl Database {
@@ -43,6 +44,7 @@ impl Database {
     ) -> Result<Self, FeedError> {
         let transaction = begin(&mut connection).await?;
         prepare_tables(&transaction).await?;
+        let holds_batches = prepare_for_batches(&transaction).await?;
         let (party, founded) = (feed.to_owned(), column(founded));
         let first = "INSERT INTO progress VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
         transaction.execute_typed(first, &[text(&party), bigint(&founded)]).await?;
@@ -66,7 +68,7 @@ impl Database {
             }
         };
         transaction.commit().await?;
-        Ok(Self { connection, feed: party, parties, offset })
+        Ok(Self { connection, feed: party, parties, offset, holds_batches })
     }
 
     pub fn offset(&self) -> Offset {
@@ -90,6 +92,13 @@ impl Database {
                 rows.iter_mut().for_each(|row| row["party"] = party.as_str().into());
                 tables.entry(table).or_default().extend(rows);
             }
+        }
+        if !self.holds_batches
+            && tables.get("trades").into_iter().flatten().any(|it| it["trade_number"] != 1)
+        {
+            let why = "a netting batch needs the column harbourline.trades.trade_number, which this role \
+                       may not add (run the feed once as the owner of the tables)";
+            return Err(FeedError::Refused(why.into()));
         }
         self.move_to(through, &parties, async |transaction, parties| {
             for (table, rows) in tables {
@@ -231,22 +240,20 @@ fn bigint(value: &i64) -> Parameter<'_> {
 async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> {
     transaction.batch_execute(LOCK).await?;
     let facts = "SELECT current_setting('server_encoding'), ARRAY (
-        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline'
-        UNION SELECT 'trades.' || attname FROM pg_attribute WHERE attrelid = to_regclass('trades'))";
+        SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
     let facts = transaction.query_typed_one(facts, &[]).await?;
     // In any other encoding, a counterparty could stop the feed with one letter of a memo.
     if facts.try_get::<_, &str>(0)? != "UTF8" {
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
-    let present: Vec<&str> = facts.try_get(1)?;
-    for (part, script) in [
+    let tables: Vec<&str> = facts.try_get(1)?;
+    for (table, script) in [
         ("version", include_str!("schema.sql")),
         ("offer_changes", include_str!("offers.sql")),
         ("shared_feeds", include_str!("shared_feeds.sql")),
-        ("trades.trade_number", include_str!("batches.sql")),
     ] {
-        if !present.contains(&part) {
-            transaction.batch_execute(script).await.map_err(|it| cannot_create(part, it))?;
+        if !tables.contains(&table) {
+            transaction.batch_execute(script).await.map_err(|it| cannot_create(table, it))?;
         }
     }
     match transaction.query_typed_one("SELECT version FROM version", &[]).await?.try_get(0)? {
@@ -257,13 +264,25 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
     }
 }
 
-fn cannot_create(part: &str, error: tokio_postgres::Error) -> FeedError {
+/// Returns whether the tables have `trade_number` now. Only their owner can add it, and only a batch needs it.
+async fn prepare_for_batches(transaction: &Transaction<'_>) -> Result<bool, FeedError> {
+    let facts = "SELECT bool_or(attname = 'trade_number'), bool_and(pg_has_role(relowner, 'USAGE'))
+        FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid
+        WHERE pg_class.oid IN ('trades'::regclass, 'legs'::regclass, 'receipts'::regclass)";
+    let facts = transaction.query_typed_one(facts, &[]).await?;
+    let (has_column, is_owner): (bool, bool) = (facts.try_get(0)?, facts.try_get(1)?);
+    if is_owner && !has_column {
+        transaction.batch_execute(include_str!("batches.sql")).await?;
+    }
+    Ok(has_column || is_owner)
+}
+
+fn cannot_create(table: &str, error: tokio_postgres::Error) -> FeedError {
     if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) {
         return error.into();
     }
-    let kind = if part.contains('.') { "column" } else { "table" };
     FeedError::Refused(format!(
-        "it lacks the {kind} harbourline.{part}, which this role may not create (run the feed once \
+        "it lacks the table harbourline.{table}, which this role may not create (run the feed once \
          as the schema's owner, and grant this role the new tables)"
     ))
 }
