@@ -69,3 +69,8 @@ Trades were then refused for about 3 s, although both twins had caught up. In th
 At 8,000, two machines of ordinary participants lost over 40% of their time to their hosts.
 
 Two kinds of waste showed. Both twins assemble and send every attempt, and up to 4% of attempts abort as `POSTPONED`.
+
+## Ten minutes
+
+The target asks for ten minutes, and runs of 30 s cannot say how often a hiccup comes, or whether the counterparty slows down as its store grows.
+The same 20 machines are the smallest layout that keeps each twin and each sequencer apart.

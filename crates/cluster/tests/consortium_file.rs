@@ -93,7 +93,7 @@ fn a_node_on_a_machine_needs_only_its_ports_and_each_mistake_there_is_named() {
         ]
     );
 
-    let server = "[[object_server]]\nmachine = \"par-1\"\naddress = 7002\nhealth = 7003\n";
+    let server = "[[object_server]]\nmachine = \"par-1\"\naddress = 7004\nhealth = 7005\n";
     let mistakes = [
         ("machine = \"ams-2\"", "machine = \"ams-9\"", "no machine `ams-9`"),
         ("machine = \"ams-2\"\n", "", "central-bank-1 has no `machine`"),
