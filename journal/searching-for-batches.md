@@ -80,3 +80,16 @@ These ran on four cores of a busy machine, with 15 participants and 20 to 50 ord
 
 In the last, the search's own functions took 5 to 8% of a node's time. But it kept its full rate while gross settlement backed off. A node now halves its suggestions, up to three times,
 while the ledger's delay is over 160 ms, and such turns keep to the 80 ms of [dated ones](trades-that-fall-due-together.md). What those two changes gain by themselves was not measured.
+
+**At full size the bar is not met.** These are three runs of each build, alternately and with new seeds, on a quiet machine of 32 cores that all 155 nodes shared.
+The command was `bench --seconds 90 --contracts 2000000 --wave 35000:200000:55000`, in a `quick` build, with 4,000 ordinary trades a second. The checker found nothing.
+
+| | within 55 s | p99 of ordinary trades over the whole run | their p99.9 |
+| --- | --- | --- | --- |
+| gross, at `bbcc006f` | 84.8, 85.2, 84.5 | 213, 186, 186 ms | 0.4, 0.2, 0.2 s |
+| with `--netting`, at `b3b19be1` | 95.3, 94.6, 95.1 | 273, 379, 262 ms | 3.8, 8.3, 0.5 s |
+
+The second run with netting refused 26 trades for overload, and at least one of those was an ordinary one. The long tail was not traced. A million has not been run.
+
+The value levelled off after 20 s, so the loss is stranded trades and not throughput. My guess is that the saving ends after 15 s, while gross settlement still fills the machine and the search is slowed.
+A longer saving and a higher floor under the search are the next things to try. In the second model a quarter of the open proposals cost 0.8 points.
