@@ -134,7 +134,7 @@ impl Calls {
             Err(problem) => return Ok(Some(answer(service, number, Err(problem)))),
         };
         (caller.is_patient, caller.is_brief) = (patient, brief);
-        let half = request.call.as_ref().and_then(|call| self.pairing.half_for(call));
+        let half = request.call.as_ref().and_then(|call| self.pairing.half_for(call, patient));
         let (pool, service) = (service.shared.workers.pool_if_busy(), service.clone());
         let now = service.shared.uptime();
         let made_at = (sent_us > 0 && now >= self.time_next_at).then(|| {

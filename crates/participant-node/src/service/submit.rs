@@ -60,7 +60,7 @@ pub async fn instruct(
         shared.ask(|snapshot| snapshot.instruct_with(instruction, term, controls))?;
     let mut release = None;
     if let Some(Half::Instruction(carrier)) = half
-        && let Some((rider, waiting)) = carrier.pick_up().await
+        && let Some((rider, waiting)) = carrier.pick_up(|| caller.claims.check_live()).await?
     {
         trade_command.carry(rider);
         release = Some(waiting);
@@ -98,7 +98,7 @@ pub async fn coordinate(
     let rider = half.as_ref().and_then(|_| trade_command.as_rider());
     let mut command = command(shared, trade_command, waits, given == (0, 0))?;
     if let (Some(Half::Coordination(carried)), Some(rider)) = (half, rider) {
-        command = command.carried_if(carried.ride(rider).await);
+        command = command.carried_if(carried.ride(rider, || caller.claims.check_live()).await?);
     }
     run(shared, caller, command, entry, None).await
 }
