@@ -5,12 +5,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, keys, member, offer, own_votes, trade};
+use base::version::Protocol;
+use harbourline_simulator::stage::{
+    Stage, key, keys, legs, member, offer, own_votes, party, trade,
+};
 use ledger::InstructionState::{Expired, Settled};
-use ledger::{Amendment, Amount, Priority};
-use participant::{FollowUps, LookAhead, Participant};
+use ledger::{Amendment, Amount, Controls, Coordination, Instruction, Offset, Priority, Term};
+use participant::{FollowUps, LookAhead, Participant, PendingCommand, SubmitCommand};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use seal::{Change, Subject};
 use store::{MemoryStore, Read, Row};
 use stream::{Batch, DedupKey, MemberId, Position};
 
@@ -46,7 +50,7 @@ fn a_core_that_races_its_helpers_stores_the_rows_of_one_that_works_alone() {
     (0..50).for_each(|_| stage.pass_to(stage.now().plus(PERIOD)));
     assert_eq!(stage.balance("b", "EUR", "mint"), 450);
 
-    assert_helpers_change_nothing(&stage);
+    assert_helpers_change_nothing(&stage, 3);
 }
 
 /// Few ids and little money make the calls meet each other, the timers and the commits in every order.
@@ -83,11 +87,72 @@ fn helpers_change_no_row_however_calls_of_every_kind_are_mixed() {
         }
         let ends = Vec::from_iter(stage.changes("a").into_iter().map(|it| it.state));
         assert!([Settled, Expired].iter().all(|it| ends.contains(it)), "seed {seed}");
-        assert_helpers_change_nothing(&stage);
+        assert_helpers_change_nothing(&stage, 3);
     }
 }
 
-fn assert_helpers_change_nothing(stage: &Stage) {
+/// The ledger begins in format 4. Its trades form rings that lack cash, so most can settle only in batches.
+#[test]
+fn helpers_change_no_row_across_an_upgrade_changes_of_the_registry_and_netting() {
+    for seed in 0..2 {
+        let mut stage = Stage::founded_under(Protocol::OLDEST);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        ["a", "b", "c"].into_iter().for_each(|bank| stage.fund(bank, "9 EUR"));
+        stage.fund("a", "1 EUR");
+        for step in 0..600 {
+            if step == 100 {
+                stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+                stage.govern(&Change::SetNettingAgent { name: "mint".into() }).unwrap();
+            }
+            let number = step / 8 + rng.random_range(0..4);
+            let sides @ [payer, payee] = [["a", "b"], ["b", "c"], ["c", "a"]][number % 3];
+            let text = format!("{payer} pays {payee} {} EUR", [10, 50, 50, 50][number % 4]);
+            let (key, netting) = (key(&format!("{payer}/t{number}")), step >= 100);
+            let term = Term::SettleBy(stage.now().plus(PERIOD * rng.random_range(20..200)));
+            let controls = Controls { netting, ..Controls::default() };
+            let coordination = Coordination { key: key.clone(), sides: sides.map(party).into() };
+            let side =
+                |name| Instruction { party: party(name), key, legs: legs(&text), sides: None };
+            match rng.random_range(0..40) {
+                0..12 => _ = stage.instruct_with(side(payee), term, controls),
+                12..15 => _ = stage.instruct_with(side(payer), term, controls),
+                15..18 => _ = stage.coordinate_with(coordination, term, netting),
+                18..28 => {
+                    let both_roles = stage.ask(&party(payer), |snapshot| {
+                        let mut own = snapshot.instruct_with(side(payer), term, controls)?;
+                        own.carry(
+                            snapshot
+                                .coordinate_with(coordination, term, netting)?
+                                .as_rider()
+                                .unwrap(),
+                        );
+                        Ok(PendingCommand::new(SubmitCommand::new(own, false), Duration::ZERO))
+                    });
+                    _ = both_roles
+                        .and_then(|mut it| stage.poll_at(member(payer), &mut it, Duration::ZERO));
+                }
+                28..31 => {
+                    let (subject, is_suspended) =
+                        (Subject::Party(party("b")), rng.random_ratio(1, 8));
+                    _ = stage.govern(&Change::Suspend { subject, is_suspended });
+                }
+                31 => stage.pause("mediator"),
+                32..35 => stage.wake("mediator"),
+                _ => stage.pass_to(stage.now().plus(4 * PERIOD)),
+            }
+        }
+        let updates = stage.updates("a", Offset::ZERO);
+        assert!(
+            updates.windows(2).any(|it| it[0].offset == it[1].offset),
+            "seed {seed} nets nothing"
+        );
+        // A change of the registry voids the speculations on the rest of its batch.
+        assert_helpers_change_nothing(&stage, 5);
+    }
+}
+
+/// The core must adopt the work on more than one delivery in `one_in`, or the comparison would show little.
+fn assert_helpers_change_nothing(stage: &Stage, one_in: usize) {
     let (mut prepared, mut adopted) = (0, 0);
     // A single helper is done before the core begins, so the core finds all its work. Several race it.
     let mut replay = |node, batch_size, helpers| {
@@ -125,7 +190,7 @@ fn assert_helpers_change_nothing(stage: &Stage) {
             );
         }
     }
-    assert!(3 * adopted > prepared, "the core has adopted only {adopted} of {prepared}");
+    assert!(one_in * adopted > prepared, "the core has adopted only {adopted} of {prepared}");
 }
 
 /// A coordinator starts with [`READY`] attempts to make. In each of 30 periods, `choose` takes the
