@@ -14,7 +14,7 @@ use ledger::{Code, InstructionState, OfferFilter, Offset, Party, Problem};
 use crate::GatewayError;
 use crate::requests::cancellation_verdict;
 use crate::session::Session;
-use crate::state::{StatementOrder, Tables};
+use crate::state::{StatementOrder, Tables, digest};
 use crate::write::answers::{Verdict, cancellation_status, receipt, retraction};
 use crate::write::offers::Described;
 use crate::write::xml::time;
@@ -32,11 +32,6 @@ enum Report {
     Confirmation,
     Status,
     Cancellation,
-}
-
-fn digest(offer: &Described) -> u64 {
-    let hash = blake3::hash(offer.statuses().text.as_bytes());
-    hash.as_bytes().iter().take(8).fold(0, |sum, byte| sum << 8 | u64::from(*byte))
 }
 
 impl Tables<'_> {
@@ -70,7 +65,7 @@ impl Tables<'_> {
         let key = (party.as_str(), reference.as_str());
         let mut note = self.notes.get(key)?.unwrap_or_default();
         about.particulars = note.particulars.clone();
-        let (offer, statuses) = (&about.offer, digest(&about));
+        let (offer, statuses) = (&about.offer, digest(&about.statuses().text));
 
         let (_, quantity, cash) = note.confirmed.last().copied().unwrap_or_default();
         if quantity < offer.settled_quantity {
@@ -104,7 +99,7 @@ impl Tables<'_> {
     }
 
     fn report_review(&mut self, about: &Described) -> Result<(), GatewayError> {
-        let (reference, statuses) = (about.reference(), digest(about));
+        let (reference, statuses) = (about.reference(), digest(&about.statuses().text));
         let key = (about.own.party.as_str(), reference.as_str());
         match self.notes.get(key)? {
             Some(mut note) if note.changed_at <= about.offer.offset && note.sent != statuses => {
@@ -257,6 +252,8 @@ impl Session {
                 note.confirmed.retain(|it| it.0 <= shared);
                 note.cancellations.retain(|it| it.1 <= shared);
                 (note.changed_at, note.streamed, note.sent) = (shared, 0, 0);
+                // The offer itself may be void, and a repeat must then make it again.
+                note.instruction = None;
                 tables.notes.put((party.as_str(), reference.as_str()), &note)?;
                 let id = MessageId::new(now, format_args!("void {party} {reference}"), 0);
                 let mut message =

@@ -72,6 +72,8 @@ pub struct Note {
     /// The task that first made the offer.
     pub made_by: Option<u64>,
     pub particulars: Option<Particulars>,
+    /// A hash of the instruction as it was read, by which a repeat is known whatever the reference data has become.
+    pub instruction: Option<u64>,
     /// The offset of its last change in the stream, or zero.
     pub changed_at: Offset,
     /// These are hashes of the statuses that the stream last gave, and of those that were last sent.
@@ -81,6 +83,12 @@ pub struct Note {
     pub confirmed: Vec<(Offset, u64, u64)>,
     /// The requests to cancel that await the counterparty, each with the offset as of which it does.
     pub cancellations: Vec<(String, Offset)>,
+}
+
+/// The hash that a note keeps of a text.
+pub fn digest(text: &str) -> u64 {
+    let hash = blake3::hash(text.as_bytes());
+    hash.as_bytes().iter().take(8).fold(0, |sum, byte| sum << 8 | u64::from(*byte))
 }
 
 pub struct Table<'t, K: redb::Key + 'static, V>(redb::Table<'t, K, &'static [u8]>, PhantomData<V>);

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bank;
+mod calendar;
 mod faults;
 mod https;
 mod refusing;

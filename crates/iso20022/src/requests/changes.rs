@@ -124,7 +124,11 @@ impl Session {
     }
 
     /// A replica that lags may not know the offer yet.
-    async fn latest(&self, request: &Request, owner: &Holder) -> Result<OfferStatus, Problem> {
+    pub(super) async fn latest(
+        &self,
+        request: &Request,
+        owner: &Holder,
+    ) -> Result<OfferStatus, Problem> {
         let read = || self.persist(|| self.client.offer(&owner.party, &request.reference));
         match read().await {
             Err(Problem { code: Code::UnknownOffer, .. }) => {

@@ -12,7 +12,8 @@ use crate::GatewayError;
 use crate::directory::{Asset, Holder};
 use crate::read::{Instruction, QuantityForm, Reason, Request, When};
 use crate::session::Session;
-use crate::state::{Note, broken};
+use crate::state::{Note, broken, digest};
+use crate::write::Outgoing;
 use crate::write::answers::rejection;
 
 /// In the EU, amounts match if they differ by up to 2 euros, or by up to 25 above 100,000.
@@ -25,6 +26,13 @@ fn tolerance(currency: &Asset, amount: Amount) -> u64 {
     }
 }
 
+/// What has become of a task's instruction, once it has been compared with the note under its reference.
+enum Noted {
+    ToMake(Offer),
+    Repeat,
+    Rejected(Reason),
+}
+
 impl Session {
     pub(super) async fn instruct(
         &self,
@@ -33,31 +41,63 @@ impl Session {
         owner: &Holder,
         instruction: &Instruction,
     ) -> Result<(), Stop> {
-        let offer = self.offer_of(request, owner, instruction).await?;
+        let offer = match self.offer_of(request, owner, instruction).await {
+            Ok(offer) => Ok(offer),
+            Err(Stop::Rejected(reason)) => Err(reason),
+            Err(failure) => return Err(failure),
+        };
         let (number, mut task, particulars) =
             (case.number, case.task.clone(), instruction.particulars.clone());
-        task.offer = Some(hex::encode(MakeOfferRequest::from(&offer).encode_to_vec()));
+        // If a later release prints an instruction otherwise, the node judges the repeat.
+        let instruction = Some(digest(&format!("{instruction:?}")));
         let (party, reference) = (owner.party.clone(), request.reference.clone());
         // The note must be there before the stream can report the offer.
-        let is_consistent = self.state.change(move |tables| {
+        let noted = self.state.change(move |tables| {
             let key = (party.as_str(), reference.as_str());
-            match tables.notes.get(key)? {
+            let note = tables.notes.get(key)?;
+            let stands = |it: &Note| it.instruction == instruction && it.changed_at != Offset::ZERO;
+            let offer = match offer {
+                _ if note.as_ref().is_some_and(stands) => return Ok(Noted::Repeat),
+                Ok(offer) => offer,
+                Err(reason) => return Ok(Noted::Rejected(reason)),
+            };
+            match note {
                 Some(Note { particulars: Some(first), .. }) if first != particulars => {
-                    return Ok(false);
+                    let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
+                    return Ok(Noted::Rejected(Reason::new("REFE", why)));
                 }
                 Some(_) => {}
                 None => {
                     let (made_by, particulars) = (Some(number), Some(particulars));
-                    tables.notes.put(key, &Note { made_by, particulars, ..Note::default() })?;
+                    let note = Note { made_by, particulars, instruction, ..Note::default() };
+                    tables.notes.put(key, &note)?;
                 }
             }
-            tables.tasks.put(number, &task).map(|()| true)
+            task.offer = Some(hex::encode(MakeOfferRequest::from(&offer).encode_to_vec()));
+            tables.tasks.put(number, &task).map(|()| Noted::ToMake(offer))
         });
-        if !is_consistent.await? {
-            let why = "The TxId is taken by an instruction with another TradDt, SctiesTxTp, CmonId or form of quantity";
-            return Err(Reason::new("REFE", why).into());
+        match noted.await? {
+            Noted::ToMake(offer) => Ok(self.make_and_answer(case, offer, false).await?),
+            Noted::Rejected(reason) => Err(reason.into()),
+            Noted::Repeat => {
+                let status = self.latest(request, owner).await?;
+                let answer = self.status_answer(case, owner, status).await?;
+                Ok(self.finish(number, move |tables| tables.send(&answer)).await?)
+            }
         }
-        Ok(self.make_and_answer(case, offer, false).await?)
+    }
+
+    /// It returns once the stream has been reported up to the status.
+    async fn status_answer(
+        &self,
+        case: &Case,
+        owner: &Holder,
+        status: OfferStatus,
+    ) -> Result<Outgoing, GatewayError> {
+        let at = status.offset;
+        let document = self.describe(status, &self.calendar().await?).await?.status_advice();
+        self.state.wait_until(|it| at <= it.offset).await?;
+        Ok(case.answer(at, Some(owner), document))
     }
 
     /// Goes on with an offer that an earlier session may have sent.
@@ -78,13 +118,7 @@ impl Session {
             (case.number, offer.terms.party.clone(), offer.reference.clone());
         let owner = self.holder(&party).await?;
         let (is_made, answer) = match self.make(offer.clone(), was_sent).await.map_err(Stop::from) {
-            Ok(status) => {
-                let at = status.offset;
-                let document =
-                    self.describe(status, &self.calendar().await?).await?.status_advice();
-                self.state.wait_until(|it| at <= it.offset).await?;
-                (true, case.answer(at, Some(&owner), document))
-            }
+            Ok(status) => (true, self.status_answer(case, &owner, status).await?),
             Err(Stop::Rejected(reason)) => (
                 false,
                 case.answer(self.now().await?, Some(&owner), rejection(reference.as_str(), reason)),
@@ -102,7 +136,7 @@ impl Session {
                 // The stream has passed without the offer, so the ledger may have given up the history that had it.
                 Some(_) if is_made && !was_sent => return Ok(false),
                 Some(note) if !is_made && is_streamed => {
-                    tables.notes.put(key, &Note { particulars: None, ..note })?
+                    tables.notes.put(key, &Note { particulars: None, instruction: None, ..note })?
                 }
                 Some(_) if !is_made => tables.notes.remove(key)?,
                 _ => {}
