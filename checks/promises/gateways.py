@@ -21,6 +21,7 @@ SETTLING = PLOTS[:3]
 FIELDS = {
     "id": "BizMsgIdr", "kind": "MsgDefIdr", "marked": "PssblDplct", "reference": "AcctOwnrTxId", "request": "CxlReqRef",
     "file": "RltdRef/Ref", "quantity": "SttldQty/Qty/Unit", "cash": "SttldAmt/Amt",
+    "movement": "SctiesMvmntTp", "sign": "SttldAmt/CdtDbtInd",
 }  # fmt: skip
 
 
@@ -103,6 +104,7 @@ class Gateways:
         if plot == "released":
             body = f"<Ref><AcctOwnrTxId>{escape(reference)}</AcctOwnrTxId></Ref><HldInd><Ind>false</Ind></HldInd>"
             self._send(SELLER, document("sese.030.001.09", "SctiesSttlmCondsModReq", f"<ReqDtls>{body}</ReqDtls>"))
+            self.awaited[SELLER, "sese.031"].add(reference)
         self.record.add("iso_plot", plot=plot, reference=reference, quantity=quantity, cash=cash, file=file)
 
     def _fund(self) -> None:
@@ -117,6 +119,8 @@ class Gateways:
         while any(self.awaited.values()) and time.time() < deadline:
             time.sleep(0.2)
             self._collect()
+        for party, process in self.processes.items():
+            self.record.add("iso_kill", party=party, had_ended=process.poll())
         at = self.api.pb.ReadAt(at_least=int(time.time() * 1e6))
         for party, instrument in [(BUYER, SECURITY), (SELLER, CURRENCY)]:
             reply = self.api.call(HOST[party], party, "GetBalances", party=party, instrument=instrument, at=at)[0]

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from typing import Any
 
 from books import Books
-from forgeries import Forger
 from promises import promise
 
 Entry = dict[str, Any]
@@ -20,6 +19,10 @@ def distinct(books: Books) -> dict[tuple[str, str, str], list[Entry]]:
     return found
 
 
+def _confirmations(books: Books) -> list[Entry]:
+    return [it for it in books.events["iso_message"] if it["kind"] == "sese.025"]
+
+
 @promise("D20", "A gateway confirms exactly what has moved, once, whatever is killed", wide=True)
 def confirms_what_moved(books: Books) -> Iterator[tuple]:
     messages, totals = distinct(books), {BUYER: 0, SELLER: 0}
@@ -29,6 +32,10 @@ def confirms_what_moved(books: Books) -> Iterator[tuple]:
             confirmed = [(int(it["quantity"]), it["cash"]) for it in messages[party, "sese.025", plot["reference"]]]
             yield confirmed == [(plot["quantity"], plot["cash"])] * settles, (party, plot, confirmed)
             totals[party] += int(plot[received]) if settles else 0
+    planned = {plot["reference"] for plot in books.events["iso_plot"]}
+    for it in _confirmations(books):
+        direction = ("RECE", "DBIT") if it["party"] == BUYER else ("DELI", "CRDT")
+        yield it["reference"] in planned and (it["movement"], it["sign"]) == direction, (it,)
     shown = {it["party"]: it["amount"] for it in books.events["iso_received"]}
     yield shown == totals, ("the nodes show", shown, "and not", totals)
 
@@ -53,17 +60,18 @@ def answers_everything(books: Books) -> Iterator[tuple]:
         if plot["plot"] == "cancelled":
             answers = messages[SELLER, "sese.027", plot["reference"]]
             yield [it["status"] for it in answers] == [["Canc"]], (plot, answers)
+        if plot["plot"] == "released":
+            answers = messages[SELLER, "sese.031", plot["reference"]]
+            yield [it["status"] for it in answers] == [["Cmpltd"]], (plot, answers)
     for kill in books.events["iso_kill"]:
         yield kill["had_ended"] is None, (kill, "had ended by itself")
 
 
-def _confirmations(f: Forger) -> list[Entry]:
-    return [it for it in f.books.events["iso_message"] if it["kind"] == "sese.025"]
-
-
 FORGERIES = {
-    "D20": lambda f: f.set(_confirmations(f)[-1], cash="1"),
+    "D20": lambda f: f.set(_confirmations(f.books)[-1], cash="1"),
+    "D20 direction": lambda f: [f.set(it, sign="CRDT") for it in _confirmations(f.books)],
     "D20 twice": lambda f: f.set(f.first("iso_received"), amount=10**9),
     "D21": lambda f: [f.set(it, marked="") for it in f.books.events["iso_message"]],
     "D22": lambda f: f.set(f.first("iso_plot", lambda it: it["plot"] == "broken"), file="lost.xml"),
+    "D22 release": lambda f: f.set(f.first("iso_plot", lambda it: it["plot"] == "plain"), plot="released"),
 }
