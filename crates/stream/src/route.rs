@@ -9,6 +9,7 @@
 //!
 //! Flaps are damped, much as BGP does. A *flap* is a connection that took long to get an answer on, and then ended. After
 //! a few of those, a member is more patient still, and waits for a random while before it dials again.
+//! That pause and the longest silence before it never add up to more than the longest patience.
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// Five missed heartbeats, or more than two of those that a quiet member gets.
 const PATIENCE: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
+const LONGEST_PATIENCE: Duration = PATIENCE.saturating_mul(1 << MAX_DOUBLINGS);
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
 pub const MAX_TICK: Duration = Duration::from_millis(215);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
@@ -49,7 +51,9 @@ pub struct Route {
     unanswered: u32,
     /// For how long connections have been open since one last ended that had answered, until one answers again.
     seeking_for: Option<Duration>,
-    /// The open connection's first answer took long.
+    /// The longest silence on any one connection, since one last ended that had answered.
+    longest_silence: Duration,
+    /// The open connection's first answer took long, counting the unanswered connections before it.
     was_slow: bool,
     flaps: u32,
     /// The replica in the member's own site.
@@ -75,6 +79,7 @@ impl Route {
             silences: 0,
             unanswered: 0,
             seeking_for: Some(Duration::ZERO),
+            longest_silence: Duration::ZERO,
             was_slow: false,
             flaps: 0,
             home: None,
@@ -126,12 +131,16 @@ impl Route {
         self.replica = (self.replica + 1) % self.replica_count;
         let rounds = self.failures / u32::from(self.replica_count);
         self.dial_at = now + PAUSE_PER_ROUND.saturating_mul(rounds).min(MAX_PAUSE);
-        self.seeking_for.get_or_insert_default();
         // Only a flap costs a pause. A redirection or a change of keys ends several quick connections in a row.
         if std::mem::take(&mut self.was_slow) {
             self.flaps = self.flaps.saturating_add(1);
+            let room = LONGEST_PATIENCE.saturating_sub(self.longest_silence);
+            let spread = room.min(SPREAD_PER_FLAP * self.penalty());
             // The microseconds of the members' clocks have nothing to do with each other.
-            self.dial_at += SPREAD_PER_FLAP * self.penalty() * (now.subsec_micros() % 1000) / 1000;
+            self.dial_at += spread * (now.subsec_micros() % 1000) / 1000;
+        }
+        if self.seeking_for.is_none() {
+            (self.seeking_for, self.longest_silence) = (Some(Duration::ZERO), Duration::ZERO);
         }
     }
 
@@ -179,6 +188,7 @@ impl Route {
             let waited = if gap > MAX_TICK + TICK { TICK } else { elapsed };
             self.open_for += waited;
             self.silent_for += waited;
+            self.longest_silence = self.longest_silence.max(self.silent_for);
             self.seeking_for = self.seeking_for.map(|it| it + waited);
             if self.silent_for >= self.patience() {
                 self.silences = self.silences.saturating_add(1);
@@ -256,6 +266,38 @@ mod tests {
         route.heard();
         route.redirect(now, 2);
         assert_eq!(route.dial(now), Some(2));
+    }
+
+    #[test]
+    fn a_replica_that_loses_power_costs_a_member_no_more_than_its_longest_patience() {
+        for (flaps, had_answered) in (0..6).flat_map(|flaps| [(flaps, false), (flaps, true)]) {
+            // This clock draws the longest pause.
+            let mut now = Duration::from_micros(999);
+            let mut route = Route { flaps, ..Route::new(3, 0) };
+            route.dial(now).unwrap();
+            if had_answered {
+                now += SLOW_ANSWER;
+                route.tick(now);
+                route.heard();
+            }
+            let lost_at = now;
+            // Replica 0 says no more, and replica 1 names replica 2 as the leader at once.
+            loop {
+                match route.dial(now) {
+                    Some(2) => break,
+                    Some(_) => {
+                        route.heard();
+                        route.redirect(now, 2);
+                    }
+                    None => {
+                        now += TICK;
+                        route.tick(now);
+                    }
+                }
+            }
+            let away = now - lost_at;
+            assert!(away.as_millis() <= 3200, "{away:?} after {flaps} flaps, {had_answered}");
+        }
     }
 
     #[test]
