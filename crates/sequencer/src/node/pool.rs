@@ -171,21 +171,33 @@ mod tests {
 
     use super::*;
 
+    async fn offloads_after_short_turns(pool: &mut Pool, is_log_heavy: bool) -> bool {
+        let began = pool.judged_at;
+        (0..100_000).for_each(|_| pool.note_turn(began, is_log_heavy));
+        std::thread::sleep(JUDGE_EVERY);
+        tokio::task::yield_now().await;
+        pool.note_turn(Instant::now(), is_log_heavy);
+        pool.offloader.is_on()
+    }
+
     #[tokio::test]
-    async fn a_loop_that_is_busy_with_short_turns_keeps_its_connections() {
+    async fn a_loop_that_is_busy_with_short_turns_keeps_its_connections_until_the_log_is_heavy() {
         let mut pool = Pool::start().unwrap();
         for _ in 0..3 {
-            let began = Instant::now();
-            std::thread::sleep(JUDGE_EVERY);
-            tokio::task::yield_now().await;
-            (0..100_000).for_each(|_| pool.note_turn(began, false));
-            pool.note_turn(Instant::now(), false);
-            assert_eq!(pool.offloaded_at, None);
+            assert!(!offloads_after_short_turns(&mut pool, false).await);
         }
+        let leaves = async { while !offloads_after_short_turns(&mut pool, true).await {} };
+        tokio::time::timeout(Duration::from_secs(60), leaves).await.expect("they leave");
     }
 
     #[tokio::test]
     async fn a_connection_leaves_a_busy_loop_and_comes_back_to_an_idle_one() {
+        for is_log_heavy in [false, true] {
+            leave_and_come_back(is_log_heavy).await;
+        }
+    }
+
+    async fn leave_and_come_back(is_log_heavy: bool) {
         let (mut pool, own_thread) = (Pool::start().unwrap(), std::thread::current().id());
         let (mut near, mut far) = UnixStream::pair().unwrap();
         let connection = tokio::spawn(pool.offloader().by_load(async move {
@@ -200,11 +212,11 @@ mod tests {
         assert!(is_on_the_loop().await);
         let moves = async {
             while is_on_the_loop().await {
-                pool.note_turn(Instant::now(), true);
+                pool.note_turn(Instant::now(), is_log_heavy);
                 std::thread::sleep(JUDGE_EVERY / 4);
             }
             while !is_on_the_loop().await {
-                pool.note_turn(Instant::now(), true);
+                pool.note_turn(Instant::now(), is_log_heavy);
                 tokio::time::sleep(JUDGE_EVERY / 4).await;
             }
         };

@@ -100,13 +100,13 @@ mod tests {
     #[test]
     fn the_gap_follows_the_flow_up_to_a_bound_and_back_to_nothing() {
         let (mut batching, mut now) = (Batching::default(), Duration::ZERO);
-        let gaps = [10_000, 44_000, 1_000_000, 100].map(|bytes_per_ms| {
+        let gaps_and_factors = [10_000, 23_000, 44_000, 1_000_000, 100].map(|bytes_per_ms| {
             for _ in 0..3_000 {
                 now += Duration::from_millis(1);
                 batching.note_entry(now, bytes_per_ms);
             }
-            batching.batch_gap().as_millis()
+            (batching.batch_gap().as_millis(), batching.queueing_factor() as u32)
         });
-        assert_eq!(gaps, [0, 12, 20, 0]);
+        assert_eq!(gaps_and_factors, [(0, 1), (0, 2), (12, 7), (20, 10), (0, 10)]);
     }
 }
