@@ -5,6 +5,6 @@
 **What caused it.** [The damping of flaps](988-a-storm-of-reconnections.md) charged its pause whenever a connection ended that had answered, however promptly. After a few slow elections, a change of keys and each redirection
 that followed cost up to 2.1 s apiece. The last seed had pauses of 1.9 s and 1.1 s in a row, while every sequencer was well.
 
-**How it was fixed.** Only a connection that was itself slow to answer costs a pause. All three seeds passed with that change alone. The restart of 300 participants was not timed again.
+**How it was fixed.** Only a connection whose first answer was long in coming costs a pause. That time includes the unanswered connections before it, which led to [bug 1420](1420-a-pause-on-top-of-a-long-silence.md). All three seeds passed with that change alone. The restart of 300 participants was not timed again.
 
 **Which test shows it.** `a_member_that_has_flapped_follows_a_prompt_redirection_at_once`, in `stream/src/route.rs`.

@@ -19,7 +19,7 @@ Five storms of snapshots, survivors and lasting faults passed from 30 new seeds 
 | seeds | failure | verdict |
 | --- | --- | --- |
 | 150000081232 | A sound replica ended with `SEQUENCER_REPLACED` | It is [bug 1230](../bugs/1230-a-moved-replicas-old-process-ended-a-sound-one.md), and is fixed |
-| 2000081231, 150000812322, 50000101251, 172000101245 | A trade met a silent node long after the last fault | The first was the pause after reconnections, which has been narrowed since. The others were not run again |
+| 2000081231, 150000812322, 50000101251, 172000101245 | A trade met a silent node long after the last fault | The first was the pause after reconnections, which has been narrowed since. The second was too. The last two no longer fail, and may have been [bug 1420](../bugs/1420-a-pause-on-top-of-a-long-silence.md) |
 | 158000101247 | A replica committed a deposed leader's tail, which lacked a later commit | It has since proved to be [the check's fault](../bugs/1331-half-of-the-disks-taken-for-most.md). Two disks of four were wiped and a third was old, so the deposed leader's was the only whole one. The run ends there, so it does not show whether the audit would have halted the log. By reading, the check may be wrong for even counts: it lets an old disk hide a loss only if fewer than half are wiped, but the replicas rightly go on with exactly half. The check was left as it is |
 
 ## What the rule costs
