@@ -32,7 +32,7 @@ The restart of 300 participants was not timed again.
 **Other seeds with that message.** Bug 1193 has two of the four in [the reading of the quorum rule](../reviews/review-the-quorum-rule.md). The other two, and 64500000185 from [the reading of offers](../reviews/review-offers.md),
 already passed before this fix, since the simulator's draws have changed. Their causes remain unproved.
 
-**What is left.** Before the fix, three of 2,802 seeds failed (2,501 from 1000000000, and 301 from 59000000000). These are the other two.
+**What is left.** Before the fix, three of 2,802 seeds failed (2,501 from 1000000000, and 301 from 59000000000), and after it one did. These are the other two of the three.
 
 - Seed 1000000499 had the same message. Governance sat out 3.2 s, paused for 0.6 s, and then changed a member's keys. That ended a connection which had waited a second for the election, so that member paused for 1.6 s.
   The seed passes now, and the first of those pauses cannot recur. The second can: a change of keys still counts as a flap within 4 s of a slow connection. The member would have to be told why the sequencer hangs up.
