@@ -105,7 +105,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The prefix rule](prefix-rule.md) | With four or six replicas, a vote counts only if the voter's log is a prefix of the candidate's or its branch is ruled out, so one unseen snapshot loses no commit. | current |
 | [Growing to four or six sequencers](growing-the-sequencers.md) | A ledger grows by changing only its settings and starting the new replicas empty. | current |
 | [The quorum rule](quorum-rule.md) | A replica that has started rejoins while others are away, if enough of those that kept running answer it. | current |
-| [Marking replicas out](marking-replicas-out.md) | A bare majority of three or five binds itself on its disks, and then survives a restart or a pause. A wider draft was unsafe, and is kept as [a patch](marking-replicas-out.patch). | current |
+| [Marking replicas out](marking-replicas-out.md) | A bare majority of three or five binds itself on its disks, and then survives a restart or a pause. A wider draft was unsafe, and is kept as [a patch](marking-replicas-out.patch). | taken back for [bug 1380](bugs/1380-a-roster-outlived-its-release.md), and kept as [a second patch](marking-replicas-out-on-disk.patch) |
 
 ### The archive and the object store
 

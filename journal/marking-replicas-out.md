@@ -1,5 +1,8 @@
 # Marking replicas out
 
+**This was built, and then taken back,** since it [lost commits that are kept without it](bugs/1380-a-roster-outlived-its-release.md). The code, the model and the tests are kept as [a patch](marking-replicas-out-on-disk.patch),
+which applies to the commit that added that file. The rest of this entry is as it was written before.
+
 **The problem.** After the loss of a site, three or five replicas are a bare majority. One that restarts, is paused or has its clock stepped may have forgotten a commit that it made with the lost site, so the log halted ([bugs 980 to 983](bugs/980-a-lost-site-and-one-more-fault.md)).
 If the survivors have promised to commit nothing with that site, one that kept running knows that it has every commit.
 
@@ -18,7 +21,7 @@ If the survivors have promised to commit nothing with that site, one that kept r
 4. A member is released only when all have written that they are leaving. One that starts says nothing of its bond but in its answers, and stays bound only if a fellow vouches alone. Otherwise it leaves any roster that its disk or an answer shows.
 
 To be misled, all the members must now be back in the roster's time together, as old disks, snapshots or old processes. They are a majority, so that is a disaster, and the witnesses still get their moment to object.
-That is the one case in which the log may go on where it used to wait. A record in the log would not have been simpler, since a member must speak of its bond before it has applied anything.
+That is the one case in which the log may go on where it used to wait. (It takes only one damaged disk, as bug 1380 shows.) A record in the log would not have been simpler, since a member must speak of its bond before it has applied anything.
 
 ## What was checked
 

@@ -75,4 +75,4 @@ A machine that was really put back sees *every* peer step, so it now takes two.
 
 ## The second stage
 
-With three or five replicas, a lost site leaves too few to vouch. [Marking the lost ones out](marking-replicas-out.md) deals with part of that.
+With three or five replicas, a lost site leaves too few to vouch. [Marking the lost ones out](marking-replicas-out.md) dealt with part of that, but cost safety, and was taken back.

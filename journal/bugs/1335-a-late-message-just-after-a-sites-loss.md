@@ -9,3 +9,5 @@
 
 **Why the first stays.** A doubt must count even in a message that shows no current pass. Ignoring one that has been overtaken needs serial numbers, and a machine that runs on from a snapshot uses its numbers again, just when its doubt matters.
 Real connections keep their order, so it takes one of a peer's two connections lagging by seconds, just after a cold start, and no witness.
+
+Both seeds need [the patch that marks replicas out](../marking-replicas-out-on-disk.patch), which has their scenario. The first cause does not depend on it, and has no test of its own.

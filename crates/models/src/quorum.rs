@@ -7,7 +7,6 @@
 //! 4. Every message lists the latest incarnation that its sender knows of each seat. Whoever learns of a later one
 //!    stops counting what that seat has said: its vote, its acknowledgement, its grant of a lease, and that it was confirmed.
 //! 5. A machine that some clock shows to have run on from a snapshot is unconfirmed, until it has had a part in a decision.
-//! 6. Of an odd count, a minority may be [marked out](Quorum::marks_out).
 //!
 //! Each leader makes one entry, asks for one lease, or reads the head once. The first replica leads the first term.
 //! A reply arrives at once or never. That loses no history, since a late one is counted only if an early one would still be.
@@ -17,11 +16,7 @@
 //! One machine may be put back to the very beginning. That outlasts a campaign, and a leader hears a majority afresh before
 //! it counts that machine again.
 
-mod roster;
-
 use stateright::{Model, Property};
-
-use self::roster::Stage;
 
 pub const ONE_LEADER: &str = "a term has at most one leader";
 pub const NOTHING_LOST: &str = "every later leader has each commit";
@@ -30,7 +25,6 @@ pub const HEADS_ARE_FRESH: &str = "no leader confirms a head that it read after 
 /// Where this breaks, a rule that goes on after a lost site and an empty disk must lose a commit, whatever the rule is.
 pub const LOSS_CAN_BE_TOLD: &str =
     "no majority that lacks a commit is just as it would be after one start on an empty disk";
-pub const SEALS_ARE_HARMLESS: &str = "a member that stays sealed for ever misleads nobody";
 
 const SEATS: usize = 6;
 const MAX_TERMS: usize = 4;
@@ -62,14 +56,6 @@ pub enum Weakening {
     OwnTerm,
     /// An answer says nothing of leases.
     OwnLeases,
-    /// A member is released from a roster without the others' word.
-    LeaveAlone,
-    /// A member that starts on an empty disk does not learn that it was bound.
-    ForgetBond,
-    /// A replica binds itself whatever its term and its log.
-    BindInAnyTerm,
-    /// A sealed member also vouches for an empty disk.
-    VouchForAnyDisk,
 }
 
 /// Whether any clock within reach shows that a machine has run on from a snapshot of its memory.
@@ -89,9 +75,6 @@ pub struct Quorum {
     /// Whether a replica may also start on its own disk, and not only on an empty one.
     #[arg(long)]
     pub keeps_disks: bool,
-    /// Whether a leader may mark the largest minority out.
-    #[arg(long)]
-    pub marks_out: bool,
     /// How many campaigns there are in all.
     #[arg(long, default_value_t = 1)]
     pub campaigns: u8,
@@ -129,7 +112,6 @@ struct Peer {
     counts: bool,
     /// It was confirmed when it answered.
     vouches: bool,
-    stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -141,12 +123,6 @@ struct Replica {
     leases: Terms,
     is_wiped: bool,
     has_lost_time: bool,
-    stage: Stage,
-    /// The roster leaves this seat out.
-    is_out: bool,
-    /// The log with which this seat first bound itself.
-    bound_disk: Option<Terms>,
-    was_sealed: bool,
     peers: [Peer; SEATS],
 }
 
@@ -159,8 +135,6 @@ pub struct State {
     decided: Terms,
     starts: u8,
     campaigns: u8,
-    /// The term in which the roster was proposed, or zero.
-    roster_term: u8,
     has_been_put_back: bool,
     has_two_leaders: bool,
     has_stale_head: bool,
@@ -178,22 +152,11 @@ pub enum Action {
     EndRound(usize),
     AskAgain(usize),
     PutBack(usize),
-    ProposeRoster(usize),
-    TellOfRoster { from: usize, to: usize },
-    Leave(usize),
-    StartOnBoundDisk(usize),
 }
 
 impl Replica {
     fn at_the_beginning() -> Self {
         Self { term: 1, ..Self::default() }
-    }
-
-    /// The same seat, just started on an empty disk.
-    fn wiped(self) -> Self {
-        let Self { is_out, bound_disk, was_sealed, .. } = self;
-        let (role, is_wiped) = (Role::FirstRound, true);
-        Self { role, is_wiped, is_out, bound_disk, was_sealed, ..Self::default() }
     }
 
     fn is_asking(&self) -> bool {
@@ -253,21 +216,20 @@ impl Quorum {
     }
 
     fn can_tell_a_loss(&self, state: &State) -> bool {
+        let wiped = Replica { role: Role::FirstRound, is_wiped: true, ..Replica::default() };
         let untouched = state.replicas.iter().filter(|it| **it == Replica::at_the_beginning());
         self.subject != Subject::Entry
-            || !self.replicas.is_multiple_of(2)
             || state.decided == 0
-            || !state.replicas.contains(&Replica::default().wiped())
+            || !state.replicas.contains(&wiped)
             || !self.is_majority(untouched.count() + 1)
     }
 
-    fn is_round_complete(&self, state: &State, asker: &Replica) -> bool {
+    fn is_round_complete(&self, asker: &Replica) -> bool {
         let vouchers = asker.count(|it| it.vouches);
         let spared = usize::from(self.lacks(Weakening::OneAnswerFewer));
         asker.count(|it| it.counts) + 1 == self.replicas
             || (asker.role == Role::FirstRound && self.lacks(Weakening::OneRound))
             || !self.is_majority(self.replicas - vouchers - spared)
-            || self.is_vouched_for_alone(state, asker)
     }
 
     fn hear(&self, state: &mut State, from: usize, to: usize) {
@@ -278,8 +240,7 @@ impl Quorum {
             let (known, incarnation) = (&mut receiver.peers[seat], listed[seat].incarnation);
             if incarnation > known.incarnation {
                 let kept = Some(*known).filter(|_| self.lacks(Weakening::KeepOldWord));
-                let has_answered =
-                    if is_asking { Peer { vouches: false, ..*known } } else { Peer::default() };
+                let has_answered = Peer { counts: known.counts && is_asking, ..Peer::default() };
                 *known = Peer { incarnation, ..kept.unwrap_or(has_answered) };
                 if seat == to && receiver.role != Role::FirstRound {
                     receiver.take_role(Role::FirstRound);
@@ -314,10 +275,10 @@ impl Quorum {
     }
 
     fn acknowledge(&self, state: &mut State, follower: usize, leader: usize) {
-        let Replica { term, log, role, leases, .. } = state.replicas[leader];
+        let Replica { term, log, role, .. } = state.replicas[leader];
         match self.subject {
             Subject::Entry => state.replicas[follower].log = log | 1 << term,
-            Subject::Lease => state.replicas[follower].leases |= leases | 1 << term,
+            Subject::Lease => state.replicas[follower].leases |= 1 << term,
             Subject::Head => {}
         }
         if self.give_word(state, follower, leader) {
@@ -340,7 +301,7 @@ impl Quorum {
         if own.role != role {
             return;
         }
-        (own.peers[peer].counts, own.peers[peer].stage) = (true, theirs.stage);
+        own.peers[peer].counts = true;
         own.peers[peer].vouches = self.is_confirmed(&theirs);
         if role == Role::SecondRound {
             own.floor = own.floor.max(theirs.log);
@@ -358,19 +319,11 @@ impl Model for Quorum {
         let mut state = State::default();
         state.replicas[..self.replicas].fill(Replica::at_the_beginning());
         (state.replicas[0].role, state.inherited[1]) = (Role::Leader, Some(0));
-        let with_out = |first: usize| {
-            let mut state = state.clone();
-            state.replicas[first..][..self.replicas / 2].iter_mut().for_each(|it| it.is_out = true);
-            state
-        };
-        if self.marks_out { vec![with_out(0), with_out(1)] } else { vec![state] }
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let replicas = || state.replicas.iter().enumerate().take(self.replicas);
-        if self.marks_out {
-            self.roster_actions(state, actions);
-        }
         for (seat, own) in replicas() {
             let wiped = replicas().filter(|(other, it)| it.is_wiped || *other == seat).count();
             if state.starts < self.starts && own.role != Role::FirstRound {
@@ -378,8 +331,6 @@ impl Model for Quorum {
                     |wipes: &bool| if *wipes { !self.is_majority(wiped) } else { self.keeps_disks };
                 let disks = [false, true].into_iter().filter(may_be);
                 actions.extend(disks.map(|is_wiped| Action::Start { replica: seat, is_wiped }));
-                let has_a_copy = own.bound_disk.is_some() && may_be(&true);
-                actions.extend(has_a_copy.then_some(Action::StartOnBoundDisk(seat)));
             }
             let may_be_put_back = self.snapshot.is_some() && !state.has_been_put_back;
             actions.extend(may_be_put_back.then_some(Action::PutBack(seat)));
@@ -388,8 +339,7 @@ impl Model for Quorum {
             let is_reading = own.role == Role::Leader && self.subject == Subject::Head;
             actions.extend((is_reading && is_deposed).then_some(Action::ReadHead(seat)));
             if own.is_asking() {
-                actions
-                    .extend(self.is_round_complete(state, own).then_some(Action::EndRound(seat)));
+                actions.extend(self.is_round_complete(own).then_some(Action::EndRound(seat)));
             } else if own.log < own.floor {
                 actions.push(Action::AskAgain(seat));
             } else if own.term < self.terms && state.campaigns < self.campaigns {
@@ -401,7 +351,6 @@ impl Model for Quorum {
                         (peer != seat).then_some(Action::Answer { peer, asker: seat })
                     }
                     _ if theirs.is_asking() || is_reading => None,
-                    _ if own.shuns(theirs) || theirs.shuns(own) => None,
                     Role::Candidate => (theirs.term < own.term
                         && own.log >= theirs.log.max(theirs.floor))
                     .then_some(Action::Vote { voter: peer, candidate: seat }),
@@ -428,16 +377,11 @@ impl Model for Quorum {
             }
             Action::ReadHead(seat) => state.replicas[seat].take_role(Role::StaleReader),
             Action::Start { replica, is_wiped } => {
-                let old @ Replica { term, log, stage, .. } = state.replicas[replica];
-                let (stage, wiped) = (stage.on_disk(), old.wiped());
-                let whole = Replica { term, log, stage, is_wiped: old.is_wiped, ..wiped };
-                state.replicas[replica] = if is_wiped { wiped } else { whole };
-                state.starts += 1;
-            }
-            Action::StartOnBoundDisk(seat) => {
-                let (own, term) = (&mut state.replicas[seat], state.roster_term);
-                let log = own.bound_disk.unwrap_or_default();
-                *own = Replica { term, log, stage: Stage::Bound, ..own.wiped() };
+                let (old, role) = (state.replicas[replica], Role::FirstRound);
+                let Replica { term, log, .. } = if is_wiped { Replica::default() } else { old };
+                let is_wiped = is_wiped || old.is_wiped;
+                state.replicas[replica] =
+                    Replica { role, term, log, is_wiped, ..Replica::default() };
                 state.starts += 1;
             }
             Action::Answer { peer, asker } => self.answer(&mut state, peer, asker),
@@ -445,16 +389,7 @@ impl Model for Quorum {
                 state.replicas[seat].take_role(Role::SecondRound);
                 state.replicas[seat].peers[seat].incarnation += 1;
             }
-            Action::EndRound(seat) => {
-                self.inherit_roster(&mut state, seat);
-                state.replicas[seat].take_role(Role::Follower);
-            }
-            Action::ProposeRoster(seat) => {
-                state.roster_term = state.replicas[seat].term;
-                self.take_stage(&mut state, seat, Stage::Bound);
-            }
-            Action::TellOfRoster { from, to } => self.tell_of_roster(&mut state, from, to),
-            Action::Leave(seat) => state.replicas[seat].stage = Stage::Leaving,
+            Action::EndRound(seat) => state.replicas[seat].take_role(Role::Follower),
             Action::PutBack(seat) => {
                 for own in state.replicas.iter_mut().filter(|it| !it.is_asking()) {
                     own.take_role(if own.role == Role::Candidate {
@@ -475,11 +410,6 @@ impl Model for Quorum {
         for own in state.replicas.iter_mut().filter(|it| !it.is_asking() && it.log >= it.floor) {
             (own.floor, own.is_wiped) = (0, false);
         }
-        state
-            .replicas
-            .iter_mut()
-            .filter(|it| !it.is_asking())
-            .for_each(|it| self.review_roster(it));
         Some(state.sorted(self.replicas))
     }
 
@@ -502,17 +432,13 @@ impl Model for Quorum {
                 }
             },
             Property::always(LOSS_CAN_BE_TOLD, |model: &Self, state| model.can_tell_a_loss(state)),
-            Property::always(SEALS_ARE_HARMLESS, |model: &Self, it| {
-                model.is_each_seal_harmless(it)
-            }),
             Property::sometimes(
                 "a wiped replica rejoins with as few answers as the rule allows",
                 |model: &Self, state: &State| {
                     state.replicas.iter().any(|it| {
                         (it.role, it.is_wiped) == (Role::SecondRound, true)
-                            && it.count(|peer| peer.counts)
-                                == model.replicas.div_ceil(2) - usize::from(model.marks_out)
-                            && model.is_round_complete(state, it)
+                            && it.count(|peer| peer.counts) == model.replicas.div_ceil(2)
+                            && model.is_round_complete(it)
                     })
                 },
             ),

@@ -4,7 +4,7 @@
 
 use models::quorum::{
     HEADS_ARE_FRESH, LEASES_ARE_KNOWN, LOSS_CAN_BE_TOLD, NOTHING_LOST, ONE_LEADER, Quorum,
-    SEALS_ARE_HARMLESS, Snapshot, Subject, Weakening,
+    Snapshot, Subject, Weakening,
 };
 use models::{check, refute};
 
@@ -12,7 +12,6 @@ const ONE_START: Quorum = Quorum {
     replicas: 5,
     starts: 1,
     keeps_disks: false,
-    marks_out: false,
     campaigns: 1,
     terms: 2,
     subject: Subject::Entry,
@@ -82,23 +81,4 @@ fn no_rule_can_tell_a_snapshot_that_no_clock_shows_from_a_lost_site_and_an_empty
         let model = Quorum { replicas: 4, snapshot: Some(Snapshot::Unseen), ..ONE_START };
         assert!(refute(model, promise).counter_example.is_some());
     }
-}
-
-const MARKED_OUT: Quorum = Quorum { replicas: 3, campaigns: 2, marks_out: true, ..ONE_START };
-
-#[test]
-fn one_member_of_a_roster_may_vouch_alone_for_a_disk_that_is_bound() {
-    for (subject, _) in SUBJECTS {
-        holds(Quorum { subject, keeps_disks: true, ..MARKED_OUT });
-    }
-}
-
-#[test]
-fn no_part_of_marking_out_can_be_left_out_and_no_empty_disk_let_in() {
-    let two_starts = Quorum { starts: 2, subject: Subject::Head, ..MARKED_OUT };
-    breaks(ONE_LEADER, Weakening::LeaveAlone, MARKED_OUT);
-    breaks(ONE_LEADER, Weakening::ForgetBond, two_starts);
-    breaks(SEALS_ARE_HARMLESS, Weakening::VouchForAnyDisk, MARKED_OUT);
-    let three_terms = Quorum { terms: 3, subject: Subject::Lease, ..MARKED_OUT };
-    breaks(LEASES_ARE_KNOWN, Weakening::BindInAnyTerm, Quorum { campaigns: 3, ..three_terms });
 }

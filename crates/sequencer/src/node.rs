@@ -113,7 +113,7 @@ pub async fn run(
         damage,
         members: FxHashMap::default(),
         io_threads,
-        peers: Peers::dial(seat, &dialler, &offloader, &inputs, &mut tasks),
+        peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
         pool,

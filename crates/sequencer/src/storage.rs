@@ -9,7 +9,6 @@
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `replay` | the lost changes to the registry that came with the latest order to resume the log, if any did |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
-//! | `roster` | the latest roster that has marked replicas out, and whether it still binds this one, if there has been any |
 //! | `spare` | the envelopes of discarded segments that some member's own disk lacks |
 //! | `reserve` | noise, which holds the room that a discard needs on a full disk |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |

@@ -103,8 +103,6 @@ pub const TANGLED_DISASTER_SEEDS: Range<u64> = 58_000_000_000..59_000_000_000;
 pub const LONE_LEADER_SEEDS: Range<u64> = 59_000_000_000..60_000_000_000;
 /// These end with the loss of a site, of the object store and of a member's node. The other replicas then fail in turn, and come back.
 pub const SITE_SEEDS: Range<u64> = 60_000_000_000..61_000_000_000;
-/// In these of them, three or five replicas lose so many that they must mark those out.
-pub const MARKED_OUT_SEEDS: Range<u64> = 60_500_000_000..61_000_000_000;
 
 /// In these desks also trade by offers. Every fourth run ends in a disaster.
 pub const OFFER_SEEDS: Range<u64> = 64_000_000_000..65_000_000_000;
@@ -310,8 +308,6 @@ pub enum Outage {
     Member,
     /// The same befalls as many sequencers as can be spared too, and the object store is away.
     Site,
-    /// The same, but an odd count is left with a bare majority, of which none loses its disk.
-    MarkedOut,
 }
 
 impl Scenario {
@@ -551,7 +547,6 @@ impl Scenario {
                 if dice.chance(33) { storm.lose_a_majority() } else { storm }
             }
             _ if OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).end_with_an_outage(dice),
-            _ if MARKED_OUT_SEEDS.contains(&seed) => storm(&ordinary).end_with(Outage::MarkedOut),
             _ if SITE_SEEDS.contains(&seed) => storm(&ordinary).end_with(Outage::Site),
             _ if LONG_OUTAGE_SEEDS.contains(&seed) => storm(&ordinary).stop_everything(dice),
             _ if LONE_LEADER_SEEDS.contains(&seed) => storm(&ordinary).leave_leaders_alone(),

@@ -21,8 +21,6 @@ pub enum Feature {
     DirectoryRows,
     /// A proposal outlasts the changes that do not conflict with it.
     ConcurrentProposals,
-    /// Three or five sequencers mark lost ones out, and keep that on their disks.
-    MarkingOut,
     /// An instruction expires as soon as that of a party which it needs has, or its last attempt has aborted.
     SharedExpiry,
     /// Twins log the expiry of a coordination that waits for its sides without a settle-by time.
@@ -56,7 +54,6 @@ impl Feature {
             Self::CoordinatedInstructions => Version(5),
             Self::HeldCoordinations => Version(5),
             Self::ConcurrentProposals => Version(5),
-            Self::MarkingOut => Version(5),
             Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),

@@ -69,10 +69,6 @@ impl PeerMessage {
         }
     }
 
-    pub(crate) fn is_of_raft(&self) -> bool {
-        matches!(self.body, Body::Raft { .. } | Body::Synced(..))
-    }
-
     pub(crate) fn members_synced(&self) -> Option<&Synced> {
         match &self.body {
             Body::MembersSynced(synced) => Some(synced),

@@ -8,5 +8,4 @@ pub(crate) mod quorum;
 pub(crate) mod recovery;
 pub(crate) mod restart;
 pub(crate) mod retirement;
-pub(crate) mod roster;
 pub(crate) mod survey;

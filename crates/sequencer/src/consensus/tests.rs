@@ -46,7 +46,6 @@ impl Subject {
         let (seat, mut base) = (Seat { replica: 0, replica_count }, Base::default());
         base.checkpoint.id = LAST;
         let recovered = Recovered {
-            roster: None,
             seat,
             term: 1,
             base,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Consensus, Roster};
+use super::Consensus;
 use crate::entry::{Base, Entry, LogId};
 use crate::{Now, Output, Write};
 
@@ -18,7 +18,6 @@ pub(super) struct Unsynced {
     bytes: usize,
     term: u64,
     last: LogId,
-    roster: Option<Roster>,
     /// The last of Raft's own numbers that this write covers.
     pub ready: u64,
     pub held: Vec<Output>,
@@ -41,7 +40,6 @@ impl Consensus {
             }
             self.detector.note_sync(now.monotonic - write.began);
             self.synced = write.last;
-            self.bond.synced = write.roster.or(self.bond.synced);
             self.node.on_persist_ready(write.ready);
             self.outputs.extend(write.held);
         }
@@ -110,7 +108,6 @@ impl Consensus {
             bytes: write.entries.iter().map(|entry| entry.data.len()).sum(),
             last: self.node.store().last(),
             term: self.written_term,
-            roster: write.roster,
             ready: 0,
             held: Vec::new(),
         });

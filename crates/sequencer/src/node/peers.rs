@@ -49,13 +49,11 @@ impl Peers {
         seat: Seat,
         dialler: &Dialler,
         offloader: &Offloader,
-        inputs: &mpsc::Sender<Input>,
         tasks: &mut JoinSet<()>,
     ) -> Self {
         let mut lane = |peer| {
             let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
-            let sending = keep_sending(peer, dialler.clone(), messages, inputs.clone());
-            tasks.spawn(offloader.clone().by_load(sending));
+            tasks.spawn(offloader.clone().by_load(keep_sending(peer, dialler.clone(), messages)));
             queue
         };
         let queues = (0..seat.replica_count)
@@ -73,18 +71,10 @@ impl Peers {
     }
 }
 
-async fn keep_sending(
-    peer: u8,
-    dialler: Dialler,
-    mut queue: mpsc::Receiver<PeerMessage>,
-    inputs: mpsc::Sender<Input>,
-) {
+async fn keep_sending(peer: u8, dialler: Dialler, mut queue: mpsc::Receiver<PeerMessage>) {
     loop {
         let ended = send(peer, &dialler, &mut queue).await;
         tracing::debug!(peer, ?ended, "no connection to a replica");
-        if ended.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused) {
-            let _ = inputs.try_send(Input::PeerRefused(peer));
-        }
         sleep(REDIAL).await;
         while queue.try_recv().is_ok() {}
     }

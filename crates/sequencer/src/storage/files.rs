@@ -11,7 +11,7 @@ use super::Disk;
 use super::log::unusable;
 use crate::Seat;
 use crate::checked::{self, Salt};
-use crate::consensus::{Loss, Marks, Retirement, Roster};
+use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId, LostChanges};
 use crate::legacy::v4;
 use crate::outline::{self, WHOLE_TAIL};
@@ -25,7 +25,6 @@ pub const INTACT: &str = "intact";
 pub const LOSS: &str = "loss";
 pub const REPLAY: &str = "replay";
 pub const RETIRED: &str = "retired";
-pub const ROSTER: &str = "roster";
 pub const SPARE: &str = "spare";
 pub const RESERVE: &str = "reserve";
 /// Followed by the offset of the first entry in the file.
@@ -149,7 +148,6 @@ pub struct Contents {
     pub loss: Option<Loss>,
     pub lost_changes: LostChanges,
     pub retirement: Retirement,
-    pub roster: Option<Roster>,
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
     /// The files that failed every attempt to read them.
@@ -166,7 +164,6 @@ pub fn read(disk: &mut impl Disk, mut resident_bytes: usize) -> Result<Contents,
     let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
     let starts = [first?, second?];
     let retirement = read_value(disk, RETIRED, checked::take_value)?;
-    let roster = read_value(disk, ROSTER, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
     let lost_changes = read_value(disk, REPLAY, checked::take_value)?;
     let intact_through = read_values(disk, INTACT, take_mark)?.pop();
@@ -197,7 +194,6 @@ pub fn read(disk: &mut impl Disk, mut resident_bytes: usize) -> Result<Contents,
         loss,
         lost_changes,
         retirement,
-        roster,
         segments,
         unreadable,
     })

@@ -19,14 +19,14 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, ROSTER, SPARE, STARTS,
+    self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, SPARE, STARTS,
     SegmentFile, TERM, segment_name,
 };
 use super::quarantine::{self, ASIDE, Findings, Kept};
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
 use crate::checked::{self, Salt};
-use crate::consensus::{Loss, Marks, Retirement, Roster};
+use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, LostChanges, Origin, Stamp};
 use crate::hinted_handoff::Excerpt;
 use crate::{Seat, upgrades};
@@ -65,7 +65,6 @@ pub struct Write {
     pub(crate) loss: Option<Loss>,
     pub(crate) lost_changes: Option<LostChanges>,
     pub(crate) retirement: Option<Retirement>,
-    pub(crate) roster: Option<Roster>,
 }
 
 impl Write {
@@ -93,7 +92,6 @@ impl Write {
         self.rewrites_base |= later.rewrites_base;
         self.rewrites_spare |= later.rewrites_spare;
         self.retirement = later.retirement.or(self.retirement);
-        self.roster = later.roster.or(self.roster);
         self.loss = later.loss.or(self.loss);
         self.lost_changes = later.lost_changes.or(self.lost_changes.take());
         self.overwritten.append(&mut later.overwritten);
@@ -123,7 +121,6 @@ pub struct Recovered {
     pub(crate) loss: Option<Loss>,
     pub(crate) lost_changes: LostChanges,
     pub(crate) retirement: Retirement,
-    pub(crate) roster: Option<Roster>,
 }
 
 impl Recovered {
@@ -223,7 +220,6 @@ impl<D: Disk> Log<D> {
             loss,
             lost_changes,
             retirement,
-            roster,
             mut segments,
             unreadable,
         } = files::read(&mut disk, resident_bytes)?;
@@ -310,7 +306,6 @@ impl<D: Disk> Log<D> {
                 loss,
                 lost_changes,
                 retirement,
-                roster,
             },
         ))
     }
@@ -423,12 +418,6 @@ impl<D: Disk> Log<D> {
             self.reserve.fill(&mut self.disk, log_bytes);
         }
         self.append(&write.entries)?;
-        // It comes after the entries, so that any disk which is bound has all that was decided before.
-        if write.roster.is_some() {
-            self.replace(ROSTER, |buffer, version| {
-                checked::put_value(buffer, version, &write.roster)
-            })?;
-        }
         write.intact_through.map_or(Ok(()), |mark| self.mark(mark))
     }
 

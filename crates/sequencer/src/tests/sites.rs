@@ -7,12 +7,13 @@ use stream::{Class, Policy};
 use super::disk::FakeDisk;
 use super::lost_disks::running;
 use super::old_disks::admit;
+use super::reverted::Wakes;
 use super::submission;
 use super::world::World;
 use crate::Retention;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Mishap {
+enum Mishap {
     Restart,
     EmptyDisk,
     OldDisk,
@@ -21,17 +22,17 @@ pub enum Mishap {
 }
 
 /// A world in which the leader's site has been lost.
-pub struct Survivors {
-    pub world: World,
-    pub member: usize,
-    pub lost: Vec<usize>,
+struct Survivors {
+    world: World,
+    member: usize,
+    lost: Vec<usize>,
     /// Of every disk, from before the loss.
     copies: Vec<FakeDisk>,
 }
 
 impl Survivors {
     /// The site has as many replicas as can be spared. It either falls silent, or its processes end.
-    pub fn of(count: usize, is_silent: bool) -> Self {
+    fn of(count: usize, is_silent: bool) -> Self {
         let (mut world, member) = running(count, Retention::default());
         admit(&mut world, member, Policy::default());
         let copies = world.machines.iter().map(|it| it.disk.copy()).collect();
@@ -52,7 +53,7 @@ impl Survivors {
     }
 
     /// The leader is first.
-    pub fn seats(&mut self) -> Vec<usize> {
+    fn seats(&mut self) -> Vec<usize> {
         let (leader, count) = (self.world.leader(), self.world.machines.len());
         (0..count)
             .map(|turn| (leader + turn) % count)
@@ -60,7 +61,7 @@ impl Survivors {
             .collect()
     }
 
-    pub fn suffer(&mut self, victim: usize, mishap: Mishap) {
+    fn suffer(&mut self, victim: usize, mishap: Mishap) {
         let world = &mut self.world;
         match mishap {
             Mishap::Restart => world.restart(victim, |_, _| {}),
@@ -75,7 +76,7 @@ impl Survivors {
         }
     }
 
-    pub fn take_the_site_back(&mut self) {
+    fn take_the_site_back(&mut self) {
         self.world.store_is_away = false;
         for &replica in &self.lost {
             let machine = &mut self.world.machines[replica];
@@ -101,15 +102,15 @@ pub fn commits_within(world: &mut World, limit: Duration) -> bool {
     has_committed(world)
 }
 
-/// The mishap befalls every survivor in turn. An odd count does not mark a silent site out.
-pub fn goes_on_after(count: usize, mishap: Mishap) {
-    for is_silent in [false, true].into_iter().filter(|it| !it || count.is_multiple_of(2)) {
+/// The mishap befalls every survivor in turn. `issue` begins the message of a halt.
+fn goes_on_after(count: usize, mishap: Mishap, issue: &str) {
+    for is_silent in [false, true] {
         let mut survivors = Survivors::of(count, is_silent);
         for victim in survivors.seats() {
             survivors.suffer(victim, mishap);
             let Survivors { world, member, .. } = &mut survivors;
             let has_resumed = commits_within(world, Duration::from_secs(2));
-            assert!(has_resumed, "{mishap:?} of {victim} halts {count}, {is_silent}");
+            assert!(has_resumed, "{issue}: {mishap:?} of {victim} halts {count}, {is_silent}");
             world.say(*member, &format!("after {victim}"));
             world.machines[victim].clock_error_s = 0;
             world.run_ms(700);
@@ -122,14 +123,14 @@ pub fn goes_on_after(count: usize, mishap: Mishap) {
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_restarts_on_any_disk() {
     for mishap in [Mishap::Restart, Mishap::EmptyDisk, Mishap::OldDisk] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
     }
 }
 
 #[test]
 fn the_survivors_of_a_site_go_on_when_one_is_paused_or_its_clock_steps() {
     for mishap in [Mishap::Pause { ms: 750 }, Mishap::Pause { ms: 1500 }, Mishap::ClockStep] {
-        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap));
+        [4, 6].into_iter().for_each(|count| goes_on_after(count, mishap, "a halt"));
     }
 }
 
@@ -293,6 +294,94 @@ fn the_log_goes_on_at_once_when_both_relays_fall_silent_or_pass_nothing_on() {
         world.say(member, &"paid".repeat(1000));
         assert!(world.now - began < Duration::from_millis(500), "{:?}", world.now - began);
         assert_eq!(world.leader(), leader);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 980")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_paused() {
+    goes_on_after(3, Mishap::Pause { ms: 1500 }, "known issue 980");
+}
+
+#[test]
+#[should_panic(expected = "known issue 981")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_has_its_clock_stepped() {
+    goes_on_after(3, Mishap::ClockStep, "known issue 981");
+}
+
+#[test]
+#[should_panic(expected = "known issue 982")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_is_silent_for_a_moment() {
+    goes_on_after(3, Mishap::Pause { ms: 750 }, "known issue 982");
+}
+
+#[test]
+#[should_panic(expected = "known issue 983")]
+fn three_replicas_go_on_when_a_site_is_lost_and_a_survivor_restarts() {
+    goes_on_after(3, Mishap::Restart, "known issue 983");
+}
+
+impl Survivors {
+    /// The site comes back, has a part in committing "repaid", and is lost again with every witness.
+    fn repay_while_the_site_is_back(&mut self) {
+        self.take_the_site_back();
+        let Self { world, member, lost, .. } = self;
+        world.say(*member, "repaid");
+        world.run_ms(500);
+        world.members.iter_mut().for_each(|it| it.is_frozen = true);
+        world.store_is_away = true;
+        lost.iter().for_each(|it| world.lose_power(*it));
+    }
+
+    /// Whether the log has "repaid" once it goes on, for which the site comes back and the log is resumed if need be.
+    fn is_repaid_kept(&mut self) -> bool {
+        let Self { world, lost, .. } = self;
+        let latecomer = world.join_from_the_beginning(2, 0);
+        world.send(latecomer, submission(Class::NewWork, "later", &[2]));
+        world.run_ms(5000);
+        if !world.members[latecomer].has_read("later") {
+            lost.iter().for_each(|it| world.start(*it));
+            world.store_is_away = false;
+            world.resume_log();
+        }
+        world.whole_log().contains(&"repaid".to_owned())
+    }
+}
+
+/// Only one disk is old, no machine is put back, and every clock is right.
+#[test]
+fn a_replaced_survivor_that_still_runs_loses_no_commit_with_an_old_disk_of_the_other() {
+    let (mut survivors, mut old) = (Survivors::of(3, false), Default::default());
+    let [kept, moved] = survivors.seats()[..] else { panic!("two survive") };
+    let world = &mut survivors.world;
+    world.swap_machine(moved, &mut old);
+    world.run_ms(500);
+    let copy = world.machines[kept].disk.copy();
+    world.start(moved);
+    let witness = world.join_from_the_beginning(3, 0);
+    world.members[witness].position = world.members[survivors.member].position;
+    survivors.repay_while_the_site_is_back();
+    let world = &mut survivors.world;
+    world.lose_power(kept);
+    world.swap_machine(moved, &mut old);
+    world.tell_of_running(moved);
+    world.restart(kept, |disk, _| *disk = copy);
+    assert!(survivors.is_repaid_kept());
+}
+
+#[test]
+fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_show_it() {
+    for unaware in 0..2 {
+        let [mut survivors, mut earlier] = [(); 2].map(|()| Survivors::of(3, false));
+        let seats = survivors.seats();
+        survivors.repay_while_the_site_is_back();
+        let (world, taken_at) = (&mut survivors.world, earlier.world.now);
+        seats.iter().for_each(|it| world.lose_power(*it));
+        world.run_ms(60_000);
+        world.until("a whole second", |world| (world.now - taken_at).subsec_millis() == 0);
+        seats.iter().for_each(|it| world.revert(*it, &mut earlier.world));
+        Wakes::WithClocksBehind.after(&mut world.machines[seats[unaware]], world.now - taken_at);
+        assert!(survivors.is_repaid_kept(), "{unaware}");
     }
 }
 

@@ -26,27 +26,24 @@ const MISHAP_COUNT: u32 = 3;
 const LONGEST_MISHAP: Duration = millis(1_500);
 /// From the beginning of a mishap until every survivor is ready, and has a later commit.
 const TIME_TO_GO_ON: Duration = millis(8_000);
-/// Three or five replicas need this long before they can do without a site whose processes have ended.
-const TIME_TO_MARK_OUT: Duration = millis(4_000);
 
 impl Simulation<'_> {
     pub(super) fn run_through_an_outage(&mut self, outage: Outage) -> Checked {
         self.env.witness.log.disaster_ended_at = Duration::MAX;
         let preamble = match outage {
             Outage::Site => (1 + MISHAP_COUNT) * TIME_TO_GO_ON,
-            Outage::MarkedOut => TIME_TO_MARK_OUT + (1 + MISHAP_COUNT) * TIME_TO_GO_ON,
             _ => TIME_TO_RETIRE,
         };
         let until = self.env.now() + preamble + PLAN_COUNT * PLAN_EVERY + TIME_TO_SETTLE;
         let victim = match outage {
-            Outage::Member | Outage::Site | Outage::MarkedOut => {
+            Outage::Member | Outage::Site => {
                 let members = self.nodes.mediators.len() + self.nodes.participants.len();
                 self.nodes.sequencers.len() + self.env.dice.below(members)
             }
             _ => faults::pick_sequencer(&mut self.env, &self.nodes),
         };
         let absent = self.participant_that_needs(victim);
-        if !matches!(outage, Outage::Site | Outage::MarkedOut) {
+        if outage != Outage::Site {
             self.plan_around(absent);
         }
         let round_trip = self.env.scenario.network_delay + self.env.scenario.disk_delay;
@@ -86,10 +83,10 @@ impl Simulation<'_> {
                 self.take_away(victim, until);
                 self.restart_the_rest(victim, until)?;
             }
-            Outage::Site | Outage::MarkedOut => {
+            Outage::Site => {
                 env.objects.away_until = until;
                 self.take_away(victim, until);
-                self.lose_a_site(outage, until)?;
+                self.lose_a_site(until)?;
             }
             Outage::Mute => processes.for_each(|other| env.network.cut(victim, other, until)),
             Outage::Deaf => processes.for_each(|other| env.network.cut(other, victim, until)),
@@ -119,22 +116,14 @@ impl Simulation<'_> {
     }
 
     /// The log must go on after each mishap, with no witness and no operator.
-    fn lose_a_site(&mut self, outage: Outage, until: Duration) -> Checked {
+    fn lose_a_site(&mut self, until: Duration) -> Checked {
         let (count, first) =
             (self.nodes.sequencers.len(), faults::pick_sequencer(&mut self.env, &self.nodes));
         let mut lost = Vec::from_iter((0..count).map(|turn| (first + turn) % count));
-        let marks_out = outage == Outage::MarkedOut && count % 2 == 1;
-        let survivors = lost.split_off(count / 2 - usize::from(!marks_out));
+        let survivors = lost.split_off(count / 2 - 1);
         self.nodes.sequencers.iter_mut().for_each(|it| it.copy_disk());
-        let lasts = until - self.env.now();
-        lost.into_iter().for_each(|replica| match marks_out {
-            true => crash(&mut self.env, &mut self.nodes, replica, Loss::Nothing, lasts),
-            false => self.take_away(replica, until),
-        });
+        lost.into_iter().for_each(|replica| self.take_away(replica, until));
         self.see_the_log_go_on(&survivors, Duration::ZERO)?;
-        if marks_out {
-            self.run_until(self.env.now() + TIME_TO_MARK_OUT)?;
-        }
         for _ in 0..MISHAP_COUNT {
             self.clients.plan_something(&mut self.env);
             let Self { env, nodes, .. } = self;
@@ -143,7 +132,6 @@ impl Simulation<'_> {
             match env.dice.below(6) {
                 0 => crash(env, nodes, victim, Loss::Nothing, lasts),
                 1 => crash(env, nodes, victim, Loss::Unsynced, lasts),
-                2 | 3 if marks_out => crash(env, nodes, victim, Loss::Unsynced, lasts),
                 kind @ (2 | 3) => {
                     env.witness.log.damaged = Some(victim);
                     crash(env, nodes, victim, [Loss::Everything, Loss::Recent][kind - 2], lasts);

@@ -24,7 +24,6 @@ use stream::Timestamp;
 use crate::config::MAX_REPLICAS;
 use crate::consensus::message::Body;
 use crate::consensus::rollback::contact::LAPSES_AFTER;
-use crate::consensus::rollback::roster::Roster;
 use crate::consensus::rollback::survey::{Report, Survey};
 use crate::consensus::{Consensus, PeerMessage, raft_id};
 
@@ -34,7 +33,7 @@ pub type Incarnations = [u64; MAX_REPLICAS];
 /// By how much each replica's wall clock is ahead of this one's, in their order, unless it has never been heard.
 pub type ClockLeads = [Option<Duration>; MAX_REPLICAS];
 
-/// What every message says of who counts.
+/// What every message says of incarnations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashVector {
     /// The sender's, when it made the message.
@@ -43,17 +42,12 @@ pub struct CrashVector {
     pub known: Incarnations,
     /// The sender joined without the receiver's answer, so the receiver may still hear an earlier run.
     pub has_skipped_receiver: bool,
-    /// What the sender's disk has of [marking replicas out](super::roster).
-    pub roster: Option<Roster>,
-    pub vouches_alone: bool,
 }
 
 impl Survey {
     /// Whether the asker may do without the absent replicas. Any sign of a disaster needs the answers of all.
-    pub fn has_quorum(&self, asker: u8, known: &Incarnations) -> bool {
-        let is_in_a_roster =
-            self.is_bound(asker) && self.vouchers(known).any(|(it, _)| self.is_lone_voucher(it));
-        (is_in_a_roster || self.are_enough(self.vouchers(known).count()))
+    pub fn has_quorum(&self, known: &Incarnations) -> bool {
+        self.are_enough(self.vouchers(known).count())
             && self.sign_of_a_snapshot(known).is_none()
             && !self.must_halt()
             && !self.has_chosen()
@@ -69,7 +63,8 @@ impl Survey {
 
     /// Why a bare quorum does not count, in words for an operator.
     pub fn sign_of_a_snapshot(&self, known: &Incarnations) -> Option<String> {
-        if self.are_enough(self.vouchers(known).count().checked_sub(1)?) {
+        let count = self.vouchers(known).count();
+        if !self.are_enough(count) || self.are_enough(count - 1) {
             return None;
         }
         self.vouchers(known).find_map(|(voucher, report)| {
@@ -121,7 +116,6 @@ impl Consensus {
         self.forget_progress(peer);
         self.contact.forget_agreement(peer);
         self.prefix_rule.forget(peer);
-        self.bond.forget(peer);
         let (raft, id) = (&mut self.node.raft, raft_id(peer));
         raft.read_only.pending_read_index.values_mut().for_each(|read| _ = read.acks.remove(&id));
         if raft.state == StateRole::Candidate && raft.prs().votes().contains_key(&id) {

@@ -59,8 +59,6 @@ impl Consensus {
             has_stalled: self.contact.has_stalled,
             usual_leads: Default::default(),
             clock_origin: now.wall.minus(now.monotonic),
-            roster: self.bond.synced,
-            vouches_alone: self.vouches_alone(),
             marks: self.marks,
             passed_over: None,
             is_restarting,
@@ -288,7 +286,6 @@ impl Consensus {
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.adopt(term);
-        self.inherit_roster(now);
         // The floor goes by ids, which a leader that has been put back would use again.
         self.contact.lapse = Some(self.restart.fresh());
         self.mark_at_rejoining = self.marks.of(self.seat.replica);

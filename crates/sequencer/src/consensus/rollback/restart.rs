@@ -17,7 +17,7 @@
 //!    that its disk is [old](crate::consensus::rollback::marks) is repeated.
 //!
 //! While enough of the others have kept running, [the quorum rule](crate::consensus::rollback::quorum) lets a round do without the rest.
-//! So does [a roster](crate::consensus::rollback::roster) that has marked those out. Of four or more replicas, one that an operator has [retired](crate::consensus::rollback::retirement) is not asked.
+//! Of four or more replicas, one that an operator has [retired](crate::consensus::rollback::retirement) is not asked.
 //!
 //! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
@@ -185,12 +185,7 @@ impl Restart {
 
     pub fn vector_for(&self, peer: u8) -> CrashVector {
         let has_skipped_receiver = self.has_skipped(peer);
-        CrashVector {
-            own: self.incarnation,
-            known: self.known,
-            has_skipped_receiver,
-            ..Default::default()
-        }
+        CrashVector { own: self.incarnation, known: self.known, has_skipped_receiver }
     }
 
     pub fn is_latest(&self, replica: u8, incarnation: u64) -> bool {
@@ -258,8 +253,7 @@ impl Restart {
         self.round.as_ref().is_some_and(has_waited)
             && (self.waiting_for().is_some() || self.floor.is_some())
             && self.halt().is_none()
-            && (self.seat.replica_count > 3
-                || self.round.iter().any(|it| it.survey.is_bound(self.seat.replica)))
+            && self.seat.replica_count > 3
     }
 
     /// For an answer: the run that it knows of each replica, in their order.
@@ -487,7 +481,7 @@ impl Restart {
         round.survey.0[usize::from(self.seat.replica)] = own;
         let round = self.round.take_if(|round| {
             round.unanswered.is_empty()
-                || (may_do_with_quorum && round.survey.has_quorum(self.seat.replica, &self.known))
+                || (may_do_with_quorum && round.survey.has_quorum(&self.known))
         })?;
         if round.purpose == Purpose::DrawLines {
             for (replica, line) in self.lines.iter_mut().enumerate() {

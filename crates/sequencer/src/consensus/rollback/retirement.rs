@@ -135,12 +135,9 @@ impl Consensus {
         }
     }
 
-    /// A message may have waited for the disk since before the last order or roster.
+    /// A message may have waited for the disk since before the last order.
     pub(crate) fn may_leave(&self, output: &Output) -> bool {
         let Output::Peer { to, message } = output else { return true };
-        if message.is_of_raft() && self.is_out(*to) {
-            return false;
-        }
         message.body == Body::Greeting
             || (message.retirement == self.restart.retirement() && self.retired() != Some(*to))
     }

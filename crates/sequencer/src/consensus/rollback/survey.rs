@@ -16,7 +16,6 @@ use crate::config::MAX_REPLICAS;
 use crate::consensus::lease::Grant;
 use crate::consensus::rollback::marks::{Marks, PassedOver};
 use crate::consensus::rollback::quorum::ClockLeads;
-use crate::consensus::rollback::roster::Roster;
 use crate::entry::{LogId, Resumed};
 use crate::lineage;
 use crate::replica::MAX_ENTRIES_IN_FLIGHT;
@@ -86,9 +85,6 @@ pub struct Report {
     pub usual_leads: ClockLeads,
     /// Its wall clock, less the asker's monotonic clock when the answer came. The asker fills it in.
     pub clock_origin: Timestamp,
-    /// What its disk has of [marking replicas out](crate::consensus::rollback::roster).
-    pub roster: Option<Roster>,
-    pub vouches_alone: bool,
     pub marks: Marks,
     /// What it remembers of the asker's seat.
     pub passed_over: PassedOver,
@@ -269,11 +265,9 @@ impl Survey {
         })
     }
 
-    /// Whether a majority has started since the log was last known to be whole. Replicas that are marked out do not count.
+    /// Whether a majority has started since the log was last known to be whole.
     pub fn is_doubtful(&self) -> bool {
-        let are_absent_out = self.has_lone_voucher();
-        let is_sure = |it: &Report| it.is_confirmed || (it.is_absent && are_absent_out);
-        2 * self.0.iter().filter(|it| !is_sure(it)).count() > self.0.len()
+        2 * self.0.iter().filter(|it| !it.is_confirmed).count() > self.0.len()
     }
 
     pub fn has_chosen(&self) -> bool {

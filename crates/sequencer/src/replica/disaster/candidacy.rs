@@ -5,7 +5,7 @@
 //! The voter that never had the commit has been out of touch since, with the leader and with that
 //! machine. So an ordinary failover is not held up, and an election with such a voter is.
 //!
-//! **Invariant.** That election takes one voter more than a majority, or a whole [roster](crate::consensus::rollback::roster), or the answers of all replicas, or a
+//! **Invariant.** That election takes one voter more than a majority, or the answers of all replicas, or a
 //! witness that vouches as it would in an [audit](crate::replica::disaster::audit). And a replica does not campaign while its log
 //! ends before an offset that a witness has shown to be committed, until every replica has answered.
 //!
@@ -143,11 +143,8 @@ impl Replica {
         // More than one machine may have been put back, so the store is given a moment to object.
         let has_waited = now.monotonic >= since + WAIT_FOR_MEMBERS;
         let has_looked = has_waited || self.audit.archive_end().is_some();
-        let Candidacy { voted_at, held, .. } = &self.candidacy;
-        let pre_votes = held.values().map(|(message, _)| message);
-        let are_enough = self.consensus.seat().are_enough_despite_a_snapshot(voters)
-            || self.consensus.does_roster_vouch(voted_at.keys().copied(), pre_votes);
-        let is_vouched_for = (has_looked && are_enough)
+        let is_vouched_for = (has_looked
+            && self.consensus.seat().are_enough_despite_a_snapshot(voters))
             || (has_members && self.candidacy.shown.silent(&policy).next().is_none())
             || (is_store_enough && has_waited && self.store_vouches());
         if is_vouched_for && !self.is_short() {
