@@ -12,7 +12,7 @@ use super::old_disks::{admit, copy_disks, roll_back, running_with_two_members};
 use super::world::World;
 use super::{SMALL, submission};
 use crate::storage::files_set_aside;
-use crate::{Disk, Entry, Log, Retention, Seat, checked};
+use crate::{Disk, Entry, Log, Recovered, Retention, Seat, checked};
 
 /// Bug 171. The old disks have held an election, and all are started together with the real one.
 #[test]
@@ -389,6 +389,54 @@ fn so_it_is_if_a_cold_start_has_passed_over_its_tail() {
     assert!(passed_over > 0);
 }
 
+fn on_disk(world: &World, replica: usize) -> Recovered {
+    let seat = Seat::new(replica as u8, world.machines.len()).unwrap();
+    Log::open(world.machines[replica].disk.copy(), seat).unwrap().1
+}
+
+fn last_term(world: &World, replica: usize) -> u64 {
+    on_disk(world, replica).entries.last().unwrap().id.term
+}
+
+/// This is figure 8 of the paper on Raft. The election that passes the tail over reaches one disk, and the next one commits that tail.
+#[test]
+fn real_disks_keep_a_tail_that_one_election_passed_over_and_the_next_committed() {
+    let (mut world, member) = running(3, Retention::default());
+    admit(&mut world, member, Policy::default());
+    world.run_ms(1500);
+    let (mut copies, author) = (copy_disks(&world), world.leader());
+    let (term, mut others) = (last_term(&world, author), [1, 2].map(|turn| (author + turn) % 3));
+    world.machines.iter_mut().for_each(|machine| machine.late_ms = 10);
+    (world.machines[author].is_cut_off, world.store_is_away) = (true, true);
+    world.send(member, submission(Class::NewWork, "tail", &[2, 3]));
+    let has_voted = |world: &World, it: usize| on_disk(world, it).term > term;
+    world.until("a campaign", |world| others.iter().any(|it| has_voted(world, *it)));
+    others.sort_by_key(|it| has_voted(&world, *it));
+    let [voter, winner] = others;
+    world.until("a vote", |world| has_voted(world, voter));
+    world.members[member].is_frozen = true;
+    world.cuts.extend([(winner, voter)]);
+    world.until("an election", |world| last_term(world, winner) > term);
+    world.run_ms(20);
+    copies[winner] = world.machines[winner].disk.copy();
+    world.machines[author].is_cut_off = false;
+    world.lose_power(winner);
+    world.cuts.clear();
+    world.store_is_away = false;
+    world.until("the next election", |world| last_term(world, voter) > term);
+    world.run_ms(5);
+    let real = copy_disks(&world);
+    world.store_is_away = true;
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(3000);
+    roll_back(&mut world, &real, [author, voter].into_iter());
+    world.store_is_away = false;
+    world.run_ms(10_000);
+    assert!(has_halted(&world), "it has gone on with {:?}", world.whole_log());
+    world.resume_log();
+    assert!(world.whole_log().contains(&"tail".to_owned()));
+}
+
 /// Of five, two have a deposed leader's last entry. The others have elected a successor, which has stamped nothing.
 /// All lose power, and one of those voters never comes back, and is retired.
 fn with_two_tails_beside_a_retired_replica() -> (World, usize) {
@@ -403,10 +451,6 @@ fn with_two_tails_beside_a_retired_replica() -> (World, usize) {
         world.cuts.extend(majority.iter().flat_map(|&other| [(one, other), (other, one)]));
     }
     world.send(member, submission(Class::NewWork, "tail", &[2]));
-    let last_term = |world: &World, replica: usize| {
-        let (disk, seat) = (world.machines[replica].disk.copy(), Seat::new(replica as u8, 5));
-        Log::open(disk, seat.unwrap()).unwrap().1.entries.last().unwrap().id.term
-    };
     let term = last_term(&world, deposed);
     world.until("an election", |world| majority.iter().all(|it| last_term(world, *it) > term));
     world.cuts.clear();
@@ -422,7 +466,7 @@ fn start_all_but(world: &mut World, retired: usize) {
 }
 
 fn has_halted(world: &World) -> bool {
-    (0..5).any(|replica| world.health(replica).alarms.contains_key("LOG_LOST"))
+    (0..world.machines.len()).any(|replica| world.health(replica).alarms.contains_key("LOG_LOST"))
 }
 
 #[test]

@@ -155,12 +155,12 @@ impl Consensus {
     /// If too few others are left to make a majority, [the log halts](Survey::loss_among_old_disks).
     pub(crate) fn would_lose_stamps_to(&self, leader: Assurance) -> bool {
         let Assurance::Auditing(end, settled_term) = leader else { return false };
-        let (last, stamp) = self.stamped_at(u64::MAX);
-        end < stamp.position.offset && last.term >= settled_term
+        end < self.last_stamp().position.offset && self.node.store().last().term >= settled_term
     }
 
     /// The term of the election that follows the last stamp up to `index`, if that was an ordinary one, and otherwise zero.
-    /// Old disks [skip terms](Self::skip_lost_terms), so this one belongs to the true history, and what it passed over was never committed.
+    /// Old disks [skip terms](Self::skip_lost_terms), so this one belongs to the true history, and what it passed over had not been committed.
+    /// A later election may still commit that, so only a log that *ends* in an earlier term gives way.
     pub(crate) fn settled_term(&self, index: u64) -> u64 {
         let last = self.stamped_at(index).0;
         let next = self.node.store().get(last.index + 1).filter(|it| it.id.index <= index);

@@ -65,7 +65,7 @@ pub struct Report {
     /// say nothing of a log's age, since old disks can hold an election too.
     pub stamped: LogId,
     pub end: Position,
-    /// No entry of an earlier term than this can have been committed, unless that log has it.
+    /// That log has every entry that was committed before this term.
     pub settled_term: u64,
     /// Of its synced log.
     pub resumed: Resumed,
@@ -226,7 +226,7 @@ impl Survey {
             |it: &Report| self.0.len().is_multiple_of(2) && it.end.epoch == floor.end.epoch;
         let is_willing = |it: &Report| {
             it.end.offset <= floor.end.offset
-                || it.stamped.term < floor.settled_term
+                || it.synced.term < floor.settled_term
                 || is_branch(it)
         };
         let willing = self.0.iter().filter(|it| !it.is_absent && is_willing(it));
