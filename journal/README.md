@@ -645,6 +645,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1334: [the simulator forgot that a fork names its parting](bugs/1334-the-simulator-forgot-that-a-fork-names-its-parting.md)
 - 1341: [a coordinator that allowed netting never released again after a rotation](bugs/1341-coordinator-idle-after-rotation.md)
 - 1335: [a very late message halts the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md) (open)
+- 1380: [a roster outlived its release](bugs/1380-a-roster-outlived-its-release.md), from [a second reading of marking out](reviews/review-marking-out.md)
+- 1381: [a tail was passed over, and then committed](bugs/1381-a-tail-was-passed-over-and-then-committed.md)
 - 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
 - 986: [a cold start waits for every sequencer](bugs/986-a-cold-start-waits-for-every-sequencer.md)
 - 987: [the ledger waited for a member that had left](bugs/987-the-ledger-waited-for-a-member-that-had-left.md)

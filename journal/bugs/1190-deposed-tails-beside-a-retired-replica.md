@@ -14,5 +14,6 @@ The answers are then the same. The store's last note vouches for the old log, th
 
 **How it was fixed.** The answers are not the same after all. Old disks elect in doubt, and so skip 64 terms at least. An election that skipped none belongs to the true history, and a tail of an earlier term which it passed over was never committed.
 So each answer, and a leader that is being audited, names the term of such an election after its last stamp. A replica with an earlier tail counts as willing, and lets that be replaced. It is still set aside first. The test of two real disks passes as it was.
+A later election can still commit such a tail, which was [bug 1381](1381-a-tail-was-passed-over-and-then-committed.md).
 
 **What is left.** The halt stays if the election that passed the tails over was itself in doubt, since that does look like old disks. `govern resume-log` ends it.
