@@ -28,6 +28,7 @@ The last five were judged by reading, and by their own tests.
 | 980 to 983 became `marked_out.rs` | **Weaker.** The tests skipped the silent site, which still halted, and the README no longer listed it. The four expected failures and their lines are back |
 | 986 became `cold_starts.rs` | Sound. The old test demanded what the second new one shows to lose a commit. The halt is a stated limit, and is tested with its remedy |
 | `an_order_ends_a_halt_for_two_uncommitted_tails_and_loses_nothing` was folded in | Sound. That halt is gone, and the sibling has taken over its assertion. The test of two real disks still ends the same kind of halt by an order |
+| The model's `LOSS_CAN_BE_TOLD` was switched off for odd counts, along with marking out | It had wrongly failed five for two survivors and an empty disk, where the rule waits. It now asks for as many survivors as the rule needs, which is the same for even counts, and checks odd ones again |
 | 602's and 1192's expected failures | Stricter. Each now passes, and asserts more |
 
 ## What has no test

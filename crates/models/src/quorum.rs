@@ -221,7 +221,7 @@ impl Quorum {
         self.subject != Subject::Entry
             || state.decided == 0
             || !state.replicas.contains(&wiped)
-            || !self.is_majority(untouched.count() + 1)
+            || self.is_majority(self.replicas - untouched.count())
     }
 
     fn is_round_complete(&self, asker: &Replica) -> bool {
