@@ -644,6 +644,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1333: [a simulated node stopped renewing its hold](bugs/1333-a-simulated-node-stopped-renewing-its-hold.md)
 - 1334: [the simulator forgot that a fork names its parting](bugs/1334-the-simulator-forgot-that-a-fork-names-its-parting.md)
 - 1341: [a coordinator that allowed netting never released again after a rotation](bugs/1341-coordinator-idle-after-rotation.md)
+- 1410: [a deadline that passed on its way conflicted with itself](bugs/1410-a-late-deadline-conflicted-with-itself.md)
+- 1411: [the witness waited for a ring of which one trade was never instructed](bugs/1411-the-witness-awaited-a-broken-ring.md)
 - 1335: [a very late message halts the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md) (open)
 - 1380: [a roster outlived its release](bugs/1380-a-roster-outlived-its-release.md), from [a second reading of marking out](reviews/review-marking-out.md)
 - 1381: [a tail was passed over, and then committed](bugs/1381-a-tail-was-passed-over-and-then-committed.md)

@@ -36,5 +36,3 @@ a hold and a cancellation come in any order. It takes the commit of one request 
 ## What is left
 
 - One rejection aborts the whole batch, and the agent is not told whose it was.
-- At `9e0d3ee7`, seed 74000000178 fails since the witness expects a ring to settle although no node shows one of its trades as open. It probably has to ask that every party has instructed.
-- There, seed 75000000443 fails too. An amendment for an earlier deadline gets `ID_CONFLICT` while its trade is in flight. It seems to be a retry of one that took effect with a later deadline than it asked for.

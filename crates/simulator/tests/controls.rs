@@ -10,7 +10,7 @@ use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
 use ledger::{Amendment, Code, Controls, Instruction, Obstacle, Offset, Problem, Term, TradeState};
-use participant::{Amend, ChangeOffer, PendingCommand, Poll};
+use participant::{Amend, ChangeOffer, Command, PendingCommand, Poll};
 use seal::{Change, Listing};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -201,6 +201,38 @@ fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_ho
     let is_offer_held = stage.offer("a", "s").controls.is_held;
     assert_eq!((states(&stage, "c/t"), is_offer_held), ([Pending; 3], true));
     assert_eq!(errors, [[None; 2], [Some(Code::IdConflict); 2]]);
+}
+
+/// The node lags, so the deadline that it sends has passed by the time that it is sequenced.
+#[test]
+fn a_deadline_that_passes_on_its_way_during_an_attempt_does_not_conflict_with_itself() {
+    fn check<C: Command>(agree: fn(&mut Stage), amend: fn(Amendment) -> C) {
+        let mut stage = Stage::default();
+        stage.fund("a", "10 EUR");
+        stage.fund("b", "1 BOND");
+        stage.pause("mint");
+        agree(&mut stage);
+        stage.pause("a");
+        let soon = Amendment { if_revision: Some(0), ..until(stage.now().plus(SECOND / 100)) };
+        let mut call = PendingCommand::new(amend(soon), Duration::ZERO);
+        let mut refusal = |stage: &mut Stage| {
+            pass(stage, SECOND / 10);
+            stage.poll_at(member("a"), &mut call, Duration::ZERO).err().map(|it| it.code)
+        };
+        assert_eq!(refusal(&mut stage), None);
+        stage.wake("a");
+        assert_eq!(refusal(&mut stage), None);
+        stage.wake("mint");
+        assert_eq!(refusal(&mut stage), Some(Code::TooLate));
+    }
+    check(|it| _ = agree(it, "c/t", PAYMENT, NONE), |to| Amend::new(party("a"), key("c/t"), to));
+    check(
+        |stage| {
+            stage.make_offer(offer("s", "b delivers a 1 BOND for 9 EUR")).unwrap();
+            stage.make_offer(offer("p", "a receives b 1 BOND for 9 EUR")).unwrap();
+        },
+        |to| ChangeOffer::amend(party("a"), "p".parse().unwrap(), to),
+    );
 }
 
 #[test]

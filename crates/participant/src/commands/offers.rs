@@ -154,6 +154,10 @@ impl ChangeOffer {
         }
         let (revision, offset) = (status.controls.revision, snapshot.offset());
         let sent_for = self.sent.map(|it| it.0);
+        // As for an instruction, the revision may be this call's own, if its deadline passed on the way.
+        if change.is_some() && status.settle_by <= offset {
+            return Ok(Changing::Waits);
+        }
         check_revision(revision, &self.amendment, change.is_none())?;
         Ok(match change {
             None if stops && status.state == State::InFlight => Changing::Waits,
@@ -166,7 +170,6 @@ impl ChangeOffer {
             {
                 Changing::Done(status.into())
             }
-            Some(_) if status.settle_by <= offset => Changing::Waits,
             Some(change) if change.settle_by <= offset => {
                 let what = "The new `settle_by` has passed. To end the offer now, cancel it";
                 return Err(Problem::new(Code::InvalidRequest, what).into());

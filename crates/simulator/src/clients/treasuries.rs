@@ -89,6 +89,21 @@ impl Plan {
         self.deadlines.values().copied().min().unwrap_or(Offset::MAX)
     }
 
+    fn earliest_end(&self) -> Offset {
+        self.deadline().min(self.may_end_at)
+    }
+
+    /// Whether its time has run out, and some party's nodes show nothing of it.
+    fn has_lapsed(
+        &self,
+        env: &Environment,
+        shown: &[(&ParticipantNode, InstructionStatus)],
+    ) -> bool {
+        let mut parties = self.deadlines.keys().map(|it| env.consortium.names.party(*it));
+        self.earliest_end() < env.witness.log.head().offset
+            && parties.any(|party| shown.iter().all(|(_, it)| it.party != party))
+    }
+
     fn shown<'a>(
         &self,
         env: &Environment,
@@ -152,8 +167,7 @@ impl Clients {
                     InstructionState::Settled => deal.is_committed(),
                     _ if deal.is_committed() => false,
                     InstructionState::Expired | InstructionState::OVERLOADED => {
-                        plan.deadline().min(plan.may_end_at) <= status.offset
-                            || env.witness.log.has_had_a_disaster()
+                        plan.earliest_end() <= status.offset || env.witness.log.has_had_a_disaster()
                     }
                     InstructionState::Failed(code) => code == Code::LotLabelTaken,
                     _ => true,
@@ -298,8 +312,8 @@ impl Treasuries {
             }
             Err(problem) if problem.retryable() => {}
             Err(problem) => {
-                let has_run_out =
-                    plan.deadline().min(plan.may_end_at) <= env.witness.log.head().offset;
+                narrate!(env, "{} is given up by {party:?}: {problem}", plan.key.id);
+                let has_run_out = plan.earliest_end() <= env.witness.log.head().offset;
                 let is_explained = match problem.code {
                     Code::TooLate => true,
                     Code::UnknownInstruction | Code::InvalidRequest => has_run_out,
@@ -330,10 +344,11 @@ impl Treasuries {
             let is_open = |it: &InstructionStatus| it.term.is_some() && !it.state.is_final();
             // A lost history may have had any of the calls, and a party that came too late has filed nothing.
             let mut may_wait = env.witness.log.has_had_a_disaster()
-                || shown.iter().all(|(_, it)| plan.deadline().min(plan.may_end_at) < it.offset);
+                || shown.iter().all(|(_, it)| plan.earliest_end() < it.offset);
             let mut ring = all[plan.ring.clone()].iter().flatten();
             // A party whose amendment came too late gives up, and may leave its hold on.
             let can_net = !plan.ring.is_empty()
+                && !plan.ring.clone().any(|it| self.plans[it].has_lapsed(env, &all[it]))
                 && ring
                     .all(|(_, it)| it.state == InstructionState::Pending && !it.controls.is_held);
             for (node, status) in shown.iter().filter(|(_, it)| is_open(it) && !can_net) {

@@ -16,7 +16,8 @@ pub enum Amending {
     /// It is for the instruction at this revision, and may be sent any number of times. It is urgent
     /// only if it takes consent back.
     Send(Withdrawal, u32),
-    /// A hold came during an attempt. It counts if that aborts.
+    /// An attempt is in flight. A hold counts if that aborts, and an instruction that was cancelled or
+    /// has passed its deadline ends with it.
     AwaitsOutcome,
 }
 
@@ -46,12 +47,15 @@ impl LedgerSnapshot<'_> {
                 return Err(too_late(InstructionState::Settled).into());
             }
             Some(state) if state.is_final() && !is_met => return Err(too_late(state).into()),
+            // The revision may be this amendment's own, since a deadline that has passed on its way
+            // to the log is stored as the time at which it was sequenced.
+            _ if !is_met && settle_by <= self.offset => return Ok(Amending::AwaitsOutcome),
             _ => check_revision(controls.revision, amendment, is_met)?,
         }
         Ok(match fate {
             Some(InstructionState::InFlight) if is_met && holds => Amending::AwaitsOutcome,
             _ if is_met => Amending::Done(self.instruction(party, key, &|_| false)?.into()),
-            _ if life.is_cancelling || settle_by <= self.offset => Amending::AwaitsOutcome,
+            _ if life.is_cancelling => Amending::AwaitsOutcome,
             _ => {
                 Amending::Send(self.amendment(&match_state, amendment, barrier)?, controls.revision)
             }
