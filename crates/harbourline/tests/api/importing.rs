@@ -77,7 +77,7 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
         let refusal = failure(&mut command(&test, "import p.csv --as registrar"));
         assert!(refusal.0 == code && refusal.1.contains("line 203:"), "{last}: {refusal:?}");
     }
-    for amount in ["1,500.00", "1,500", "1500,25"] {
+    for amount in ["1,500.00", "1,500", "1500,25", "1,500.125"] {
         save("p.csv", &format!("owner,instrument,amount,note\nregistrar,B1,{amount}"));
         let (_, why) = failure(&mut command(&test, "import p.csv --as registrar"));
         assert!(why.contains(&format!("line 2: {amount} may be one amount")), "{why}");

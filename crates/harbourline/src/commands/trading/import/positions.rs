@@ -141,8 +141,10 @@ impl Names<'_> {
             let shown = String::from_iter(amount.chars().take(40));
             format!("the amount {shown:?} of {instrument} cannot be read. {why}{advice}")
         };
+        // Digits that are grouped in thousands count even if they have too many decimals.
         let is_number = |it: &String| {
             matches!(number::units(it, decimals, self.mark), Ok(_) | Err(BadNumber::Ambiguous))
+                || number::units(it, decimals, Some(DecimalMark::Point)) != Err(BadNumber::NoNumber)
         };
         if let Some(joined) = after_amount.map(|it| format!("{amount},{it}")).filter(is_number) {
             return Err(format!(
