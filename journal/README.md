@@ -434,6 +434,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1111: [sides waited for a call that had been refused for good](bugs/1111-sides-waited-for-a-refused-call.md)
 - 1270: [an old verifier refused new keys, and old clients an equity](bugs/1270-an-old-verifier-refuses-new-keys.md)
 - 1370: [an issuer was told that nothing of a mandate had been used](bugs/1370-an-issuer-is-told-that-nothing-was-used.md)
+- 1385 to 1389: [a second reading of the clients, and of some small fixes](reviews/review-clients-and-small-fixes.md)
 
 **An ordinary fault stopped the ledger or a member.**
 

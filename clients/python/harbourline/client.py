@@ -597,9 +597,11 @@ class Client:
             except Problem as problem:
                 if path in CHANGES and not isinstance(problem, NotDialled):
                     may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
-                if problem.retryable and time.monotonic() < gives_up_at:
+                # Only the caller can seal its trade afresh.
+                may_help = problem.retryable and (path, problem.code) != ("/v1/submit-sealed", "STALE_REGISTRY")
+                if may_help and time.monotonic() < gives_up_at:
                     backoff.wait(problem)
-                elif problem.retryable:
+                elif may_help:
                     gave_up = unavailable(f"Gave up after {self.patience}")
                     gave_up.message += _subject(request) if path in CHANGES else ""
                     raise gave_up from problem
@@ -650,10 +652,16 @@ class Client:
         while token := page["next_page_token"]:
             size = CONTRACTS_ON_A_PAGE if path == "/v1/contracts" else 1000
             request = InColumns(request, page_token=token, page_size=size)
-            with self._transport.sending_ahead(path, request):
+            with self._transport.sending_ahead(path, self._up_to_date(request)):
                 yield page
-                page = self._persist(path, request, lambda answer: True)
+                # If the client has seen more meanwhile, the request differs, and the early answer is dropped.
+                page = self._persist(path, self._up_to_date(request), lambda answer: True)
         yield page
+
+    def _up_to_date(self, request: InColumns) -> InColumns:
+        if "min_offset" not in request:
+            return request
+        return InColumns(request, min_offset=max(request["min_offset"], self._seen))
 
 
 def _given(**fields: Any) -> Json:

@@ -2,12 +2,12 @@
 
 import os
 import time
-from collections import deque
 from http.client import HTTPSConnection
 from selectors import EVENT_READ, DefaultSelector
 from typing import NamedTuple
 
-MOST_KEPT = 64
+# The limit is for the whole process, which may have more clients than it can open files.
+MOST_KEPT = 128
 # A firewall may forget an idle connection without a word, so none is used after this long.
 KEPT_SECONDS = 20
 
@@ -27,32 +27,35 @@ class _Kept(NamedTuple):
             return not selector.select(0)
 
 
-class Pool:
-    """The idle connections to one replica. Threads can share it, since a deque's ends are atomic."""
+# These are oldest first. Threads need no lock, since a connection belongs to the one that pops it.
+_idle: dict[_Kept, "Pool"] = {}
 
-    def __init__(self) -> None:
-        self._idle: deque[_Kept] = deque()
+
+def _close(connections: list[_Kept]) -> None:
+    for kept in connections:
+        if _idle.pop(kept, None):
+            kept.link.close()
+
+
+class Pool:
+    """One client's idle connections to one replica."""
 
     def take(self) -> HTTPSConnection | None:
-        while kept := self._pop():
-            if kept.is_sound():
-                return kept.link
-            kept.link.close()
+        for kept in reversed(self._own()):
+            if _idle.pop(kept, None):
+                if kept.is_sound():
+                    return kept.link
+                kept.link.close()
         return None
 
     def keep(self, link: HTTPSConnection) -> None:
         """Takes a connection whose last answer has been read to its end."""
-        if link.sock and len(self._idle) < MOST_KEPT:
-            self._idle.append(_Kept(link, time.monotonic(), os.getpid()))
-        else:
-            link.close()
+        if link.sock:
+            _idle[_Kept(link, time.monotonic(), os.getpid())] = self
+            _close(list(_idle.copy())[:-MOST_KEPT])
 
     def clear(self) -> None:
-        while kept := self._pop():
-            kept.link.close()
+        _close(self._own())
 
-    def _pop(self) -> _Kept | None:
-        try:
-            return self._idle.pop()
-        except IndexError:
-            return None
+    def _own(self) -> list[_Kept]:
+        return [kept for kept, pool in _idle.copy().items() if pool is self]

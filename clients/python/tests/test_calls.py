@@ -121,6 +121,12 @@ class CallsTest(unittest.TestCase):
             first, _ = next(batches), next(batches)
         self.assertEqual(tries[-1], first.offset)
 
+    def test_a_trade_that_must_be_sealed_afresh_is_not_sent_again(self):
+        stale = Problem("STALE_REGISTRY", "Seal it afresh.", retryable=True)
+        with mock.patch.object(Transport, "lines", side_effect=[stale]), self.assertRaises(Problem) as refusal:
+            client("bank-a").submit_sealed(b"sealed")
+        self.assertEqual(refusal.exception.code, "STALE_REGISTRY")
+
     def test_sealed_bytes_reach_the_node_to_be_judged(self):
         with self.assertRaises(Problem) as refusal:
             client("bank-a").submit_sealed(b"\xff\xfe no trade")

@@ -5,11 +5,13 @@ import select
 import socket
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from unittest import mock
 
 from test_client import AUTHORITY, client, issue, profile, url
 
-from harbourline import Client, Problem
+from harbourline import Client, Leg, Problem
+from harbourline.pool import MOST_KEPT
 from harbourline.transport import _Link
 
 
@@ -78,3 +80,19 @@ class ConnectionsTest(unittest.TestCase):
     def test_a_client_that_is_dropped_closes_its_connections_at_once(self):
         client("bank-a").offset()
         self.assertEqual([it.sock for it in self.dialled()], [None])
+
+    def test_a_page_that_was_asked_for_early_shows_what_the_client_has_done_since(self):
+        side, legs = client("bank-a"), [Leg("bank-a", "bank-b", "EUR", 1)]
+        ids = [f"listed-{number:03}" for number in range(101)]
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(lambda it: side.instruct("bank-a", it, legs, settle_by=timedelta(hours=1)), ids))
+            listing = side.instructions()
+            next(listing)
+            list(threads.map(lambda it: side.cancel("bank-a", it), ids))
+        self.assertNotIn(ids[-1], [it.trade_id for it in listing])
+
+    def test_a_program_with_a_client_for_each_of_many_parties_keeps_few_connections(self):
+        readers = [client("bank-a") for _ in range(MOST_KEPT + 5)]
+        for reader in readers:
+            reader.offset()
+        self.assertEqual([bool(it.sock) for it in self.dialled()], [False] * 5 + [True] * MOST_KEPT)

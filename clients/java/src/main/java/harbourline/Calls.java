@@ -78,7 +78,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
           doubt.note(failure);
         }
         ProblemException judged = retries.judge(current, failure);
-        if (!retries.pauseAfter(judged)) {
+        if (needsResealing(request, judged) || !retries.pauseAfter(judged)) {
           throw judged;
         }
       } catch (RuntimeException error) {
@@ -86,6 +86,11 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
         throw error;
       }
     }
+  }
+
+  /** No retry helps such a trade, since only the caller can seal it afresh. */
+  static boolean needsResealing(Message request, ProblemException failure) {
+    return request instanceof SubmitSealedRequest && failure.code().equals("STALE_REGISTRY");
   }
 
   /** Some reads cannot ask a node to catch up first, so their answers are checked instead. */

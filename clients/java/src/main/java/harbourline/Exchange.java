@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Many changes on one stream. Those that a retry can help go again, on another, until all are done.
  */
 final class Exchange {
-  /** At most this many calls are unanswered at a time. */
+  /** While answers keep coming, no call is sent as long as this many are unanswered. */
   private static final int WINDOW = 256;
 
   private record Call(ExchangeRequest request, Message change, Doubt doubt) {}
@@ -34,6 +34,9 @@ final class Exchange {
   private final ExchangeResponse[] answers;
 
   private ProblemException lastFailure;
+
+  /** These begin afresh with each success, so that a long list does not use up the patience. */
+  private Retries retries;
 
   Exchange(Calls calls, List<ExchangeRequest> requests) {
     this.calls = calls;
@@ -58,10 +61,10 @@ final class Exchange {
   }
 
   List<ExchangeResponse> run() {
-    Retries retries = calls.retries();
+    retries = calls.retries();
     try {
       while (!unsent.isEmpty()) {
-        useOneStream(retries);
+        useOneStream();
         unsent.addAll(toRetry);
         toRetry.clear();
         if (!unsent.isEmpty() && !retries.pauseAfter(lastFailure)) {
@@ -78,20 +81,14 @@ final class Exchange {
     return List.of(answers);
   }
 
-  private void useOneStream(Retries retries) {
+  private void useOneStream() {
     Try<ExchangeRequest, ExchangeResponse> stream =
         calls.transport().begin(LedgerGrpc.getExchangeMethod());
     try (stream) {
       while (!unsent.isEmpty() || !unanswered.isEmpty()) {
-        while (!unsent.isEmpty() && unanswered.size() < WINDOW) {
-          Call call = unsent.remove();
-          unanswered.put(call.request().getNumber(), call);
-          stream.send(
-              call.request().toBuilder()
-                  .setSentUs(TimeUnit.NANOSECONDS.toMicros(System.nanoTime()))
-                  .build());
-        }
-        take(stream, stream.receive(retries.silence()));
+        send(stream, WINDOW - unanswered.size());
+        // The calls that are out may all be waiting for later ones, so a lull lets more go.
+        take(stream, stream.receive(retries.silence(), () -> send(stream, WINDOW / 2)));
       }
     } catch (ProblemException failure) {
       for (Call call : unanswered.values()) {
@@ -109,6 +106,15 @@ final class Exchange {
     }
   }
 
+  private void send(Try<ExchangeRequest, ?> stream, int most) {
+    for (int sent = 0; sent < most && !unsent.isEmpty(); sent++) {
+      Call call = unsent.remove();
+      unanswered.put(call.request().getNumber(), call);
+      long now = TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+      stream.send(call.request().toBuilder().setSentUs(now).build());
+    }
+  }
+
   private void take(Try<?, ?> stream, ExchangeResponse response) {
     Call call = unanswered.remove(response.getNumber());
     if (response.hasProblem()) {
@@ -123,6 +129,7 @@ final class Exchange {
     try {
       calls.accept(call.change(), (Message) response.getField(field));
       answers[(int) response.getNumber()] = response;
+      retries = calls.retries();
     } catch (ProblemException undecided) {
       fail(call, undecided);
     }
@@ -130,7 +137,7 @@ final class Exchange {
 
   private void fail(Call call, ProblemException failure) {
     answer(call, failure);
-    if (failure.problem().getRetryable()) {
+    if (failure.problem().getRetryable() && !Calls.needsResealing(call.change(), failure)) {
       toRetry.add(call);
       lastFailure = failure;
     }

@@ -77,6 +77,11 @@ final class Try<Q, A> implements AutoCloseable {
 
   /** Returns the next answer, or throws why there is none within this time. */
   A receive(Duration within) {
+    return receive(within, () -> {});
+  }
+
+  /** Does the same, and runs an action after each short while that passes without an answer. */
+  A receive(Duration within, Runnable whileQuiet) {
     long began = System.nanoTime();
     while (true) {
       selection.noteUse();
@@ -101,6 +106,7 @@ final class Try<Q, A> implements AutoCloseable {
         channel.enterIdle();
         throw heed(ProblemException.unavailable("The node did not answer in time."));
       }
+      whileQuiet.run();
     }
   }
 

@@ -19,25 +19,31 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import harbourline.v1.LedgerOuterClass.CancelOfferRequest;
+import harbourline.v1.LedgerOuterClass.CoordinateRequest;
 import harbourline.v1.LedgerOuterClass.Deadline;
 import harbourline.v1.LedgerOuterClass.ExchangeRequest;
 import harbourline.v1.LedgerOuterClass.ExchangeResponse;
 import harbourline.v1.LedgerOuterClass.GetOffsetResponse;
 import harbourline.v1.LedgerOuterClass.InstructRequest;
+import harbourline.v1.LedgerOuterClass.Problem;
 import harbourline.v1.LedgerOuterClass.Revocation;
 import harbourline.v1.LedgerOuterClass.SetMandatesRequest;
 import harbourline.v1.LedgerOuterClass.SetMandatesResponse;
 import harbourline.v1.LedgerOuterClass.SubmitRequest;
+import harbourline.v1.LedgerOuterClass.SubmitSealedRequest;
 import harbourline.v1.LedgerOuterClass.TradeStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -173,6 +179,70 @@ class RetriesTest {
       for (String code : List.of("UNAVAILABLE", "UNAUTHENTICATED")) {
         assertEquals(code, bank.exchange(List.of(call.build())).get(0).getProblem().getCode());
       }
+    }
+  }
+
+  @Test
+  void callsThatWaitDoNotKeepBackTheLaterOnesThatTheyWaitFor() {
+    try (Client bank = client(BANK)) {
+      long expiresAt = bank.timeAfter(Change.LIFETIME);
+      List<ExchangeRequest> calls = new ArrayList<>();
+      for (int number = 0; number < 300; number++) {
+        String id = "crowded-" + number;
+        var side = InstructRequest.newBuilder().setTradeId(id).setExpiresAt(expiresAt);
+        side.setCoordinator(BANK).addLegs(issue(id, 1).getLegs(0));
+        var whole = CoordinateRequest.newBuilder().setTradeId(id).setExpiresAt(expiresAt);
+        calls.add(0, ExchangeRequest.newBuilder().setCoordinate(whole.addSides(BANK)).build());
+        calls.add(ExchangeRequest.newBuilder().setInstruct(side).build());
+      }
+      for (ExchangeResponse answer : bank.exchange(calls).subList(0, 300)) {
+        assertEquals(STATUS_COMMITTED, answer.getStatus().getStatus());
+      }
+    }
+  }
+
+  @Test
+  void exchangeThatMakesProgressOutlastsItsPatience() {
+    // At this pace the answers take eleven seconds in all.
+    Tap slow =
+        new Tap(
+            answer -> {
+              LockSupport.parkNanos(100_000_000);
+              return answer;
+            });
+    try (Client bank = new Client(at(profile(BANK), profile(BANK).endpoints().get(0)), slow)) {
+      long expiresAt = bank.timeAfter(Change.LIFETIME);
+      List<ExchangeRequest> calls = new ArrayList<>();
+      for (int number = 0; number < 110; number++) {
+        var trade = issue("steady-" + number, 1).setExpiresAt(expiresAt);
+        calls.add(ExchangeRequest.newBuilder().setSubmit(trade).build());
+      }
+      for (ExchangeResponse answer : bank.withPatience(Duration.ofSeconds(10)).exchange(calls)) {
+        assertEquals(STATUS_COMMITTED, answer.getStatus().getStatus());
+      }
+    }
+  }
+
+  @Test
+  void onlyTradeThatTheNodeSealsIsSentAgainAfterStaleRegistry() {
+    var stale = Problem.newBuilder().setCode("STALE_REGISTRY").setRetryable(true).build();
+    Set<Long> refused = ConcurrentHashMap.newKeySet();
+    Tap tap =
+        new Tap(
+            answer ->
+                answer instanceof ExchangeResponse it && refused.add(it.getNumber())
+                    ? it.toBuilder().setProblem(stale).build()
+                    : answer);
+    try (Client bank = new Client(at(profile(BANK), profile(BANK).endpoints().get(0)), tap)) {
+      var plain = issue("resealed", 1).setExpiresAt(bank.timeAfter(Change.LIFETIME));
+      var sealed = SubmitSealedRequest.getDefaultInstance();
+      List<ExchangeResponse> answers =
+          bank.exchange(
+              List.of(
+                  ExchangeRequest.newBuilder().setSubmit(plain).build(),
+                  ExchangeRequest.newBuilder().setSubmitSealed(sealed).build()));
+      assertEquals(STATUS_COMMITTED, answers.get(0).getStatus().getStatus());
+      assertEquals(stale, answers.get(1).getProblem());
     }
   }
 }
