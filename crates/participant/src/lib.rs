@@ -18,6 +18,7 @@ mod core;
 mod inspect;
 mod matching;
 mod netting;
+mod netting_notice;
 mod notice;
 mod offer_notice;
 mod overload;
@@ -34,7 +35,7 @@ pub use commands::{
     Poll, ReadBarrier, Step, SubmitCommand, SubmitResult,
 };
 pub use inspect::Inspection;
-pub use netting::{
+pub use netting_notice::{
     Answer as NettingAnswer, NettingNotice, ProposalId, Prospect, Question as NettingQuestion,
 };
 pub use notice::{CommitOffsets, CoordinatorSignal, Notice, Rider, SharedLegs, SurveyId};

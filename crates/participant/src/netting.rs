@@ -18,7 +18,6 @@ mod book;
 mod candidates;
 mod host;
 mod links;
-mod message;
 mod saving;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,7 +31,7 @@ use stream::{AdmissionError, Congestion, Delivery, MemberId, Submission, Work};
 use self::agent::Agent;
 pub use self::book::{Book, Placing, Usefulness};
 use self::host::Host;
-pub use self::message::{Answer, NettingNotice, ProposalId, Prospect, Question};
+use crate::netting_notice::NettingNotice;
 use crate::state::schema::Resource;
 use crate::{CallError, Context, LedgerSnapshot, Notice};
 

@@ -13,7 +13,7 @@ use ledger::{Coordination, Offset, Party, TradeKey};
 use seal::{BatchRelease, BatchTrade, Warrant};
 use stream::MemberId;
 
-use super::message::{Answer, ProposalId, Prospect, Question};
+use crate::netting_notice::{Answer, ProposalId, Prospect, Question};
 
 /// Beyond this many proposals, each member is held to its [equal share](MIN_PROPOSALS_PER_MEMBER).
 const MAX_PROPOSALS: usize = 1024;

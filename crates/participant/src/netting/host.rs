@@ -14,9 +14,9 @@ use store::StoreError;
 
 use super::book::{Book, Serial};
 use super::links::{Funds, Group};
-use super::message::{Answer, Prospect, Question};
 use super::{PATIENCE, Surroundings};
 use crate::Context;
+use crate::netting_notice::{Answer, Prospect, Question};
 use crate::state::high_needs;
 use crate::state::schema::{Account, INSTRUCTION_RECORDS, INSTRUCTIONS, Resource};
 

@@ -47,15 +47,15 @@ pub enum Answer {
 }
 
 impl NettingNotice {
-    pub(super) fn suggestions(all: Vec<Vec<Prospect>>) -> Vec<Self> {
+    pub(crate) fn suggestions(all: Vec<Vec<Prospect>>) -> Vec<Self> {
         split(all, |it| names_in(it), Self::Suggestions)
     }
 
-    pub(super) fn questions(all: Vec<Question>) -> Vec<Self> {
+    pub(crate) fn questions(all: Vec<Question>) -> Vec<Self> {
         split(all, |it| 2 * it.cases.len() + it.to_warrant.len(), Self::Questions)
     }
 
-    pub(super) fn answers(all: Vec<(ProposalId, Answer)>) -> Vec<Self> {
+    pub(crate) fn answers(all: Vec<(ProposalId, Answer)>) -> Vec<Self> {
         let count_names = |(_, answer): &(_, Answer)| match answer {
             Answer::Declined => 0,
             Answer::Accepted(trades) => names_in(trades),
