@@ -9,3 +9,6 @@ The witness took a ring to be ready if every status that nodes showed of it was 
 A ring whose instruction is missing while its deadline stands still fails the run, which it would not if the witness merely asked that every party be shown to have instructed.
 
 **Which test shows it.** That seed failed without the change and passed with it, in one build.
+
+**New seeds.** With this fix and that of bug 1410, 999 of 1,000 passed: 200 from each of 74000001000 and 75000001000, and 300 from each of 74000002000 and 75000002000.
+Seed 74000002137 met a silent node after a late election and four changes of keys, much as in [bug 1420](1420-a-pause-on-top-of-a-long-silence.md), whose fix that build lacked. It passes in a later build that has it, which does not prove the cause.
