@@ -243,7 +243,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md) |
 | The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md) |
-| Changed tests | [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
+| Changed tests | [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
 | What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md) |
 
 ## Bugs
@@ -676,6 +676,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1143: [an open entry grew old](bugs/1143-an-open-entry-grew-old.md)
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
 - 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
+- 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)
