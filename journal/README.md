@@ -612,6 +612,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 600: [sizes told parties apart](bugs/600-sizes-tell-parties-apart.md)
 - 1250: [a submitter's node could send hidden legs again under another id](bugs/1250-hidden-legs-under-another-header.md)
 - 1340: [the netting agent could hold any id at an issuer's node](bugs/1340-agent-holds-guessed-id.md)
+- 1400: [a forged credit measured a balance](bugs/1400-forged-credits-measured-a-balance.md), from [a second reading of netting](reviews/review-netting-safety.md)
+- 1401: [a batch hid the hundredth attempt](bugs/1401-a-batch-hid-the-hundredth-attempt.md)
+- 1402: [a batch was not shown in flight](bugs/1402-a-batch-was-not-shown-in-flight.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)

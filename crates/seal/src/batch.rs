@@ -2,7 +2,8 @@
 //!
 //! The agent takes the place of each trade's coordinator, and is trusted no more than one. A side's node
 //! checks its legs, and a parcel proves to an issuer's node that the sender released it for netting.
-//! A [`Warrant`] proves to every node that the coordinator has lent the agent its id.
+//! A [`Warrant`] proves to every node that the coordinator has lent the agent its id, and a *consent* proves
+//! that the receiver of a leg has instructed it.
 //!
 //! **Invariant:** a trade commits in a batch only with the very legs that each of its coordinator's
 //! sides has released. A coordinator that assembles a trade sees to that itself. Here each side
@@ -17,19 +18,21 @@ use commit::{
     TradeSecret,
 };
 use envelope::{Purpose, Tag};
-use ledger::{Code, Coordination, Instruction, Leg, MAX_LEGS, Offset, Problem, TradeKey};
+use ledger::{Code, Coordination, Instruction, Leg, MAX_LEGS, Offset, Party, Problem, TradeKey};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::{Blinding, Hash, Salt};
 
 use crate::instructed::no_key;
+use crate::parcel::Credits;
 use crate::{
     Contribution, Directory, Draft, Funding, Opened, Release, Salted, Sealed, View, Warrant,
     assemble, check_contributions, compact, coordination_terms,
 };
 
 const VIEW: Purpose = "harbourline batch view";
+const CONSENT: Purpose = "harbourline consent";
 const ENDORSEMENT: Purpose = "harbourline endorsement";
 
 /// What one side gives the netting agent. Its parcels open only in a batch.
@@ -38,6 +41,8 @@ pub struct BatchRelease {
     pub contribution: Contribution,
     /// This is the tag of the side's node on all but the parcels, for the coordinator's node.
     pub endorsement: Tag,
+    /// These are its tags on the legs that the side receives, one for each member that confirms some.
+    pub consents: BTreeMap<MemberId, Tag>,
 }
 
 impl BatchRelease {
@@ -53,18 +58,31 @@ impl BatchRelease {
         let contribution = Contribution::funded(instruction, terms, host, directory, rng)?;
         let coordinator = directory.host(&instruction.key.submitter)?;
         let endorsement = host.tag_for(coordinator, ENDORSEMENT, &digest(&contribution));
-        Ok(Self { contribution, endorsement: endorsement.map_err(|_| no_key(coordinator))? })
+        let endorsement = endorsement.map_err(|_| no_key(coordinator))?;
+        let mut confirmers = FlatSet::new();
+        for leg in instruction.legs.iter().filter(|leg| leg.receiver == instruction.party) {
+            confirmers.extend(directory.confirmers(leg)?);
+        }
+        let consent = |member| {
+            let Credits(credits) = Credits::instructed(instruction, member, directory);
+            host.tag_for(member, CONSENT, &credits)
+                .map(|tag| (member, tag))
+                .map_err(|_| no_key(member))
+        };
+        let consents = confirmers.into_iter().map(consent).collect::<Result<_, _>>()?;
+        Ok(Self { contribution, endorsement, consents })
     }
 
     /// Checks all that the agent's node can, as [`Contribution::check`] does for a coordinator's.
     pub fn check(&self, agent: &Keyring, directory: &Directory) -> Result<(), Malformed> {
         require(self.contribution.release.is_some())?;
+        require(self.consents.len() <= Warrant::MAX_CONFIRMERS)?;
         self.contribution.check_as(Funding::IN_BATCH, agent, directory)
     }
 
     fn outline(&self) -> Self {
         let contribution = Contribution { parcels: BTreeMap::new(), ..self.contribution.clone() };
-        Self { contribution, endorsement: self.endorsement }
+        Self { contribution, endorsement: self.endorsement, consents: BTreeMap::new() }
     }
 }
 
@@ -135,6 +153,8 @@ pub struct PlacedView {
     pub legs_before: u8,
     pub view: View,
     pub warrant: Warrant,
+    /// There is one for each party that receives a leg of the view.
+    pub consents: BTreeMap<Party, Tag>,
     /// The coordinator's node gets each side's release, without its parcels.
     pub outlines: Vec<BatchRelease>,
 }
@@ -178,6 +198,9 @@ impl BatchDraft {
             for (member, view) in views {
                 let coordinates = tree.leaves[0].confirmers.contains(&member);
                 let BatchTrade { releases, warrant, .. } = &trades[usize::from(index)];
+                let consents = releases.iter().filter_map(|it| {
+                    Some((it.contribution.party.clone(), *it.consents.get(&member)?))
+                });
                 let releases = releases.iter().filter(|_| coordinates);
                 let outlines = releases.map(BatchRelease::outline).collect();
                 let placed = PlacedView {
@@ -185,6 +208,7 @@ impl BatchDraft {
                     legs_before,
                     view: View { terms: None, ..view },
                     warrant: warrant.narrow_to(member),
+                    consents: consents.collect(),
                     outlines,
                 };
                 shown.entry(member).or_default().push(placed);
@@ -266,7 +290,7 @@ impl BatchView {
         drop(keys);
 
         let (mut opened, mut shown, mut legs_so_far) = (Vec::new(), Vec::new(), 0);
-        for PlacedView { index, legs_before, view, warrant, outlines } in trades {
+        for PlacedView { index, legs_before, view, warrant, consents, outlines } in trades {
             warrant.check(&view.header.value.key, reader, directory)?;
             require(legs_so_far <= usize::from(legs_before))?;
             legs_so_far = usize::from(legs_before) + view.blinding.leaf_count().saturating_sub(1);
@@ -274,6 +298,7 @@ impl BatchView {
             let mut trade =
                 View { terms: None, ..view }.open(Funding::IN_BATCH, reader, directory)?;
             require(trade.released_as_of.is_some())?;
+            check_consents(&trade, &consents, reader, directory)?;
             trade.released_as_of = trade.released_as_of.min(Some(warrant.as_of));
             if directory.is_hosted_by(&trade.header.key.submitter, reader.me()) {
                 check_endorsements(&mut trade, outlines, reader, directory)?;
@@ -299,6 +324,20 @@ impl BatchView {
     }
 }
 
+fn check_consents(
+    trade: &Opened,
+    consents: &BTreeMap<Party, Tag>,
+    reader: &Keyring,
+    directory: &Directory,
+) -> Result<(), Malformed> {
+    let legs = || trade.legs.iter().map(|(_, leg)| leg);
+    FlatSet::from_iter(legs().map(|leg| &leg.receiver)).into_iter().try_for_each(|receiver| {
+        let Credits(credits) = Credits::of(receiver, &trade.header.key, legs());
+        let host = directory.host(receiver).map_err(|_| Malformed)?;
+        reader.check_tag(host, CONSENT, &credits, consents.get(receiver).ok_or(Malformed)?)
+    })
+}
+
 /// The coordinator's node checks that the tree has the endorsed leaves and no others. It then takes the
 /// trade's terms from the endorsers, and holds the trade to the times of their releases.
 fn check_endorsements(
@@ -312,7 +351,7 @@ fn check_endorsements(
     let coordination = Coordination { key: trade.header.key.clone(), sides };
     let whole = BatchTrade { coordination, releases: outlines, warrant: Warrant::default() };
     whole.check().map_err(|_| Malformed)?;
-    for BatchRelease { contribution: side, endorsement } in &whole.releases {
+    for BatchRelease { contribution: side, endorsement, .. } in &whole.releases {
         let host = directory.host(&side.party).map_err(|_| Malformed)?;
         reader.check_tag(host, ENDORSEMENT, &digest(side), endorsement)?;
         trade.released_as_of = trade.released_as_of.min(side.validity().released_as_of);

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Hash;
 
-use crate::parcel::{Funding, Parcel, Validity};
+use crate::parcel::{Credits, Funding, Parcel, Validity};
 use crate::sides::{Link, are_connected};
 use crate::view::{Authority, CommandHash, Contents, Header, PlacedParcel, Salted, Unpacked};
 use crate::{Directory, Draft, SideLeaves, SidesDigest};
@@ -136,7 +136,7 @@ impl Contribution {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
             let legs = Vec::from_iter(confirmed.map(|(leg, _)| leg));
             let ciphertext =
-                Parcel::encrypt(&legs, (key, validity), funding, *member, host, directory);
+                Parcel::encrypt(&legs, (instruction, validity), funding, *member, host, directory);
             parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
@@ -325,21 +325,24 @@ pub(crate) fn open_parcels(
 ) -> Result<Unpacked, Malformed> {
     let (mut legs, mut expires_at) = (Vec::new(), header.expires_at);
     let (mut senders, mut released_as_of) = (BTreeSet::new(), waits.then_some(Offset::MAX));
-    let mut net_senders = FlatSet::new();
+    let mut expected = Vec::new();
     require(parcels.iter().map(|it| it.indexes.len()).sum::<usize>() <= MAX_LEGS)?;
     for PlacedParcel { author, validity, ciphertext, indexes } in parcels {
         let claimed = (&header.key, *validity);
         let parcel = Parcel::open(ciphertext, claimed, fundings, *author, reader, directory)?;
         require(parcel.validity.released_as_of.is_some() == waits)?;
         require(parcel.legs.len() == indexes.len())?;
-        if parcel.funding != Funding::Gross {
-            net_senders.insert(parcel.sender.clone());
-        }
+        expected.extend(parcel.credits.map(|it| (parcel.sender.clone(), it)));
         // Or a coordinator could have one instruction paid twice within one trade.
         require(senders.insert(parcel.sender))?;
         expires_at = expires_at.min(parcel.validity.expires_at);
         released_as_of = released_as_of.min(parcel.validity.released_as_of);
         legs.extend(indexes.iter().copied().zip(parcel.legs));
     }
+    // A sender that is given other credits than it has instructed is funded gross.
+    expected.retain(|(sender, credits)| {
+        *credits == Credits::of(sender, &header.key, legs.iter().map(|(_, leg)| &leg.value))
+    });
+    let net_senders = expected.into_iter().map(|(sender, _)| sender).collect();
     Ok(Unpacked { legs, validity: Validity { expires_at, released_as_of }, net_senders })
 }

@@ -1,21 +1,22 @@
 //! The legs that one party sends and one participant confirms, encrypted past the coordinator.
 //!
-//! A parcel is logged twice: on its way to the coordinator, and in the request. So it holds only the legs.
+//! A parcel is logged twice: on its way to the coordinator, and in the request. So it holds little but the legs.
 //! Its trade and its [`Validity`] are associated data, and it opens for no others.
 
 use base::version::Feature;
 use commit::Keyring;
-use commit::codec::{Malformed, require};
+use commit::codec::{Malformed, encode, require};
 use envelope::Purpose;
-use ledger::{Leg, Offset, Party, TradeKey};
+use ledger::{Instruction, Leg, Offset, Party, TradeKey};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
+use tree::Hash;
 
 use crate::legacy::v4;
 use crate::{Directory, Salted, compact};
 
 /// What must cover a sender's legs. A parcel says so by the purpose under which it is encrypted, which
-/// costs no byte, and which whoever carries it can neither see nor change.
+/// costs a gross parcel no byte, and which whoever carries it cannot change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Funding {
     /// The sender's committed balance must cover them.
@@ -43,6 +44,27 @@ impl Funding {
     }
 }
 
+/// This stands for the legs of one trade that a party receives and that one member confirms.
+///
+/// An issuer's node counts no credit but those that the receiver's node has named so. Otherwise whoever
+/// assembles the request could try credits of its own, and learn the party's balance from the votes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Credits(pub Hash);
+
+impl Credits {
+    pub fn of<'a>(party: &Party, trade: &TradeKey, legs: impl Iterator<Item = &'a Leg>) -> Self {
+        let mut received = Vec::from_iter(legs.filter(|leg| leg.receiver == *party));
+        received.sort();
+        Self(Hash(blake3::hash(&encode(&(party, trade, received))).into()))
+    }
+
+    /// Returns those that `member` is shown if the trade is as the side has instructed it.
+    pub fn instructed(side: &Instruction, member: MemberId, directory: &Directory) -> Self {
+        let is_shown = |leg: &&Leg| directory.confirmers(leg).is_ok_and(|it| it.contains(&member));
+        Self::of(&side.party, &side.key, side.legs.iter().filter(is_shown))
+    }
+}
+
 /// For which requests a sender's node has released a parcel.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Validity {
@@ -56,27 +78,31 @@ pub(crate) struct Parcel {
     pub validity: Validity,
     pub funding: Funding,
     pub legs: Vec<Salted<Leg>>,
+    /// Only a parcel that is funded [`Funding::Net`] has these.
+    pub credits: Option<Credits>,
 }
 
 impl Parcel {
     /// There must be a leg, and all must have the same sender. It fails only if the recipient is no member.
     pub fn encrypt(
         legs: &[&Salted<Leg>],
-        bound_to: (&TradeKey, Validity),
+        (side, validity): (&Instruction, Validity),
         funding: Funding,
         recipient: MemberId,
         host: &Keyring,
         directory: &Directory,
     ) -> Result<Vec<u8>, Malformed> {
+        let bound_to = (&side.key, validity);
         if !host.protocol().allows(Feature::CompactMessages) {
             return v4::encrypt_parcel(legs, bound_to, recipient, host, directory);
         }
-        host.encrypt_bound(
-            recipient,
-            funding.purpose(),
-            &bound_to,
-            &compact::write(&legs, directory),
-        )
+        let plaintext = match funding {
+            Funding::Net => {
+                compact::write(&(legs, Credits::instructed(side, recipient, directory)), directory)
+            }
+            Funding::Gross | Funding::Batched => compact::write(&legs, directory),
+        };
+        host.encrypt_bound(recipient, funding.purpose(), &bound_to, &plaintext)
     }
 
     /// Succeeds only if the `author` hosts the sender of all legs, and made the parcel for this trade
@@ -97,9 +123,16 @@ impl Parcel {
         });
         let parcel = match compact {
             Some((funding, plaintext)) => {
-                let legs: Vec<Salted<Leg>> = compact::read(&plaintext, directory)?;
+                let (legs, credits): (Vec<Salted<Leg>>, _) = match funding {
+                    Funding::Net => {
+                        compact::read(&plaintext, directory).map(|(legs, it)| (legs, Some(it)))?
+                    }
+                    Funding::Gross | Funding::Batched => {
+                        (compact::read(&plaintext, directory)?, None)
+                    }
+                };
                 let sender = legs.first().ok_or(Malformed)?.value.sender.clone();
-                Self { sender, validity, funding, legs }
+                Self { sender, validity, funding, legs, credits }
             }
             None => v4::decrypt_parcel(ciphertext, key, author, reader)?,
         };

@@ -104,16 +104,17 @@ impl Plan {
     }
 
     /// Whether a node has a documented reason to show it as it does. Otherwise a
-    /// node could get an instruction off its hands by ending it.
-    fn explains(&self, status: &InstructionStatus) -> bool {
+    /// node could get an instruction off its hands by ending it. Only format 4 lets the last attempt fail it.
+    fn explains(&self, status: &InstructionStatus, has_had_format_4: bool) -> bool {
+        let is_used_up = status.attempts.len() >= MAX_ATTEMPTS as usize;
         match status.state {
             InstructionState::Cancelled => self.may_be_cancelled,
             _ if self.mixed_until.is_some() => true,
             InstructionState::Expired | InstructionState::OVERLOADED => {
-                self.settle_by <= status.offset || status.attempts.len() >= MAX_ATTEMPTS as usize
+                self.settle_by <= status.offset || is_used_up
             }
             InstructionState::Failed(code) => {
-                code == Code::LotLabelTaken || status.attempts.len() >= MAX_ATTEMPTS as usize
+                code == Code::LotLabelTaken || is_used_up && has_had_format_4
             }
             _ => true,
         }
@@ -608,7 +609,10 @@ impl Clients {
                 "it was too late to cancel {id}, which has neither settled nor failed"
             );
             for (_, status) in &shown {
-                require!(plan.explains(status), "{id} has ended for no reason: {status:?}");
+                require!(
+                    plan.explains(status, env.scenario.is_upgraded),
+                    "{id} has ended for no reason: {status:?}"
+                );
                 let is_settled = status.state == InstructionState::Settled;
                 // Its own instruction came after the trade, and so was turned away.
                 let is_left_out =

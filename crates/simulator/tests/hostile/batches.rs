@@ -10,7 +10,7 @@ use ledger::{
     Amendment, Code, Controls, Coordination, Instruction, InstructionState, MAX_ATTEMPTS, Offset,
     Outcome, Priority, Term, TradeState,
 };
-use seal::{BatchRelease, BatchTrade, BatchView, Change, Release, Warrant};
+use seal::{BatchRelease, BatchTrade, BatchView, Change, Contribution, Release, Warrant};
 
 use crate::instructions::{assemble, contributions};
 use crate::thieves::{alarmed, assert_in_agreement};
@@ -528,4 +528,62 @@ fn a_node_gets_the_trades_of_a_batch_that_were_hidden_while_a_thief_approved() {
         assert_eq!((alarmed(&scene.stage), scene.euros()), (vec![victim], [80, 10, 10]));
         scene.assert_settled(&RING);
     }
+}
+
+/// `a` is short of 30 EUR, and never asked for the credit. An approval would show as a timeout.
+#[test]
+fn an_agent_cannot_measure_a_shortfall_with_a_credit_of_its_own() {
+    let ballots = ["mallory pays a 29 EUR", "mallory pays a 30 EUR"].map(|credit| {
+        let mut scene = Scene::with_agent(&RING);
+        scene.stage.fund("mallory", "30 EUR");
+        let mut trades = scene.releases(&RING[..1]);
+        let own = sides_of(("mallory/probe", credit)).remove(1);
+        trades.push(scene.stage.hostile().own_batch_trade(&own, Offset::MAX));
+        trades[1].releases[0].contribution.receives = 1;
+        let at = scene.send_batch(&trades);
+        scene.ballot("mint", at)
+    });
+    assert_eq!(ballots, [Ballot::Reject(Reason::Malformed); 2]);
+}
+
+#[test]
+fn a_trade_that_a_batch_holds_shows_as_in_flight_to_its_sides_and_its_coordinator() {
+    let mut scene = Scene::with_agent(&RING);
+    scene.stage.pause("mediator");
+    let at = scene.batch(&RING);
+    let flights = |scene: &Scene| {
+        ["a", "c", "registrar", "b"].map(party).map(|who| {
+            let status = scene.stage.ask(&who, |it| it.status(&who, &key(RING[2].0), None));
+            status.unwrap().in_flight.map(|it| it.requested_at)
+        })
+    };
+    assert_eq!(flights(&scene), [Some(at), Some(at), Some(at), None]);
+    scene.let_deadlines_pass();
+    assert_eq!(flights(&scene), [None; 4]);
+}
+
+#[test]
+fn a_hundredth_attempt_ends_an_instruction_although_it_crossed_a_batch() {
+    let payment @ (name, _) = ("mallory/t", "a pays b 10 EUR");
+    let mut scene = Scene::with_agent(&[payment]);
+    let own = sides_of((name, "mallory pays a 1 EUR")).remove(1);
+    let (keyring, stage) = (scene.stage.keyring(member("mallory")), &mut scene.stage);
+    let (release, directory) =
+        (Release { as_of: Offset::MAX, edition: 0 }, &stage.registry.directory);
+    let own = Contribution::new(&own, END, Some(release), &keyring, directory, &mut stage.rng);
+    let wrong = [Contribution { receives: 1, ..own.unwrap() }];
+    (1..MAX_ATTEMPTS).for_each(|_| _ = assemble(&mut scene, name, &wrong));
+
+    let trades = scene.releases(&[payment]);
+    let mut request = scene.stage.hostile().batch(&trades);
+    request.parts.retain(|(to, _)| *to == member("a"));
+    scene.send(request);
+    assemble(&mut scene, name, &wrong);
+    let status = scene.stage.instruction("a", name).unwrap();
+    assert_eq!(
+        (status.state, status.attempts.len()),
+        (InstructionState::InFlight, MAX_ATTEMPTS.into())
+    );
+    scene.let_deadlines_pass();
+    assert_eq!(scene.life("a", name), InstructionState::Expired);
 }

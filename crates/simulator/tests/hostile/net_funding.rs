@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use base::version::Protocol;
+use commit::{Ballot, Reason};
 use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::{Amount, Code, Controls, Instruction, Obstacle, Offset, Outcome, Term};
-use seal::Draft;
+use seal::{Contribution, Draft};
 
 use crate::Scene;
+use crate::instructions::{assemble, contributions};
 use crate::thieves::assert_in_agreement;
 
 /// `c` is a dealer that has nothing.
@@ -118,4 +120,30 @@ fn a_ledger_that_has_not_been_upgraded_refuses_net_funding() {
         stage.instruct_with(side, Offset::MAX.into(), controls).unwrap_err().code,
         Code::InvalidRequest
     );
+}
+
+/// `a` has 100 EUR, and expects 140. An approval would show as a timeout.
+#[test]
+fn a_coordinator_cannot_measure_a_balance_by_lowering_its_own_payment() {
+    let ballots = [49, 50].map(|credit| {
+        let (mut scene, end) = (Scene::new(), Offset(3_600_000_000));
+        let side = |name, credit| Instruction {
+            party: party(name),
+            key: key("mallory/t"),
+            legs: legs(&format!("a pays mallory 150 EUR, mallory pays a {credit} EUR")),
+            sides: None,
+        };
+        let controls = Controls { net_funding: true, ..Controls::default() };
+        scene.stage.fund("mallory", "50 EUR");
+        scene.stage.instruct_with(side("a", 140), Term::SettleBy(end), controls).unwrap();
+        let mut sides = contributions(&scene, "mallory/t");
+        let (keyring, stage) = (scene.stage.keyring(member("mallory")), &mut scene.stage);
+        let (own, directory) = (side("mallory", credit), &stage.registry.directory);
+        let own =
+            Contribution::new(&own, end, sides[0].release, &keyring, directory, &mut stage.rng);
+        sides.push(own.unwrap());
+        let at = assemble(&mut scene, "mallory/t", &sides);
+        scene.ballot("mint", at)
+    });
+    assert_eq!(ballots, [Ballot::Reject(Reason::Postponed); 2]);
 }

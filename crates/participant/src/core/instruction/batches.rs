@@ -98,7 +98,7 @@ impl Step<'_> {
             return Ok(());
         };
         life.control.iter_mut().for_each(|it| it.batch = None);
-        self.go_on_after_abort(case, life, false, now)
+        self.go_on_after_abort(case, life, now)
     }
 }
 

@@ -444,7 +444,6 @@ impl Step<'_> {
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             self.in_order(Consequence::Decided { case: case.clone(), requested_at, now });
-            let is_used_up = life.attempts.len() >= MAX_ATTEMPTS.into() && self.shares_expiry();
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
@@ -452,7 +451,7 @@ impl Step<'_> {
                     InstructionState::Failed(code)
                 }
                 Outcome::Aborted(_) => {
-                    self.go_on_after_abort(&case, life, is_used_up, now)?;
+                    self.go_on_after_abort(&case, life, now)?;
                     continue;
                 }
             };
@@ -466,9 +465,9 @@ impl Step<'_> {
         &mut self,
         case: &InstructionKey,
         life: InstructionRecord,
-        is_used_up: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let is_used_up = life.attempts.len() >= MAX_ATTEMPTS.into() && self.shares_expiry();
         if life.batch().is_some() || life.has_open_attempt() {
             self.enter(case, life, InstructionState::InFlight, now)
         } else if life.is_cancelling {

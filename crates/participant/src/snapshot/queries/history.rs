@@ -44,12 +44,14 @@ impl LedgerSnapshot<'_> {
         self.context.directory.host(&key.submitter)?;
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
         let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_taken);
+        let mut batch = None;
         let state = match &record {
             Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
                 self.state(party, key, it)?
             }
             _ => {
                 let life = INSTRUCTION_RECORDS.get(self.db, &(party.clone(), key.clone()))?;
+                batch = life.as_ref().and_then(|it| it.batch());
                 let fate = life.as_ref().map(|it| self.fate(it)).transpose()?.flatten();
                 let is_over = fate.is_some_and(InstructionState::is_final);
                 // An attempt that came after the end of the submitter's instruction has been rejected here.
@@ -70,9 +72,10 @@ impl LedgerSnapshot<'_> {
             }
         };
         let mut in_flight = None;
-        if let Some(record) = record
-            .filter(|it| state == TradeState::Pending && it.has_party(party, &self.context.names))
-            && let Some(pending) = PENDING_REQUESTS.get(self.db, &record.requested_at)?
+        let record = record.filter(|it| it.has_party(party, &self.context.names));
+        if state == TradeState::Pending
+            && let Some(requested_at) = batch.or(record.map(|it| it.requested_at))
+            && let Some(pending) = PENDING_REQUESTS.get(self.db, &requested_at)?
         {
             in_flight = Some(pending.as_seen_by(party, key, self.db, self.context)?.into());
         }

@@ -133,7 +133,7 @@ pub(crate) fn decrypt_parcel(
         decode_bounded(&reader.decrypt_from(author, PARCEL, ciphertext)?)?;
     require(key == *trade)?;
     let validity = Validity { expires_at, released_as_of };
-    Ok(parcel::Parcel { sender, validity, funding: crate::Funding::Gross, legs })
+    Ok(parcel::Parcel { sender, validity, funding: crate::Funding::Gross, legs, credits: None })
 }
 
 #[derive(Serialize, Deserialize)]
