@@ -172,8 +172,9 @@ impl Schemes {
         let is_possible =
             |how: &Tampering| *how != Tampering::SideLeftOut || whole[0].releases.len() > 1;
         let possible = Vec::from_iter(Tampering::ALL.into_iter().filter(is_possible));
-        Vec::from_iter((0..=env.dice.below(3)).map(|_| {
-            let how = env.dice.pick(&possible);
+        let drawn = Vec::from_iter((0..=env.dice.below(3)).map(|_| env.dice.pick(&possible)));
+        // Few runs get this far, so every kind of tampering follows those that were drawn.
+        Vec::from_iter(drawn.into_iter().chain(possible).map(|how| {
             narrate!(env, "attack: {}", how.name());
             env.tally.count(Group::Attacks, how.name());
             env.witness.batches.doom(hostile.tampered_batch(&whole, how, victim))
