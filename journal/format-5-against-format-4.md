@@ -25,3 +25,29 @@ Before any speed work, `5aa63fa6` had taken 2.81, 2.83 and 2.94 ms against 2.90,
 
 **We expected less CPU,** since [the API's changes](waking-with-cold-caches.md) alone had saved a tenth. Later changes took that back, and we have not found which.
 Shorter waits mean smaller batches and more wake-ups, which is a guess. The client's gathering of calls (`96d2f34e`) has never been timed alone, and neither have most of the other changes.
+
+## After speculation and the leader's threads
+
+`72e20d23` and `ec3d3ae5` ran in the same way. **The host was not quiet.** The new build's processors waited for it for 496, 16 and 126 s in its three runs, and the old one's for 157, 53 and 98 s in runs a third as long.
+So the second column of the new build is the best guide, and the old build's p99 is about twice its usual.
+
+| options | figure | `72e20d23` | `ec3d3ae5` |
+| --- | --- | --- | --- |
+| none | p50, ms | 17.2, 24.6, 15.5 | 17.4, 9.6, 18.6 |
+| | p99, ms | 106, 69, 63 | 47, 20, 46 |
+| | CPU, ms | 2.86, 2.94, 2.88 | 3.20, 2.98, 3.03 |
+| | sequenced, bytes | 4,150, 4,140, 4,150 | 2,687, 2,705, 2,685 |
+| | written, KB | 24.1, 24.3, 24.3 | 17.9, 18.4, 18.1 |
+| `--blind 1 --settle-within-ms 3000` | p50, ms | 75.5, 44.2, 73.2 | 39.1, 17.5, 27.9 |
+| | p99, ms | 131, 80, 137 | 314, 39, 58 |
+| | CPU, ms | 3.49, 3.14, 3.58 | 3.64, 3.81, 3.99 |
+| | sequenced, bytes | 7,796, 7,809, 7,804 | 4,310, 4,332, 4,317 |
+| a counterparty at 10,000/s, for 15 s | goodput | | 7,433, 9,846, 9,654 |
+| | p99, ms | | infinite, 157, 847 |
+| | its deliveries' p99, ms | | infinite, 293, 1,074 |
+| `--rate 20000`, for 12 s | goodput | | 6,147, 18,347, 14,794 |
+| | p99, ms | | infinite, 3,880, 14,350 |
+| `--rate 32000`, for 12 s | goodput | | 9,172, 13,216, 6,440 |
+| | committed a second | | 21,324, 23,933, 21,982 |
+
+**Goodput under overload is lower than at `7f6beacc`.** The two were not timed alternately. These runs were shorter, so the first seconds weigh more, but the new rules of admission may also cost something.

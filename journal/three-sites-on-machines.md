@@ -74,3 +74,19 @@ Two kinds of waste showed. Both twins assemble and send every attempt, and up to
 
 The target asks for ten minutes, and runs of 30 s cannot say how often a hiccup comes, or whether the counterparty slows down as its store grows.
 The same 20 machines are the smallest layout that keeps each twin and each sequencer apart.
+
+**At `ec3d3ae5`, 6,000 a second did not hold.** Of 3.6 million trades, 21% were refused as overloaded. Goodput was 4,433 a second, and the median wait 203 ms. Every guarantee held.
+The audit found no leak on nine machines, and did not finish in the 75 s that we gave it on eight of the nine that had participants.
+
+In 276 of the 600 seconds the p99 was under 250 ms. Most of the others fell in about 25 episodes of up to 15 s, which came at the tops of the swing, where 9,000 a second are offered.
+They were as frequent at the start as at the end.
+
+**The slower twin looks like the limit.** Sampled every 2 s, one twin never lagged by more than 0.1 s. The other, whose decider was busier, lagged by 0.3 to 1.3 s about 15 times.
+Clients call both, and both send attempts, so the slower one's queues can raise the member's level. That link is inferred, since no metric says which delay raised a level.
+Several machines, the leader's among them, lost a fifth of their time to their hosts.
+
+What to try next, in this order:
+
+1. Export each level and the delay behind it.
+2. Let a twin that lags send its callers to the other, and leave attempts to it.
+3. Let a level fall as soon as its queue has gone. In an episode, over half of each second's trades are refused for about 6 s.
