@@ -76,7 +76,7 @@ fn every_ring_that_allows_netting_settles_and_no_other_trade_is_netted() {
 fn a_hostile_agent_splits_no_batch_settles_nothing_twice_and_strands_no_funded_trade() {
     exercising(
         HOSTILE_AGENT_SEEDS,
-        40,
+        200,
         &[
             (Group::Checked, "batches of a hostile agent committed"),
             (Group::Attacks, "a batch with a trade hidden"),

@@ -172,11 +172,13 @@ impl Schemes {
         let is_possible =
             |how: &Tampering| *how != Tampering::SideLeftOut || whole[0].releases.len() > 1;
         let possible = Vec::from_iter(Tampering::ALL.into_iter().filter(is_possible));
-        let drawn = Vec::from_iter((0..=env.dice.below(3)).map(|_| env.dice.pick(&possible)));
-        // Few runs get this far, so every kind of tampering follows those that were drawn.
-        Vec::from_iter(drawn.into_iter().chain(possible).map(|how| {
+        Vec::from_iter((0..=env.dice.below(3)).map(|place| {
+            let how = env.dice.pick(&possible);
             narrate!(env, "attack: {}", how.name());
-            env.tally.count(Group::Attacks, how.name());
+            // The first batch spends the releases, so later ones would fail even without their tampering.
+            if place == 0 {
+                env.tally.count(Group::Attacks, how.name());
+            }
             env.witness.batches.doom(hostile.tampered_batch(&whole, how, victim))
         }))
     }
