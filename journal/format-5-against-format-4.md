@@ -51,3 +51,15 @@ So the second column of the new build is the best guide, and the old build's p99
 | | committed a second | | 21,324, 23,933, 21,982 |
 
 **Goodput under overload is lower than at `7f6beacc`.** The two were not timed alternately. These runs were shorter, so the first seconds weigh more, but the new rules of admission may also cost something.
+
+### The probe of the API's queue is taken out
+
+On a host that was quiet, `--rate 32000 --seconds 20` ran alternately at `cb8dc37e`, with and without the probe of `b06ddcc3`.
+
+| | goodput |
+| --- | --- |
+| with the probe | 3,710, 7,020, 10,282 |
+| without it | 9,093, 11,854, 10,479 |
+
+It lost every pair, so it is gone. What that costs an overloaded counterparty, for which it was built, is not measured. **The rest of the fall from 16,500 to 19,900 is unexplained.**
+The suspects are the held calls (`83867855`), the other rules for a counterparty (`9ddc13a4`), and the further threads on a full machine (`acf0d6dc`, `9051deaa`).

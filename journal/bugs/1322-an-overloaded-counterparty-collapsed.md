@@ -32,3 +32,5 @@ The machine's load changed from run to run, so rates say little. Bytes of the lo
   It is short of its own node's share of the processors. To even that out, one member's delay would have to shed trades that do not need it, which a liar could use.
 
 **Which tests show it.** Each rule but the last has a small test, in `sequencer/src/tests/levels.rs`, `participant-node/src/saturation.rs`, `stream/src/admission.rs` and `participant/src/scheduler/waitlists.rs`. None runs the whole collapse.
+
+**The probe was later taken out,** since it [lowered the goodput of the usual mix under overload](../format-5-against-format-4.md#the-probe-of-the-apis-queue-is-taken-out).

@@ -317,11 +317,6 @@ impl Sender {
         self.link.outbox().note_call_wait(wait);
     }
 
-    /// See [`Outbox::set_api_wait`].
-    pub fn set_api_wait(&self, wait: Duration) {
-        self.link.outbox().set_api_wait(wait);
-    }
-
     /// See [`Outbox::set_follow_up_lag`].
     pub fn set_follow_up_lag(&self, lag: Duration) {
         self.link.outbox().set_follow_up_lag(lag);

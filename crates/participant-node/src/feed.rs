@@ -100,8 +100,6 @@ impl Feed {
         if let Some(is_saturated) = self.saturation.sample_if_due(now, self.shared.workers.pool()) {
             self.serving.link.set_saturated(is_saturated);
         }
-        let api_wait = self.saturation.run_queue_wait(now, self.place == Place::OwnThread);
-        self.serving.link.set_api_wait(api_wait);
         let _applied = self.take_back(context)?;
         self.read(context);
         let Some(applier) = self.applier.take() else { return Ok(()) };

@@ -165,7 +165,6 @@ pub struct Outbox {
     /// The least that a call has waited in front of the API since the last report.
     call_wait: Option<Duration>,
     follow_up_lag: Duration,
-    api_wait: Duration,
     /// Whether the report that is due has had its [`Request::Queueing`].
     has_told_queueing: bool,
     /// The latest time that it has been given.
@@ -213,7 +212,6 @@ impl Outbox {
             is_saturation_due: false,
             call_wait: None,
             follow_up_lag: Duration::ZERO,
-            api_wait: Duration::ZERO,
             has_told_queueing: false,
             now: Duration::ZERO,
             previews: Vec::new(),
@@ -408,23 +406,14 @@ impl Outbox {
         self.follow_up_lag = lag;
     }
 
-    /// A task waits this long for the member's API, by the node's own measure and not by any client's.
-    pub fn set_api_wait(&mut self, wait: Duration) {
-        self.api_wait = wait;
-    }
-
     fn take_queueing(&mut self) -> Option<OwnWaits> {
         let calls = self.call_wait.take().unwrap_or_default();
         let in_flight = &self.admission.deferral.in_flight;
         let sends = self.check_quota().map_or(Duration::ZERO, |()| in_flight.wait(self.now));
         let sends = sends + self.follow_up_lag;
-        let api = self.api_wait;
         let waits = match self.admission.is_saturated {
-            true => OwnWaits {
-                at_node: sends.saturating_add(calls.max(api)),
-                at_clients: Duration::ZERO,
-            },
-            false => OwnWaits { at_node: sends + api, at_clients: calls.saturating_sub(api) },
+            true => OwnWaits { at_node: sends.saturating_add(calls), at_clients: Duration::ZERO },
+            false => OwnWaits { at_node: sends, at_clients: calls },
         };
         (waits != OwnWaits::default()).then_some(waits)
     }
