@@ -41,6 +41,10 @@ class Canaries:
     def __init__(self, cluster, trades):
         self.cluster, self.trades = cluster, trades
         self.pieces, self.indexed = {}, 0
+        cluster.record.listeners.append(lambda entry: entry["event"] == "secret" and self._add(entry["text"]))
+
+    def _add(self, text: str) -> None:
+        self.pieces[text[:PIECE].encode()] = self.pieces[text[PIECE:].encode()] = text
 
     def _index(self):
         fresh = self.trades[self.indexed :]
@@ -49,7 +53,7 @@ class Canaries:
             secrets = [secret for _, secret in trade.get("named", {}).values()]
             for text in [trade["key"].split("/")[1], *secrets, *(leg.memo for legs in trade["terms"] for leg in legs)]:
                 if len(text) == 2 * PIECE:
-                    self.pieces[text[:PIECE].encode()] = self.pieces[text[PIECE:].encode()] = text
+                    self._add(text)
 
     def search(self, node, place, blobs):
         self._index()

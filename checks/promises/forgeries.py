@@ -330,6 +330,7 @@ FORGERIES = {
     "M3": lambda f: f.unmet("M3"),
     "I17": lambda f: f.unmet("I17"),
     "I18": lambda f: f.unmet("I18"),
+    "I44": lambda f: f.unmet("I44"),
     "E4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "ID_CONFLICT"), got="OK"),
     "G4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "FOREIGN_LEG"), got="UNKNOWN_INSTRUMENT"),
     "G5 party": lambda f: f.commit_though_suspended("party"),

@@ -16,12 +16,12 @@ BUYER, SELLER = "iso-buyer", "iso-seller"
 HOST = {BUYER: "central", SELLER: "alpha"}
 SECURITY, CURRENCY = "PAPER", "XTS"
 ISSUER = {SECURITY: SELLER, CURRENCY: BUYER}
-PLOTS = ["plain", "repeated", "released", "cancelled", "inexact", "broken"]
-SETTLING = PLOTS[:3]
+PLOTS = ["plain", "repeated", "released", "other terms", "cancelled", "inexact", "broken", "raced"]
+SETTLING = PLOTS[:4]
 FIELDS = {
     "id": "BizMsgIdr", "kind": "MsgDefIdr", "marked": "PssblDplct", "reference": "AcctOwnrTxId", "request": "CxlReqRef",
     "file": "RltdRef/Ref", "quantity": "SttldQty/Qty/Unit", "cash": "SttldAmt/Amt",
-    "movement": "SctiesMvmntTp", "sign": "SttldAmt/CdtDbtInd",
+    "movement": "SctiesMvmntTp", "sign": "SttldAmt/CdtDbtInd", "entry": "Ntfctn/Ntry/Amt", "entry_sign": "Ntfctn/Ntry/CdtDbtInd",
 }  # fmt: skip
 
 
@@ -40,6 +40,13 @@ def instruction(party: str, reference: str, quantity: int, cash: str, is_held: b
         <{side}SttlmPties><Pty1><Id><PrtryId><Id>{other}</Id><Issr>check</Issr></PrtryId></Id></Pty1></{side}SttlmPties>
         <SttlmAmt><Amt Ccy="{CURRENCY}">{cash}</Amt><CdtDbtInd>{sign}</CdtDbtInd></SttlmAmt>"""
     return document("sese.023.001.11", "SctiesSttlmTxInstr", body)
+
+
+def cancellation(party: str, reference: str) -> str:
+    movement = "RECE" if party == BUYER else "DELI"
+    ids = f"<TxId>{escape(reference)}</TxId><SctiesMvmntTp>{movement}</SctiesMvmntTp><Pmt>APMT</Pmt>"
+    body = f"<AcctOwnrTxId><SctiesSttlmTxId>{ids}</SctiesSttlmTxId></AcctOwnrTxId>"
+    return document("sese.020.001.07", "SctiesTxCxlReq", body)
 
 
 class Gateways:
@@ -82,6 +89,10 @@ class Gateways:
                 text = "|".join(root[1].itertext())
                 self.record.add("iso_message", party=party, status=status, text=text, **found)
                 self.awaited[party, found["kind"]].discard(found["reference"] or found["request"] or found["file"])
+                if status == ["Rjctd"]:
+                    self.awaited[party, "a rejection"].discard(found["reference"])
+                if found["kind"] == "sese.025" or (found["kind"], status) == ("sese.024", ["Canc"]):
+                    self.awaited[party, "an end"].discard(found["reference"])
 
     def _play(self, rng: Random, number: int) -> None:
         plot, reference, quantity, file = PLOTS[number % len(PLOTS)], f"réf {number} <&>", 1 + number, ""
@@ -92,15 +103,23 @@ class Gateways:
             file = self._send(SELLER, sale[: rng.randrange(len(sale))])
             self.awaited[SELLER, "admi.007"].add(file)
         elif plot == "cancelled":
-            ids = f"<TxId>{escape(reference)}</TxId><SctiesMvmntTp>DELI</SctiesMvmntTp><Pmt>APMT</Pmt>"
-            body = f"<AcctOwnrTxId><SctiesSttlmTxId>{ids}</SctiesSttlmTxId></AcctOwnrTxId>"
             self._send(SELLER, sale)
-            self._send(SELLER, document("sese.020.001.07", "SctiesTxCxlReq", body))
+            self._send(SELLER, cancellation(SELLER, reference))
             self.awaited[SELLER, "sese.027"].add(reference)
+        elif plot == "raced":
+            for party, xml in sends:
+                self._send(party, xml)
+            time.sleep(rng.uniform(0, 0.3))
+            for party in HOST:
+                self._send(party, cancellation(party, reference))
+                self.awaited[party, "an end"].add(reference)
         else:
             for party, xml in rng.sample(sends, 2) * (1 + (plot == "repeated")):
                 self._send(party, xml)
                 self.awaited[party, "sese.025" if plot in SETTLING else "sese.024"].add(reference)
+        if plot == "other terms":
+            self._send(SELLER, instruction(SELLER, reference, quantity + 1, cash, False))
+            self.awaited[SELLER, "a rejection"].add(reference)
         if plot == "released":
             body = f"<Ref><AcctOwnrTxId>{escape(reference)}</AcctOwnrTxId></Ref><HldInd><Ind>false</Ind></HldInd>"
             self._send(SELLER, document("sese.030.001.09", "SctiesSttlmCondsModReq", f"<ReqDtls>{body}</ReqDtls>"))

@@ -18,6 +18,7 @@ import rules_governance  # noqa: F401
 import rules_harsh  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
+import rules_market
 import rules_netting
 import rules_offers
 import rules_operation  # noqa: F401
@@ -40,6 +41,7 @@ from promises import (
 
 ALL_FORGERIES = FORGERIES | WIDE_FORGERIES | EXACT_FORGERIES | SURVIVAL_FORGERIES | rules_gateways.FORGERIES
 ALL_FORGERIES |= rules_back_office.FORGERIES | rules_controls.FORGERIES | rules_offers.FORGERIES | rules_netting.FORGERIES
+ALL_FORGERIES |= rules_market.FORGERIES
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 

@@ -24,7 +24,7 @@ ISSUER = {SECURITY: "desk-a", CURRENCY: "desk-c"}
 PLOTS = ["twins", "too far apart", "cancelled by both", "cancelled by one", "released", "cancelled in a race", "in parts"]
 NUMBERS = ["offset", "quantity", "cash_amount", "tolerance", "min_partial", "settled_quantity", "settled_cash"]
 # These say that the call has had its answer.
-ANSWERS = (None, "TOO_LATE", "ID_CONFLICT", "UNKNOWN_OFFER", "INVALID_REQUEST")
+ANSWERS = (None, "TOO_LATE", "ID_CONFLICT", "UNKNOWN_OFFER", "INVALID_REQUEST", "NOT_COMMITTED")
 
 
 def plain(offer: Any) -> dict[str, Any]:
@@ -35,6 +35,8 @@ def plain(offer: Any) -> dict[str, Any]:
 
 
 class Offers:
+    hosts, issuers, subject = HOST, ISSUER, "offer"
+
     def __init__(self, api: Api, trading: Trading) -> None:
         self.api, self.record, self.stopping = api, api.record, trading.stopping
         self.numbers, self.must_settle = itertools.count(), []
@@ -47,7 +49,7 @@ class Offers:
 
     def follow(self) -> None:
         """Starts to read each desk's stream from its beginning, at every replica."""
-        for party, member in HOST.items():
+        for party, member in self.hosts.items():
             for node in REPLICAS[member]:
                 self.followers.append(threading.Thread(target=self.read_stream, args=(party, node), daemon=True))
                 self.followers[-1].start()
@@ -58,19 +60,22 @@ class Offers:
                 self.play(rng, next(self.numbers))
 
     def insist(self, rng: Random, caller: str, method: str, **fields: object) -> Any:
-        """Makes a call at either twin until it is answered."""
+        return self.answer(rng, caller, method, **fields)[0]
+
+    def answer(self, rng: Random, caller: str, method: str, **fields: object) -> tuple[Any, str | None]:
+        """Makes a call at either twin until it is answered, and returns its reply and its error."""
         while True:
-            node = rng.choice(REPLICAS[HOST[caller]])
+            node = rng.choice(REPLICAS[self.hosts[caller]])
             reply, error = self.api.call(node, caller, method, **fields)
             if error in ANSWERS or self.api.stranded:
                 break
             time.sleep(0.2)
         if method.endswith("Offer"):
-            self.record.add("offer_call", method=method, sent=fields, error=error, offer=reply and plain(reply))
-        return reply
+            self.record.add(f"{self.subject}_call", method=method, sent=fields, error=error, offer=reply and plain(reply))
+        return reply, error
 
     def fund(self, rng: Random, owner: str, instrument: str, amount: int) -> None:
-        issuer = ISSUER[instrument]
+        issuer = self.issuers[instrument]
         name = {"coordinator": issuer, "trade_id": f"funds-{rng.getrandbits(64)}", "settle_by": in_seconds(LONG_S)}
         legs, sides = self.api.wire_legs([Leg("issue", issuer, owner, instrument, amount, "", "")]), {issuer, owner}
         for side in sides:
@@ -153,7 +158,7 @@ class Offers:
                     updates += [self.api.update(it) for it in batch.updates if it.offset <= self.end]
                     if (after := batch.offset) >= self.end:
                         stream.cancel()
-                        self.record.add("offer_stream", party=party, node=node, changes=changes, updates=updates)
+                        self.record.add(f"{self.subject}_stream", party=party, node=node, changes=changes, updates=updates)
                         return
             except grpc.RpcError:
                 time.sleep(1)

@@ -4,10 +4,12 @@ import itertools
 import time
 
 from exchange import Stream
+from trading import together
 from world import TOKEN_QUOTA
 
 NODE, OWN, NEIGHBOUR = "gamma", "party-gina", "party-broker"
 REFUSALS = 8
+BURST = TOKEN_QUOTA["calls_per_s"] * TOKEN_QUOTA["burst_seconds"]
 
 
 def _put_back(f):
@@ -93,9 +95,12 @@ class _Caller:
         self._note(began, error, 4096 * memos)
 
     def until_refused(self, call):
+        """Calls that wait for each other can be slower than the quota, so they go side by side once the burst has been tried."""
+        for _ in range(BURST):
+            call()
+
         def refused():
-            for _ in range(REFUSALS):
-                call()
+            together(*[call] * 2 * BURST)
             return self.refusals >= REFUSALS
 
         self.f.expects("Q2", f"the caller that {self.name} gets QUOTA_EXCEEDED", refused)
@@ -121,6 +126,7 @@ def callers_use_up_their_tokens_quotas(f):
     greedy.until_refused(greedy.read)
     for _ in range(REFUSALS):
         modest.read()
+        together(*[greedy.read] * BURST)
         if greedy.read() == "QUOTA_EXCEEDED":
             time.sleep(f.trading.api.last.retry_after_ms / 1000)
             greedy.read(waited=True)

@@ -7,6 +7,8 @@ import gc
 import json
 import sys
 from collections import Counter
+from collections.abc import Iterator
+from itertools import groupby
 from pathlib import Path
 
 SHOWN = 3
@@ -22,7 +24,7 @@ class Replay:
 
     def __init__(self, trace, folder):
         self.hosts, self.issuers, self.opening, self.lots, self.trades = {}, {}, Counter(), {}, {}
-        same = sys.intern
+        self.net_funded, self.netted, same = set(), set(), sys.intern
         for line in lines(trace):
             if line["type"] == "party":
                 self.hosts[line["name"]] = line["participant"]
@@ -44,6 +46,10 @@ class Replay:
                     for leg in line["legs"]
                 ]
                 self.trades[line["id"]] = same(line["submitter"]), legs
+                if line.get("net_funding"):
+                    self.net_funded.add(line["id"])
+                if line.get("netting"):
+                    self.netted.add(line["id"])
         self.outcomes = [
             (line["id"], same(line["status"]), line.get("reason"),
              {same(p): (same(s["status"]), s.get("offset")) for p, s in line.get("parties", {}).items()})
@@ -83,19 +89,29 @@ def final_at_all_parties_or_none(replay):
             yield name, status, "but its parties show", seen
 
 
+def _settlements(replay: Replay) -> Iterator[tuple[str, bool, list[tuple]]]:
+    """Yields the ids of what settled as one, whether it may be funded net, and its legs. Netted trades of one offset are a batch."""
+    for _, commits in groupby(replay.commits(), lambda commit: commit[0] if commit[1] in replay.netted else commit):
+        names = [name for _, name in commits]
+        is_net = len(names) > 1 or names[0] in replay.net_funded
+        yield " ".join(names), is_net, [leg for name in names for leg in replay.trades[name][1]]
+
+
 def nothing_is_spent_twice_and_balances_add_up(replay):
     books, won = Counter(replay.opening), set()
-    for _, name in replay.commits():
-        legs = replay.trades[name][1]
+    for name, is_net, legs in _settlements(replay):
         for sender, _, instrument, amount, lot in legs:
             if lot and (lot in won or replay.lots[lot][0] != sender):
                 yield name, "moved the lot", lot, "which its sender did not have"
             won.add(lot)
             books[sender, instrument] -= amount or 0
-            if books[sender, instrument] < 0:
+            if books[sender, instrument] < 0 and not is_net:
                 yield name, "overdrew", sender, instrument
         for _, receiver, instrument, amount, _ in legs:
             books[receiver, instrument] += amount or 0
+        for sender, _, instrument, *_ in legs if is_net else ():
+            if books[sender, instrument] < 0:
+                yield name, "overdrew", sender, instrument, "even net"
     told = set()
     for node, owner, instrument, amount in replay.balances:
         told.update({(node, owner, instrument), (node.rsplit("-", 1)[0], owner, instrument)})

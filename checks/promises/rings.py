@@ -34,6 +34,15 @@ def name_the_agent(f: Faults) -> None:
     assert any(f.govern("set-netting-agent", AGENT)[0] for _ in tries), "`govern set-netting-agent` failed"
 
 
+def verify(binary: str, receipt: Any, keys: Any) -> int:
+    with tempfile.TemporaryDirectory() as folder:
+        files = [Path(folder, name) for name in ("receipt.json", "keys.json")]
+        for file, message in zip(files, (receipt, keys)):
+            file.write_text(MessageToJson(message, preserving_proto_field_name=True))
+        command = [binary, "verify", files[0], "--keys", files[1]]
+        return subprocess.run(command, capture_output=True, check=False).returncode
+
+
 class Rings:
     def __init__(self, api: Api, trading: Trading) -> None:
         self.api, self.record, self.stopping = api, api.record, trading.stopping
@@ -74,6 +83,8 @@ class Rings:
         names = [{"coordinator": rng.choice(list(BANKS)), "trade_id": canary(rng)} for _ in groups]
         keys = [f"{name['coordinator']}/{name['trade_id']}" for name in names]
         self.record.add("ring", plot=plot, trades=dict(zip(keys, groups)))
+        for leg in legs:
+            self.record.add("secret", promise="I54", text=leg.memo, hosts=[HOST[it] for it in (leg.sender, leg.receiver, MINT)])
         terms = {"settle_by": in_seconds(LONG_S), "netting": plot != "one trade"}
         for name, group in zip(names, groups):
             sides = sorted({side for leg in group for side in (leg.sender, leg.receiver)})
@@ -113,16 +124,8 @@ class Rings:
         at = self.api.pb.ReadAt(at_least=max(self.api.highest, in_seconds(0)))
         self.insist(rng, MINT, "GetBalances", party=MINT, at=at)
         keys = self.insist(rng, MINT, "GetPublicKeys")
-        exits = receipt and keys and [self.verify(it, keys) for it in (receipt, tamper(receipt, rng)[0])]
+        exits = receipt and keys and [verify(self.api.cluster.binary, it, keys) for it in (receipt, tamper(receipt, rng)[0])]
         return {"state": state, "exits": exits}
-
-    def verify(self, receipt: Any, keys: Any) -> int:
-        with tempfile.TemporaryDirectory() as folder:
-            files = [Path(folder, name) for name in ("receipt.json", "keys.json")]
-            for file, message in zip(files, (receipt, keys)):
-                file.write_text(MessageToJson(message, preserving_proto_field_name=True))
-            command = [self.api.cluster.binary, "verify", files[0], "--keys", files[1]]
-            return subprocess.run(command, capture_output=True, check=False).returncode
 
     def read_stream(self, party: str, node: str) -> None:
         after, updates = 0, []

@@ -1,6 +1,6 @@
 """The promises of the ISO 20022 gateway, and a forgery of the record for each."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -9,6 +9,7 @@ from promises import promise
 
 Entry = dict[str, Any]
 BUYER, SELLER = "iso-buyer", "iso-seller"
+FUNDING = str(10**12)
 
 
 def distinct(books: Books) -> dict[tuple[str, str, str], list[Entry]]:
@@ -27,7 +28,12 @@ def _confirmations(books: Books) -> list[Entry]:
 def confirms_what_moved(books: Books) -> Iterator[tuple]:
     messages, totals = distinct(books), {BUYER: 0, SELLER: 0}
     for plot in books.events["iso_plot"]:
-        settles = plot["plot"] in ("plain", "repeated", "released")
+        settles = plot["plot"] in ("plain", "repeated", "released", "other terms")
+        if plot["plot"] == "raced":
+            settles = bool(messages[BUYER, "sese.025", plot["reference"]])
+            for party in (BUYER, SELLER):
+                is_cancelled = any(it["status"] == ["Canc"] for it in messages[party, "sese.024", plot["reference"]])
+                yield is_cancelled != settles, (party, plot, "is both cancelled and confirmed, or neither")
         for party, received in [(BUYER, "quantity"), (SELLER, "cash")]:
             confirmed = [(int(it["quantity"]), it["cash"]) for it in messages[party, "sese.025", plot["reference"]]]
             yield confirmed == [(plot["quantity"], plot["cash"])] * settles, (party, plot, confirmed)
@@ -54,7 +60,9 @@ def answers_everything(books: Books) -> Iterator[tuple]:
     for plot in books.events["iso_plot"]:
         for party in (BUYER, SELLER):
             rejections = [it for it in messages[party, "sese.024", plot["reference"]] if it["status"] == ["Rjctd"]]
-            yield len(rejections) == (plot["plot"] == "inexact"), (party, plot, rejections)
+            differs = (plot["plot"], party) == ("other terms", SELLER)
+            yield len(rejections) == (plot["plot"] == "inexact" or differs), (party, plot, rejections)
+            yield all(("|REFE|" in it["text"]) == differs for it in rejections), (party, plot, rejections)
         if plot["plot"] == "broken":
             yield len(messages[SELLER, "admi.007", plot["file"]]) == 1, (plot,)
         if plot["plot"] == "cancelled":
@@ -67,7 +75,18 @@ def answers_everything(books: Books) -> Iterator[tuple]:
         yield kill["had_ended"] is None, (kill, "had ended by itself")
 
 
+@promise("D23", "A gateway sends one camt.054 for each payment that it has confirmed, and no other", wide=True)
+def notifies_each_payment(books: Books) -> Iterator[tuple]:
+    messages = [it for group in distinct(books).values() for it in group]
+    paid = Counter((it["party"], it["cash"], it["sign"]) for it in messages if it["kind"] == "sese.025")
+    entries = (it for it in messages if it["kind"] == "camt.054" and it["entry"] != FUNDING)
+    told = Counter((it["party"], it["entry"], it["entry_sign"]) for it in entries)
+    for payment in paid | told:
+        yield paid[payment] == told[payment], (payment, "has", told[payment], "notices and", paid[payment], "confirmations")
+
+
 FORGERIES = {
+    "D23": lambda f: f.set(_confirmations(f.books)[-1], cash="1"),
     "D20": lambda f: f.set(_confirmations(f.books)[-1], cash="1"),
     "D20 direction": lambda f: [f.set(it, sign="CRDT") for it in _confirmations(f.books)],
     "D20 twice": lambda f: f.set(f.first("iso_received"), amount=10**9),

@@ -57,7 +57,8 @@ def tokens_quota(books):
         for first, call in enumerate(taken):
             for last in range(first + 1, len(taken)):
                 # The last call may overshoot, so it is not counted.
-                seconds, run = taken[last]["at"] - call["began"] + TOKEN_QUOTA["burst_seconds"], taken[first:last]
+                span, run = taken[first : last + 1], taken[first:last]
+                seconds = max(it["at"] for it in span) - min(it["began"] for it in span) + TOKEN_QUOTA["burst_seconds"]
                 held = len(run) <= seconds * TOKEN_QUOTA["calls_per_s"]
                 held &= sum(call["size"] for call in run) <= seconds * TOKEN_QUOTA["bytes_per_s"]
                 yield held, ("more than its quota was taken from", call, "to", taken[last])

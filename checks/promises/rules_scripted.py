@@ -1,5 +1,8 @@
 """The promises whose episodes, in scripted.py, know each right answer beforehand."""
 
+from collections.abc import Iterator
+
+from books import Books
 from promises import expected, promise
 
 
@@ -16,6 +19,11 @@ def open_states(books):
 @promise("I18", "New funds go to the smallest amounts first, and to no more than they cover")
 def smallest_first(books):
     yield from expected(books, "I18")
+
+
+@promise("I44", "Within a priority the oldest that the funds cover goes first, and one that is passed over keeps its place")
+def oldest_first(books: Books) -> Iterator[tuple]:
+    yield from expected(books, "I44")
 
 
 @promise("E4", "The limits on sides and mandates hold, other sides conflict, and HTTP is as strict as described")

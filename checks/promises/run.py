@@ -16,6 +16,7 @@ import harsh
 import large
 import limping
 import lost
+import market
 import offers
 import probes
 import quorums
@@ -100,6 +101,8 @@ class Check:
             if not (self.extended or self.short):
                 bystanders.register(self.faults, gateways.HOST, gateways.ISSUER, "cash")
             bystanders.register(self.faults, rings.HOST, rings.ISSUER)
+            bystanders.register(self.faults, market.HOST, market.SHARES)
+            bystanders.register(self.faults, {}, market.CURRENCIES, "cash")
             if self.cluster.has_new_format:
                 rings.name_the_agent(self.faults)
         if self.extended:

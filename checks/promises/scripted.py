@@ -5,7 +5,7 @@ import json
 import threading
 import time
 
-from faults import FAILOVER_S
+from faults import FAILOVER_S, Faults
 from trading import canary
 from world import ISSUER, MEDIATORS, NEVER_SENT, SEQUENCERS, Leg
 
@@ -40,9 +40,9 @@ class _Deal:
         fields = {"party": party, "legs": legs, "settle_by": self.settle_by, **self.name, **naming}
         return _insist(self.f, NODE[party], party, "Instruct", **fields)[1] or "OK"
 
-    def agree(self):
+    def agree(self, **controls):
         for party in NODE:
-            self.instruct(party)
+            self.instruct(party, **controls)
         _insist(self.f, NODE[SELLER], SELLER, "Coordinate", sides=list(NODE), settle_by=self.settle_by, **self.name)
         return self
 
@@ -54,6 +54,19 @@ class _Deal:
 
         what = f"the {party}'s instruction for {self.leg.amount} is {state}, and waits for {obstacle or 'nothing'}"
         self.f.expects(promise, what, shown)
+
+
+def _the_oldest_that_is_covered_goes_first(f: Faults) -> None:
+    """The funds first cover the second oldest, and then the oldest. Both times they would cover any later one."""
+    deals = []
+    for amount in (50, 40, 35, 33):
+        deals.append(_Deal(f, BUYER, SELLER, amount).agree(priority="PRIORITY_NORMAL"))
+        deals[-1].comes_to("I44", BUYER, "PENDING", "FUNDS")
+    for deal in (deals[1], deals[0]):
+        _Deal(f, SELLER, BUYER, deal.leg.amount).agree()
+        deal.comes_to("I44", BUYER, "SETTLED")
+    for deal in deals[2:]:
+        deal.comes_to("I44", BUYER, "PENDING", "FUNDS")
 
 
 def instructions_go_through_their_states(f, funded=True):
@@ -80,6 +93,7 @@ def instructions_go_through_their_states(f, funded=True):
         for deal in (small, middle):
             deal.comes_to("I18", BUYER, "SETTLED")
         large.comes_to("I18", BUYER, "PENDING", "FUNDS")
+        _the_oldest_that_is_covered_goes_first(f)
 
     deal, sides = _Deal(f, BUYER, SELLER, 99), list(NODE)
     for name, naming, *expected in [

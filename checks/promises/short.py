@@ -9,6 +9,7 @@ from collections import Counter
 import controls
 import faults
 import limping
+import market
 import offers
 import rings
 import scripted
@@ -64,6 +65,8 @@ class Cases:
         *(f"{node} compared its books" for node in PARTICIPANTS),
         *(f"offers were {plot}" for plot in offers.PLOTS),
         *(f"a ring was {plot}" for plot in rings.PLOTS),
+        *(f"a ring of offers had the twist {twist}" for twist in market.TWISTS),
+        "a netted offer had a receipt", "an old revision was given",
     }  # fmt: skip
 
     def __init__(self, record):
@@ -146,6 +149,12 @@ class Cases:
                 yield f"an instruction was {entry['plot']}"
             case {"event": "ring_end"}:
                 yield f"a ring was {entry['plot']}"
+            case {"event": "market_ring"}:
+                yield f"a ring of offers had the twist {entry['twist']}"
+            case {"event": "market_receipt"} if entry["trades"] > 1:
+                yield "a netted offer had a receipt"
+            case {"event": "market_probe", "promise": "I46"}:
+                yield "an old revision was given"
             case {"event": "deal_receipt"}:
                 yield "an id that was also submitted had a receipt"
             case {"event": "allegement", "legs": [_, *_]}:

@@ -9,6 +9,7 @@ from deals import Deals
 from exactness import Exactness
 from gateways import Gateways
 from governing import Governing
+from market import PAIRS, Market
 from offers import Offers
 from receipts import Receipts
 from refusals import Refusals
@@ -31,6 +32,7 @@ class Wide:
         self.watching = Watching(self.api, check.trading)
         self.offers = Offers(self.api, check.trading)
         self.rings = Rings(self.api, check.trading)
+        self.market = Market(self.api, check.trading)
         self.all_parties = AllParties(self.api)
         self.provider = None
 
@@ -52,6 +54,7 @@ class Wide:
             deadlines = Deadlines(self.deals)
             jobs += [] if self.check.extended else self.offers.open(self.check.clients(DEALING_CLIENTS))
             jobs += [] if self.check.extended else self.rings.open()
+            jobs += [] if self.check.extended else self.market.open(self.check.clients(len(PAIRS)))
             jobs += [deadlines.change_on, Exactness(self.check.trading).ask_on]
             jobs += [] if self.check.short else [deadlines.outlast_on, *Refusals(self.check.trading).jobs()]
             if not (self.check.extended or self.check.short):
@@ -68,4 +71,5 @@ class Wide:
         self.receipts.close(rng)
         self.offers.close()
         self.rings.close()
+        self.market.close()
         self.all_parties.close(rng)
