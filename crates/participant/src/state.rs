@@ -15,6 +15,7 @@ pub(crate) mod directory;
 pub(crate) mod head;
 pub(crate) mod high_needs;
 pub(crate) mod legacy;
+pub(crate) mod openings;
 pub(crate) mod pool;
 pub mod schema;
 pub(crate) mod small_map;

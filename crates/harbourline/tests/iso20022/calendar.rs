@@ -47,7 +47,6 @@ async fn a_repeat_brings_the_status_although_its_date_has_since_moved_or_gone() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 1391")]
 async fn two_instructions_for_one_date_match_although_its_opening_moved_between_them() {
     let test = market().await;
     change_calendar(&test, 2, 6).await;
@@ -60,5 +59,5 @@ async fn two_instructions_for_one_date_match_although_its_opening_moved_between_
         buyer.collect();
         ["<Mtchd>", "DDAT"].into_iter().find(|it| buyer.received.concat().contains(it))
     });
-    assert_eq!(outcome.await, "<Mtchd>", "known issue 1391");
+    assert_eq!(outcome.await, "<Mtchd>");
 }

@@ -1,4 +1,4 @@
-//! Converts between the dates that people write and the offsets that the ledger knows. Only clients need this.
+//! Converts between the dates that people write and the offsets that the ledger knows.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -31,6 +31,14 @@ impl Calendar {
             None => "The calendar ends before it".to_owned(),
         };
         Err(Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}")))
+    }
+
+    /// Each date that it lists, as its midnight in UTC, with its opening. If it is empty, these are the dates of `other`.
+    pub fn openings_beside(&self, other: &Self) -> impl Iterator<Item = (Offset, Offset)> {
+        let listing = if self.0.is_empty() { other } else { self };
+        let dates = listing.0.iter().filter_map(|day| day.date.parse().ok());
+        let opening = |date| Some((midnight(date), self.hours_of(date).ok()?.start));
+        Vec::from_iter(dates.filter_map(opening)).into_iter()
     }
 
     /// A date runs from the close of the business day before it to its own close. The calendar's first day takes

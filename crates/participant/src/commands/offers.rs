@@ -31,14 +31,22 @@ impl MakeOffer {
         Self { offer: offer.as_filed(), waits, sent_until: None }
     }
 
-    /// A repeat gives the offer as it was made, or as it stands now.
-    fn check_repeats(&self, record: &OfferRecord) -> Result<(), Problem> {
+    /// A repeat gives the offer as it was made, or as it stands now. It may give any of `same_date`.
+    fn check_repeats(
+        &self,
+        record: &OfferRecord,
+        same_date: &[Option<Offset>],
+    ) -> Result<(), Problem> {
+        let mut given = self.offer.clone();
+        if same_date.contains(&given.controls.settle_from) {
+            given.controls.settle_from = record.offer.controls.settle_from;
+        }
         let (settle_by, controls) = record.made_with;
         let made = Offer { settle_by, controls, ..record.offer.clone() };
-        if self.offer == made || self.offer == record.offer.as_filed() {
+        if given == made || given == record.offer.as_filed() {
             return Ok(());
         }
-        if (Offer { settle_by, ..self.offer.clone() }) != made {
+        if (Offer { settle_by, ..given }) != made {
             let message = "The reference is taken by an offer with other terms. To retry, give the \
                            same terms. Take a new reference only for another trade.";
             return Err(Problem { message: message.into(), ..Code::IdConflict.into() });
@@ -78,7 +86,10 @@ impl Command for MakeOffer {
             if let Some((key, record)) =
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
-                self.check_repeats(&record)?;
+                self.check_repeats(
+                    &record,
+                    &snapshot.same_date(record.offer.controls.settle_from)?,
+                )?;
                 return Ok(match self.waits && !record.state.is_final() {
                     true => (waiting, None),
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),

@@ -14,6 +14,7 @@ use stream::Delivery;
 use super::{Fault, Step};
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
+use crate::state::openings;
 use crate::state::schema::{
     DIRECTORY_KEY, ERAS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
 };
@@ -79,7 +80,9 @@ impl Step<'_> {
                 false => deltas.clear(),
             }
         }
-        if deltas.iter().any(|it| it.calendar.is_some()) {
+        let mut calendar = self.context.calendar();
+        for next in deltas.iter().filter_map(|it| it.calendar.as_deref()) {
+            openings::note(&mut self.db, std::mem::replace(&mut calendar, next), next)?;
             self.scheduler.waitlists.on_new_calendar();
         }
         deltas.into_iter().try_for_each(|delta| stored.amend(delta, &mut self.db, me))?;

@@ -12,6 +12,7 @@ use ledger::{OfferTerms, Offset};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 
+use crate::state::openings;
 use crate::state::schema::{BOOK_PAGES, Serial};
 
 const MAX_SLOTS: usize = 32;
@@ -64,6 +65,12 @@ struct BookSlot {
     first: BookEntry,
     accepts: (u64, u64),
     page: Option<u64>,
+}
+
+impl BookEntry {
+    fn distance(self, cash: u64) -> (u64, Serial) {
+        (self.cash.abs_diff(cash), self.serial)
+    }
 }
 
 impl BookPage {
@@ -132,8 +139,21 @@ impl Book {
         self.edit(db, entry, |leaf| leaf.slots.retain(|slot| slot.first != entry))
     }
 
+    /// The [closest](Self::closest) entry among the books for all offsets that stand for the same date.
+    pub fn closest_for_date(
+        db: &dyn Read,
+        (settle_from, cash): (Option<Offset>, u64),
+        book: impl Fn(Option<Offset>) -> Self,
+    ) -> Result<Option<BookEntry>, StoreError> {
+        let mut found = Vec::new();
+        for from in openings::equivalents(db, settle_from)? {
+            found.extend(book(from).closest(db, cash)?);
+        }
+        Ok(found.into_iter().min_by_key(|it| it.distance(cash)))
+    }
+
     /// Of the entries that accept `cash`, the one whose own amount is closest, and then the oldest.
-    pub fn closest(self, db: &dyn Read, cash: u64) -> Result<Option<BookEntry>, StoreError> {
+    fn closest(self, db: &dyn Read, cash: u64) -> Result<Option<BookEntry>, StoreError> {
         let Some(root) = BOOK_PAGES.get(db, &(self.0, ROOT))? else { return Ok(None) };
         let oldest_from = |least| BookEntry { cash: least, serial: Serial(0) };
         let above = self.first_from(db, &root, oldest_from(cash), cash)?;
@@ -144,7 +164,7 @@ impl Book {
             Some(newest) => self.first_from(db, &root, oldest_from(newest.cash), cash)?,
             None => None,
         };
-        Ok(above.into_iter().chain(below).min_by_key(|it| (it.cash.abs_diff(cash), it.serial)))
+        Ok(above.into_iter().chain(below).min_by_key(|it| it.distance(cash)))
     }
 
     fn first_from(

@@ -248,6 +248,10 @@ pub const OFFER_CHANGES: Table<(Party, u64), OfferStatus> = Table::new(b'9');
 pub const OFFER_COUNTS: Table<Party, OfferCounts> = Table::new(b':');
 /// How many of those changes have been pruned, and the offset of the last one that was.
 pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');
+/// The offsets at which each date has opened under any calendar. A date is named by its midnight in UTC.
+pub const OPENINGS: Table<Offset, Vec<Offset>> = Table::new(b',');
+/// The date of each of those offsets.
+pub const OPENING_DATES: Table<Offset, Offset> = Table::new(b'/');
 
 pub fn read_epochs(db: &dyn Read) -> Result<EpochHistory, StoreError> {
     Ok(EPOCHS.get(db, &EPOCHS_KEY)?.unwrap_or_default())

@@ -121,10 +121,10 @@ impl Step<'_> {
         record: &mut OfferRecord,
         now: Offset,
     ) -> Result<bool, StoreError> {
-        let (offer, cash) = (&record.offer, record.offer.terms.cash_amount());
-        let book =
-            Book::of_alleged_offers(&offer.terms, offer.controls.settle_from, MatchingField::Cash);
-        while let Some(found) = book.closest(&self.db, cash)?
+        let (terms, settle_from) = (&record.offer.terms, record.offer.controls.settle_from);
+        let cash = terms.cash_amount();
+        let book = |from| Book::of_alleged_offers(terms, from, MatchingField::Cash);
+        while let Some(found) = Book::closest_for_date(&self.db, (settle_from, cash), book)?
             && found.cash.abs_diff(cash) <= record.offer.tolerance
         {
             let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
@@ -150,8 +150,9 @@ impl Step<'_> {
 
     fn closest_own(&self, advice: &Advice) -> Result<Option<OfferKey>, StoreError> {
         let terms = advice.terms.mirrored();
-        let book = Book::of_own_offers(&terms, advice.settle_from);
-        Ok(book.closest(&self.db, terms.cash_amount())?.map(|it| (terms.party, it.serial)))
+        let wanted = (advice.settle_from, terms.cash_amount());
+        let found = Book::closest_for_date(&self.db, wanted, |it| Book::of_own_offers(&terms, it))?;
+        Ok(found.map(|it| (terms.party, it.serial)))
     }
 
     fn pair(

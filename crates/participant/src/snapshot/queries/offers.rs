@@ -12,6 +12,7 @@ use crate::matching::{MatchState, window};
 use crate::snapshot::queries::instructions::IsSilent;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::book::{Book, MatchingField};
+use crate::state::openings;
 use crate::state::schema::{
     ALLEGED_OFFERS, Advice, OFFER_COUNTS, OFFERS, OPEN_OFFERS, OfferKey, OfferRecord, REFERENCES,
     Serial,
@@ -102,6 +103,11 @@ impl LedgerSnapshot<'_> {
         Ok(status)
     }
 
+    /// The values of `settle_from` that stand for the same date as this one.
+    pub(crate) fn same_date(&self, settle_from: Option<Offset>) -> Answer<Vec<Option<Offset>>> {
+        Ok(openings::equivalents(self.db, settle_from)?)
+    }
+
     fn is_failing(&self, Offer { terms, controls, .. }: &Offer) -> bool {
         let legs = terms.legs(0, terms.quantity.get()).unwrap_or_default();
         let window = window(controls.settle_from, legs.iter(), self.context);
@@ -110,8 +116,9 @@ impl LedgerSnapshot<'_> {
 
     fn near_miss(&self, offer: &Offer, field: MatchingField) -> Answer<Option<NearMiss>> {
         let Offer { terms: own, tolerance, controls, .. } = offer;
-        let book = Book::of_alleged_offers(own, controls.settle_from, field);
-        let Some(found) = book.closest(self.db, own.cash_amount())? else { return Ok(None) };
+        let book = |from| Book::of_alleged_offers(own, from, field);
+        let wanted = (controls.settle_from, own.cash_amount());
+        let Some(found) = Book::closest_for_date(self.db, wanted, book)? else { return Ok(None) };
         let Some(alleged) = ALLEGED_OFFERS.get(self.db, &(own.party.clone(), found.serial))? else {
             return Ok(None);
         };
@@ -136,7 +143,8 @@ impl LedgerSnapshot<'_> {
             MatchingField::Currency => (terms.currency() != own.currency())
                 .then(|| NearMiss::Currency(terms.currency().cloned())),
             MatchingField::SettleFrom => {
-                (settle_from != controls.settle_from).then_some(NearMiss::SettleFrom(settle_from))
+                let same = openings::equivalents(self.db, controls.settle_from)?;
+                (!same.contains(&settle_from)).then_some(NearMiss::SettleFrom(settle_from))
             }
         })
     }

@@ -87,6 +87,11 @@ impl LedgerSnapshot<'_> {
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
             let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
+            let controls = match self.same_date(first.settle_from)?.contains(&controls.settle_from)
+            {
+                true => Controls { settle_from: first.settle_from, ..controls },
+                false => controls,
+            };
             if is_same == Some(true)
                 && ![first, Controls { revision: 0, ..life.controls() }].contains(&controls)
             {
