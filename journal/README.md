@@ -671,7 +671,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1260: [an edited import issued twice](bugs/1260-an-edited-import-issued-twice.md), from [a second reading of width](reviews/review-width.md)
 - [a second reading of admission levels and of the API's threads](reviews/review-admission-and-api.md)
 - 1390: [a repeat was rejected while its instruction stood](bugs/1390-a-repeat-was-rejected-while-its-instruction-stood.md), from [a second reading of the ISO 20022 gateway](reviews/review-iso-20022-gateway.md)
-- 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md) (open)
+- 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md)
+- 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)

@@ -230,7 +230,11 @@ class Client:
         """Holds or releases an instruction, or changes its priority or this party's deadline."""
         request = self._amendment(hold, priority, settle_by, if_revision)
         request |= {"party": self.party, "coordinator": coordinator, "trade_id": trade_id}
-        answer = self.call("/v1/amend-instruction", **request)
+        answer = _amend_once(
+            request,
+            lambda: self._ask("/v1/instruction", 0, coordinator=coordinator, trade_id=trade_id),
+            lambda it: self.call("/v1/amend-instruction", **it),
+        )
         return parse(InstructionStatus, answer)
 
     def instruction(
@@ -306,7 +310,12 @@ class Client:
     ) -> Offer:
         """Changes what is given. Lifting the hold also withdraws this party's request to cancel."""
         request = self._amendment(hold, priority, settle_by, if_revision)
-        return parse(Offer, self._ask("/v1/amend-offer", 0, reference=reference, **request))
+        answer = _amend_once(
+            request,
+            lambda: self._ask("/v1/offer", 0, reference=reference),
+            lambda it: self._ask("/v1/amend-offer", 0, reference=reference, **it),
+        )
+        return parse(Offer, answer)
 
     def cancel_offer(self, reference: str) -> Offer:
         """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
@@ -662,6 +671,36 @@ class Client:
         if "min_offset" not in request:
             return request
         return InColumns(request, min_offset=max(request["min_offset"], self._seen))
+
+
+def _amend_once(request: Json, read: Callable[[], Json], send: Callable[[Json], Json]) -> Json:
+    """Ties an amendment other than a hold to a revision, so that no retry undoes a later one."""
+    if "if_revision" in request or request["hold"] == "HOLD_ON":
+        return send(request)
+    try:
+        revision = read()["revision"]
+    except Problem as problem:
+        if problem.code == "PERMISSION_DENIED":
+            return send(request)
+        if problem.code not in ("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER"):
+            raise
+        revision = 0
+    while True:
+        try:
+            return send(request | {"if_revision": revision})
+        except Problem as problem:
+            if problem.code != "ID_CONFLICT":
+                raise
+            status = read()
+            is_met = (
+                not (request["hold"] == "HOLD_OFF" and status["hold"])
+                and request["priority"] in ("PRIORITY_UNSPECIFIED", status["priority"])
+                and request["settle_by"] in (0, int(status["settle_by"]))
+            )
+            # It takes two revisions for an amendment to be made and undone.
+            passed, revision = status["revision"] - revision, status["revision"]
+            if not (passed == 1 or (passed > 1 and is_met)):
+                raise
 
 
 def _given(**fields: Any) -> Json:

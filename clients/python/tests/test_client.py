@@ -340,6 +340,24 @@ class ClientTest(unittest.TestCase):
         sender.instruct("bank-c", "mistake", [Leg("bank-c", "bank-b", "EUR", 1)])
         self.assertEqual(sender.cancel("bank-c", "mistake").state, "cancelled")
 
+    def test_a_release_whose_answer_is_lost_does_not_lift_a_later_hold(self) -> None:
+        sender, name, real = client("bank-c"), ("bank-c", "released-once"), Transport.lines
+        sender.instruct(*name, [Leg("bank-c", "bank-b", "EUR", 1)], settle_by=timedelta(hours=1), hold=True)
+        self.addCleanup(sender.cancel, *name)
+        holds = []
+
+        def lossy(transport: Transport, path: str, request: Json) -> Generator[Json, None, None]:
+            lines = list(real(transport, path, request))
+            if request.get("hold") == "HOLD_OFF" and not holds:
+                holds.append(client("bank-c").amend_instruction(*name, hold=True))
+                raise unavailable("The answer was lost")
+            yield from lines
+
+        with mock.patch.object(Transport, "lines", lossy), self.assertRaises(Problem) as caught:
+            sender.amend_instruction(*name, hold=False)
+        self.assertEqual((caught.exception.code, sender.instruction(*name).hold), ("ID_CONFLICT", True))
+        self.assertFalse(sender.amend_instruction(*name, hold=False).hold)
+
     def test_an_offer_takes_real_dates_and_is_amended_followed_and_cancelled(self) -> None:
         seller, start = client("bank-c"), client("bank-c").offset()
         terms = "S/1", "deliver", "pension-fund", "XS0001", 7

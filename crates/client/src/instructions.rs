@@ -3,12 +3,13 @@
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
+use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, Term, TradeKey};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
-use crate::{AsOf, Client};
+use crate::{AsOf, Client, amend_once};
 
 /// Which of a party's instructions to list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +84,19 @@ impl Client {
     /// Holds or releases an instruction, or gives it another priority or deadline. A hold succeeds once nothing
     /// can settle, and fails with [`TooLate`](ledger::Code::TooLate) if a trade got ahead of it. It is safe to repeat.
     pub async fn amend_instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        amendment: Amendment,
+    ) -> Result<InstructionStatus, Problem> {
+        let read = || {
+            self.instruction(party, key)
+                .map_ok(|it| (it.controls, it.term.map_or(Offset::ZERO, Term::end)))
+        };
+        amend_once(amendment, read, |it| self.send_amendment(party, key, it)).await
+    }
+
+    async fn send_amendment(
         &self,
         party: &Party,
         key: &TradeKey,

@@ -31,6 +31,7 @@
 //! aborts is no failure of the call, but an outcome. Once any try of a call may have taken effect, the
 //! call fails with `UNAVAILABLE`, whatever its last try met, and the message has the id and the expiry.
 
+mod amend;
 mod cached;
 mod client;
 mod clock;
@@ -51,6 +52,7 @@ mod selection;
 mod span;
 mod trades;
 
+pub use crate::amend::amend_once;
 pub use api::ReadAt;
 pub use client::Client;
 pub use clock::DEFAULT_LIFETIME;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
+use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::span::{has_span, mark};
-use crate::{AsOf, Client, Wait};
+use crate::{AsOf, Client, Wait, amend_once};
 
 impl Client {
     /// Answers once the offer is in the log, or with [`Wait::ForOutcome`] once it has ended. It is safe to
@@ -104,6 +105,16 @@ impl Client {
 
     /// Lifting the hold also withdraws the party's request to cancel.
     pub async fn amend_offer(
+        &self,
+        party: &Party,
+        reference: &Reference,
+        amendment: Amendment,
+    ) -> Result<OfferStatus, Problem> {
+        let read = || self.offer(party, reference).map_ok(|it| (it.controls, it.settle_by));
+        amend_once(amendment, read, |it| self.send_offer_amendment(party, reference, it)).await
+    }
+
+    async fn send_offer_amendment(
         &self,
         party: &Party,
         reference: &Reference,

@@ -1,5 +1,6 @@
 //! Cancels and modifies offers.
 
+use futures::TryFutureExt;
 use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 
 use super::{Case, Stop};
@@ -92,10 +93,9 @@ impl Session {
         if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let verdict = match self
-            .persist(|| self.client.amend_offer(&owner.party, reference, amendment))
-            .await
-        {
+        let read = || self.latest(request, owner).map_ok(|it| (it.controls, it.settle_by));
+        let send = |it| self.persist(move || self.client.amend_offer(&owner.party, reference, it));
+        let verdict = match client::amend_once(amendment, read, send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 too_late(self.latest(request, owner).await?.state)
             }

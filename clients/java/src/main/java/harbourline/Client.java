@@ -161,7 +161,14 @@ public final class Client implements AutoCloseable {
 
   /** Holds or releases an instruction, or changes its priority or the party's deadline. */
   public InstructionStatus amendInstruction(AmendInstructionRequest request) {
-    return new Change<>(calls, LedgerGrpc.getAmendInstructionMethod(), request).make();
+    GetInstructionRequest read =
+        GetInstructionRequest.newBuilder()
+            .setParty(request.getParty())
+            .setCoordinator(request.getCoordinator())
+            .setTradeId(request.getTradeId())
+            .build();
+    return new Change<>(calls, LedgerGrpc.getAmendInstructionMethod(), request)
+        .amendOnce(() -> getInstruction(read));
   }
 
   /** Withdraws an instruction, or throws {@code TOO_LATE} if its trade is in flight or settled. */
@@ -184,7 +191,13 @@ public final class Client implements AutoCloseable {
 
   /** Changes what is given. Lifting the hold also withdraws the party's request to cancel. */
   public Offer amendOffer(AmendOfferRequest request) {
-    return new Change<>(calls, LedgerGrpc.getAmendOfferMethod(), request).make();
+    GetOfferRequest read =
+        GetOfferRequest.newBuilder()
+            .setParty(request.getParty())
+            .setReference(request.getReference())
+            .build();
+    return new Change<>(calls, LedgerGrpc.getAmendOfferMethod(), request)
+        .amendOnce(() -> getOffer(read));
   }
 
   /** Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too. */
