@@ -615,6 +615,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1400: [a forged credit measured a balance](bugs/1400-forged-credits-measured-a-balance.md), from [a second reading of netting](reviews/review-netting-safety.md)
 - 1401: [a batch hid the hundredth attempt](bugs/1401-a-batch-hid-the-hundredth-attempt.md)
 - 1402: [a batch was not shown in flight](bugs/1402-a-batch-was-not-shown-in-flight.md)
+- 1520: [undecided batches made gross trades fail](bugs/1520-an-undecided-batch-held-up-gross-trades.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)

@@ -23,7 +23,8 @@ pub struct Preamble<'a> {
 
 impl Preamble<'_> {
     /// A batch has no common header, since each recipient may see only those of its own trades.
-    pub const OF_BATCH: Self = Self { encapsulation: None, header: &[] };
+    /// The mark in its place keeps the agent from leaving out the mediator, which ends a batch that stalls.
+    pub const OF_BATCH: Self = Self { encapsulation: None, header: stream::MEDIATED };
 
     /// The common bytes of a request that has this encoded preamble.
     pub fn common(encoded: &[u8]) -> Bytes {

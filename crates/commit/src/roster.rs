@@ -214,6 +214,12 @@ impl Roster {
         requested_at.plus(self.decision_timeout)
     }
 
+    /// The mediator aborts a netting batch that the votes up to here have not decided. A trade waits twice as
+    /// long for what others have reserved, so it outlasts all the batches that are ahead of it.
+    pub fn batch_cutoff(&self, requested_at: Timestamp) -> Timestamp {
+        requested_at.plus(self.decision_timeout / 4)
+    }
+
     /// What takes a reader from `earlier` to this, and what the sequencer must know of it.
     pub fn changes_since(&self, earlier: &Self, overlap: Duration) -> (RosterDelta, Policy) {
         let delta = RosterDelta {

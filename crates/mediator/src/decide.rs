@@ -2,18 +2,18 @@
 //!
 //! **Invariant:** the verdict on a request is a function of the roster, that request and the votes
 //! that follow it in the log. So any replica, however late it started, reaches the same verdict or
-//! none, and the mediator needs no disk. It never says that time is up: each participant sees that
-//! for itself, in the same log.
+//! none, and the mediator needs no disk. Each participant sees for itself, in the same log, that a deadline
+//! has passed. The mediator ends only a netting batch sooner, at its [cutoff](Roster::batch_cutoff).
 //!
 //! It may reach that verdict early, from votes that the leader has [previewed](crate::lookahead). The
 //! verdict then names the deciding vote as its premise, and is sequenced only in a log that has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use base::NodeError;
-use commit::{Decision, Keyring, MissingKey, Roster, Vote};
+use commit::{Decision, Keyring, MissingKey, Reason, Roster, Vote};
 use envelope::{Keychain, PublicKeys};
 use rayon::prelude::*;
 use stream::{Batch, Delivery, MemberId, Position, Premise, Preview, Start, Submission, Timestamp};
@@ -39,6 +39,8 @@ pub struct Mediator {
     keyring: Keyring,
     governance: PublicKeys,
     undecided: BTreeMap<Timestamp, Undecided>,
+    /// It has the cutoff and the timestamp of each recent netting batch.
+    cutoffs: BTreeSet<(Timestamp, Timestamp)>,
     lookahead: Option<Lookahead>,
     /// Verdicts that wait for the replica to catch up.
     outbox: Vec<Submission>,
@@ -76,6 +78,7 @@ impl Mediator {
             keyring: Keyring::new(MemberId::MEDIATOR, keys),
             governance,
             undecided: BTreeMap::new(),
+            cutoffs: BTreeSet::new(),
             lookahead: None,
             outbox: Vec::new(),
             position: Position::default(),
@@ -167,6 +170,7 @@ impl Mediator {
             }
         }
         self.position = batch.through;
+        self.abort_stalled_batches();
         self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
         Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
     }
@@ -185,15 +189,27 @@ impl Mediator {
         let Some(lookahead) = &mut self.lookahead else { return Vec::new() };
         let votes = lookahead.beyond(self.position).filter(|_| is_caught_up);
         let decided = Vec::from_iter(votes.filter_map(|(requested_at, casts)| {
-            let Undecided { tally, premise, .. } = self.undecided.get_mut(&requested_at)?;
+            let Undecided { request, tally, premise } = self.undecided.get_mut(&requested_at)?;
             let mut tally = premise.is_none_or(|it| it.epoch != epoch).then(|| tally.clone())?;
+            let mut casts = casts.iter().filter(|it| request.takes_votes_at(it.at));
             let (decision, timestamp) =
-                casts.iter().find_map(|it| Some((tally.count(it.voter, it.ballot)?, it.at)))?;
+                casts.find_map(|it| Some((tally.count(it.voter, it.ballot)?, it.at)))?;
             Some((requested_at, decision, *premise.insert(Premise { epoch, timestamp })))
         }));
         fork_join(&decided, VERDICTS_PER_THREAD, &mut None, |(requested_at, decision, premise)| {
             (*premise, self.undecided[requested_at].request.verdict(*decision, &self.keyring))
         })
+    }
+
+    fn abort_stalled_batches(&mut self) {
+        let passed = ..=(self.offset(), Timestamp::MAX);
+        for (_, requested_at) in self.cutoffs.extract_if(passed, |_| true) {
+            if let Some(Undecided { request, .. }) = self.undecided.remove(&requested_at) {
+                self.counts.aborts += 1;
+                self.outbox
+                    .push(request.verdict(Decision::Abort(Reason::Postponed), &self.keyring));
+            }
+        }
     }
 
     fn amend(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
@@ -221,6 +237,7 @@ impl Mediator {
         {
             match request {
                 Some((request, Ok(tally))) => {
+                    self.cutoffs.extend(request.cutoff.map(|cutoff| (cutoff, timestamp)));
                     self.undecided.insert(timestamp, Undecided { request, tally, premise: None });
                 }
                 Some((request, Err(reason))) => {
@@ -242,8 +259,9 @@ impl Mediator {
 
     /// Returns what the vote decides, unless a verdict that rests on this very vote has been sent.
     fn count(&mut self, voter: MemberId, vote: Vote, here: Premise) -> Option<(Request, Decision)> {
-        let decision =
-            self.undecided.get_mut(&vote.requested_at)?.tally.count(voter, vote.ballot)?;
+        let undecided = self.undecided.get_mut(&vote.requested_at);
+        let undecided = undecided.filter(|it| it.request.takes_votes_at(here.timestamp))?;
+        let decision = undecided.tally.count(voter, vote.ballot)?;
         let Undecided { request, premise, .. } = self.undecided.remove(&vote.requested_at)?;
         match decision {
             Decision::Commit => self.counts.commits += 1,

@@ -13,6 +13,8 @@ use crate::tally::Tally;
 pub struct Request {
     pub requested_at: Timestamp,
     pub deadline: Timestamp,
+    /// A netting batch has a [cutoff](commit::Roster::batch_cutoff), after which no vote counts.
+    pub cutoff: Option<Timestamp>,
     /// Each with the leaves that it confirms, once the tree is known to be sound.
     recipients: Vec<(MemberId, LeafSet)>,
     /// `None` if the blind tree could not be read.
@@ -35,12 +37,14 @@ impl Request {
         let others = || delivery.recipients.iter().filter(|it| **it != MemberId::MEDIATOR);
         others().next()?;
         let recipients = Vec::from_iter(others().map(|member| (*member, LeafSet::default())));
-        let mut request = Self { requested_at, deadline, recipients, tree: None };
+        let mut request = Self { requested_at, deadline, cutoff: None, recipients, tree: None };
         let Ok(blinded) = Blinded::open(delivery, keyring) else {
             return Some((request, Err(Reason::Malformed)));
         };
         let (root, secret) = blinded.root_and_secret();
         request.tree = Some((root, secret));
+        request.cutoff = matches!(blinded, Blinded::Batch(_))
+            .then(|| keyring.roster().batch_cutoff(requested_at));
 
         let is_sound = blinded.confirmers().iter().eq(others())
             && blinded.may_come_from(delivery.sender, keyring.roster())
@@ -56,6 +60,10 @@ impl Request {
             Ok(Tally::new(root, delivery.sender, request.recipients.clone()))
         };
         Some((request, tally))
+    }
+
+    pub fn takes_votes_at(&self, time: Timestamp) -> bool {
+        self.cutoff.is_none_or(|cutoff| time <= cutoff)
     }
 
     pub fn verdict(&self, decision: Decision, keyring: &Keyring) -> Submission {

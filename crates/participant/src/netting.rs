@@ -86,7 +86,6 @@ impl Netting {
         !self.unread.is_empty()
             || self.agent.has_questions() && self.ask_at <= now
             || self.suggest_at <= now && self.book.candidates.is_due(now)
-            || self.book.has_lapsed_earmark(now)
     }
 
     pub fn follow_up(

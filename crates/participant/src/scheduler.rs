@@ -277,9 +277,6 @@ impl Scheduler {
             }
         }
         if self.netting.is_due(now) {
-            while let Some(resource) = self.netting.book.pop_lapsed_earmark(now) {
-                self.waitlists.stir(&resource);
-            }
             let (congestion, promised) =
                 (&self.reporter.congestion, &|it: &_| self.waitlists.promised(it));
             let is_ledger_slow = self.waitlists.is_ledger_slow(now);

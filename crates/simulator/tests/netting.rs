@@ -361,3 +361,15 @@ fn netting_needs_a_deadline_an_upgraded_ledger_and_a_participant_as_its_agent() 
         coordinate(&mut stage, Term::SettleBy(end), "a/1", &["a", "b"], true).unwrap_err();
     assert!(changed.code == Code::IdConflict && changed.message.contains("`netting`"), "{changed}");
 }
+
+#[test]
+fn releases_that_the_agent_never_uses_keep_no_funds_from_gross_settlement() {
+    let mut stage = market("mallory");
+    stage.pause("mallory");
+    let pair = [("a/out", "a pays b 199 EUR"), ("b/in", "b pays a 100 EUR")];
+    agree(&mut stage, &[pair[0], pair[1], ("a/gross", "a pays c 100 EUR")]);
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(ask_for_releases(&mut stage, "a", &["a/out", "b/in"]).len(), 2);
+    stage.fund("a", "1 EUR");
+    assert_eq!(state(&stage, "a/gross"), Settled);
+}

@@ -95,6 +95,10 @@ pub enum Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DedupKey(pub [u8; 16]);
 
+/// The sequencer takes a submission whose common part ends in this mark only if the mediator is among its
+/// recipients. So a recipient that sees the mark knows that the mediator reads the submission too.
+pub const MEDIATED: &[u8] = b"mediated";
+
 /// Envelopes that get one timestamp, and are delivered to all of their recipients or to none.
 ///
 /// It names no sender: that is whoever the connection's certificate names.
@@ -175,6 +179,8 @@ impl Submission {
         } else if (self.parts.is_empty() && self.class != Class::Registry)
             || !self.parts.is_sorted_by(|a, b| a.0 < b.0)
             || self.has_false_copies(sender)
+            || self.common.ends_with(MEDIATED)
+                && self.parts.iter().all(|(member, _)| *member != MemberId::MEDIATOR)
         {
             Err(Refusal::BadRecipients)
         } else if self.class == Class::Registry && sender != MemberId::GOVERNANCE {

@@ -3,7 +3,7 @@
 //! The core reports each change of one, and the scheduler's rescan finds them again after a restart. One that
 //! finds no room here settles gross, and is found by another rescan once there is room.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base::FlatSet;
@@ -24,8 +24,6 @@ const MAX_ENTRIES: usize = 1 << 19;
 const GROSS_FIRST: Duration = Duration::from_secs(1);
 /// That time doubles with each release, this many times at most.
 const MAX_DOUBLINGS: u32 = 5;
-/// What a batch needs is kept from the party's other instructions that allow netting for this long.
-const EARMARK_FOR: Duration = Duration::from_millis(500);
 
 /// The book numbers its entries, and never gives a number twice.
 pub type Serial = u64;
@@ -38,8 +36,6 @@ pub struct Book {
     accounts: HashMap<Account, AccountIndex>,
     dealings: HashMap<(Account, Party), Dealings>,
     pub(super) candidates: Candidates,
-    /// These are in the order in which they lapse.
-    earmarks: VecDeque<(Offset, Account, u128)>,
     next_serial: Serial,
     has_overflowed: bool,
 }
@@ -87,7 +83,6 @@ struct AccountIndex {
     waiting: usize,
     /// These are the open entries that add to the balance, by how much.
     credits: BTreeSet<(u128, Serial)>,
-    earmarked: u128,
     /// One of its entries has stood in its waitlist.
     is_wanted: bool,
     /// This is what all of its entries take from it.
@@ -305,31 +300,6 @@ impl Book {
             {
                 index.saving.on_useful_payment(now);
             }
-        }
-    }
-
-    pub fn earmarked(&self, account: &Account) -> u128 {
-        self.accounts.get(account).map_or(0, |it| it.earmarked)
-    }
-
-    pub fn has_lapsed_earmark(&self, now: Offset) -> bool {
-        self.earmarks.front().is_some_and(|(until, ..)| *until <= now)
-    }
-
-    /// Returns the funds that an earmark no longer keeps from their waitlist.
-    pub fn pop_lapsed_earmark(&mut self, now: Offset) -> Option<Resource> {
-        let (_, account, amount) =
-            self.has_lapsed_earmark(now).then(|| self.earmarks.pop_front())??;
-        if let Some(index) = self.accounts.get_mut(&account) {
-            index.earmarked = index.earmarked.saturating_sub(amount);
-        }
-        Some(Resource::Funds(account))
-    }
-
-    pub(super) fn earmark(&mut self, account: Account, amount: u128, now: Offset) {
-        if let Some(index) = self.accounts.get_mut(&account) {
-            index.earmarked += amount;
-            self.earmarks.push_back((now.plus(EARMARK_FOR), account, amount));
         }
     }
 

@@ -1,7 +1,8 @@
 //! A host's part in the search: it suggests its parties' instructions, and answers the agent's questions about them.
 //!
 //! **Invariant: the agent cannot stop gross settlement.** A release serves for one batch and lapses within seconds.
-//! The instruction then rests before it is released again, and only its first releases earmark any funds.
+//! The instruction then rests before it is released again. No funds are kept for a batch until it is in the log,
+//! and the mediator then ends it by its [cutoff](commit::Roster::batch_cutoff).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -27,7 +28,6 @@ const CANDIDATES_PER_SUGGESTION: usize = 512;
 const SUGGESTIONS: RangeInclusive<usize> = 2..=64;
 /// It looks at no more than this many candidates for each suggestion that it may make.
 const LOOKS_PER_SUGGESTION: usize = 8;
-const MAX_EARMARKS: u32 = 3;
 
 pub struct Host<'a> {
     pub book: &'a mut Book,
@@ -35,11 +35,10 @@ pub struct Host<'a> {
 }
 
 impl Surroundings<'_> {
-    fn funds(&self, book: &Book, account: &Account) -> Result<Funds, StoreError> {
+    fn funds(&self, account: &Account) -> Result<Funds, StoreError> {
         let (resource, snapshot) = (Resource::Funds(account.clone()), self.snapshot);
-        let spoken_for = (self.promised)(&resource) + book.earmarked(account);
         Ok(Funds {
-            supply: resource.stored_supply(self.db)?.saturating_sub(spoken_for),
+            supply: resource.stored_supply(self.db)?.saturating_sub((self.promised)(&resource)),
             high_needs: high_needs::sum(self.db, snapshot.context(), &resource, snapshot.offset())?,
         })
     }
@@ -60,7 +59,7 @@ impl Host<'_> {
         let mut suggestions = Vec::new();
         for _ in 0..most * LOOKS_PER_SUGGESTION {
             let Some(serial) = self.book.candidates.next(now) else { break };
-            let funds = |account: &_| self.surroundings.funds(self.book, account);
+            let funds = |account: &_| self.surroundings.funds(account);
             let mut group = Group::new(self.book, context, now, &funds);
             if group.add(serial)? && !group.is_funded_gross() && group.fund(rng)? {
                 suggestions.extend(self.trades_of(&group.members));
@@ -79,7 +78,7 @@ impl Host<'_> {
     ) -> Result<Answer, StoreError> {
         let snapshot = self.surroundings.snapshot;
         let (context, now) = (snapshot.context(), snapshot.offset());
-        let funds = |account: &_| self.surroundings.funds(self.book, account);
+        let funds = |account: &_| self.surroundings.funds(account);
         let mut group = Group::new(self.book, context, now, &funds);
         if cases.len() > MAX_SIDE_LEAVES + MAX_BATCH_TRADES {
             return Ok(Answer::Declined);
@@ -96,12 +95,8 @@ impl Host<'_> {
         if !group.is_funded() {
             return Ok(Answer::Declined);
         }
-        let (needs, members) = (group.needs(), group.members);
-        if members.iter().all(|it| self.book.entry(*it).releases < MAX_EARMARKS) {
-            needs.into_iter().for_each(|(account, need)| self.book.earmark(account, need, now));
-        }
         let mut releases = Vec::new();
-        for serial in members {
+        for serial in group.members {
             self.book.note_release(serial, now);
             releases.extend(self.release(serial, rng)?);
         }

@@ -102,12 +102,6 @@ impl<'a> Group<'a> {
         self.positions.values().all(|it| Position { credit: 0, ..*it }.shortfall() == 0)
     }
 
-    /// Returns what the group takes from each balance in all.
-    pub fn needs(&self) -> Vec<(Account, u128)> {
-        let needs = self.positions.iter().map(|(account, it)| ((*account).clone(), it.need()));
-        needs.filter(|(_, need)| *need > 0).collect()
-    }
-
     /// Adds links until the group is funded, and returns whether it is.
     pub fn fund(&mut self, rng: &mut impl Rng) -> Result<bool, StoreError> {
         let most = if rng.random_bool(LARGE_CHOICES) { MAX_BATCH_TRADES - 1 } else { USUAL_LINKS };

@@ -67,7 +67,7 @@ impl List {
         (context, now): (&Context, Offset),
         bypasses: &mut u32,
     ) -> Result<Option<Next>, StoreError> {
-        let account @ (party, _) = resource.account().expect("nothing waits for a label");
+        let (party, _) = resource.account().expect("nothing waits for a label");
         let (when, has_agent) =
             ((context.calendar(), now), context.keyring.roster().netting_agent.is_some());
         let saves_until = book.on_supply(resource, funds.supply, now).filter(|_| has_agent);
@@ -90,8 +90,7 @@ impl List {
             }
         };
         let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
-        let kept = funds.high_needs + book.earmarked(account);
-        let available = unpromised.map(|it| it.min(funds.supply).saturating_sub(kept));
+        let available = unpromised.map(|it| it.min(funds.supply).saturating_sub(funds.high_needs));
         let netting = available.and_then(|it| self.netting.first(it, saves_until.is_some().into()));
         let goes_first =
             |it: &&WaitKey| !matches!(&usual, Next::Ready(other) if other.priority <= it.priority);

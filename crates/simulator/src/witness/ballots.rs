@@ -93,7 +93,17 @@ impl Ballots {
     pub fn audit(&self, mut auditor: Mediator, log: &TrueLog, tally: &mut Tally) -> Checked {
         auditor.on_head(Timestamp::ZERO);
         let mut given = BTreeMap::new();
+        let mut read = |delivery: Option<Delivery>, offset| {
+            let through = Position { offset, ..Position::default() };
+            let verdicts =
+                auditor.on_batch(&Batch { deliveries: Vec::from_iter(delivery), through });
+            let verdicts =
+                verdicts.map_err(|it| Breach(format!("the log's auditor halted: {it}")))?;
+            Checked::Ok(verdicts.into_iter().map(|verdict| (verdict.once, verdict)))
+        };
         for it in &log.submissions {
+            // A netting batch may have reached its cutoff since the last entry.
+            given.extend(read(None, Timestamp(it.timestamp.0 - 1))?);
             require!(
                 it.sender != MemberId::MEDIATOR
                     || given.get(&it.submission.once) == Some(&it.submission),
@@ -101,12 +111,7 @@ impl Ballots {
                 it.timestamp
             );
             let delivery = it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp);
-            let through = Position { offset: it.timestamp, ..Position::default() };
-            let verdicts =
-                auditor.on_batch(&Batch { deliveries: Vec::from_iter(delivery), through });
-            let verdicts =
-                verdicts.map_err(|it| Breach(format!("the log's auditor halted: {it}")))?;
-            given.extend(verdicts.into_iter().map(|verdict| (verdict.once, verdict)));
+            given.extend(read(delivery, it.timestamp)?);
         }
         let lost = self.premises.iter().filter(|premise| !log.has_premise(**premise));
         tally.add(Group::Checked, "verdicts made early", self.premises.len() as u64);

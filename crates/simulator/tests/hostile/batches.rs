@@ -11,6 +11,7 @@ use ledger::{
     Outcome, Priority, Term, TradeState,
 };
 use seal::{BatchRelease, BatchTrade, BatchView, Change, Contribution, Release, Warrant};
+use stream::Submission;
 
 use crate::instructions::{assemble, contributions};
 use crate::thieves::{alarmed, assert_in_agreement};
@@ -259,7 +260,8 @@ fn no_tampered_batch_commits_or_holds_up_gross_settlement() {
         let mut scene = Scene::with_agent(&RING);
         let trades = scene.releases(&RING);
         let request = scene.stage.hostile().tampered_batch(&trades, how, member(victim));
-        scene.send(request);
+        let at = scene.stage.send(member("mallory"), request);
+        assert_eq!(at.is_none(), how == Tampering::MediatorLeftOut);
         scene.assert_ring_is_unharmed();
     }
 }
@@ -440,9 +442,11 @@ fn an_attempt_that_crosses_a_batch_leaves_one_settlement_whichever_way_the_batch
         scene.stage.pause("mediator");
         let trades = scene.releases(&[payment]);
         let mut request = scene.stage.hostile().batch(&trades);
-        request
-            .parts
-            .retain(|(to, _)| commits || ![member(victim), member("mediator")].contains(to));
+        match victim {
+            _ if commits => {}
+            "mallory" => withhold_own_vote(&mut scene, &mut request),
+            _ => request.parts.retain(|(to, _)| *to != member(victim)),
+        }
         let at = scene.send(request);
         scene.stage.let_through("c");
         scene.stage.wake("mediator");
@@ -492,8 +496,9 @@ fn an_agent_cannot_hold_an_id_that_it_has_guessed_nor_twice_under_one_warrant() 
             scene.send_batch(&forged);
         }
         let mut request = scene.stage.hostile().batch(&forged);
-        request.parts.retain(|(to, _)| *to == member("mint"));
-        scene.send(request);
+        request.parts.retain(|(to, _)| ["mint", "mediator"].map(member).contains(to));
+        let at = scene.send(request);
+        assert!(matches!(scene.ballot("mint", at), Ballot::Reject(_)));
         assert_eq!(scene.shown(), NOTHING);
         scene.assert_unharmed();
     }
@@ -574,10 +579,7 @@ fn a_hundredth_attempt_ends_an_instruction_although_it_crossed_a_batch() {
     let wrong = [Contribution { receives: 1, ..own.unwrap() }];
     (1..MAX_ATTEMPTS).for_each(|_| _ = assemble(&mut scene, name, &wrong));
 
-    let trades = scene.releases(&[payment]);
-    let mut request = scene.stage.hostile().batch(&trades);
-    request.parts.retain(|(to, _)| *to == member("a"));
-    scene.send(request);
+    Stall::AgentNeverVotes.send(&mut scene, &[payment]);
     assemble(&mut scene, name, &wrong);
     let status = scene.stage.instruction("a", name).unwrap();
     assert_eq!(
@@ -586,4 +588,88 @@ fn a_hundredth_attempt_ends_an_instruction_although_it_crossed_a_batch() {
     );
     scene.let_deadlines_pass();
     assert_eq!(scene.life("a", name), InstructionState::Expired);
+}
+
+/// The hostile member approves any request that it remembers or can read.
+fn withhold_own_vote(scene: &mut Scene, request: &mut Submission) {
+    let (_, own) = request.parts.iter_mut().find(|(to, _)| *to == member("mallory")).unwrap();
+    own.clear();
+    scene.stage.brief_the_hostile();
+}
+
+/// The ways to leave a batch without a verdict.
+#[derive(Clone, Copy, Debug)]
+enum Stall {
+    ShownOnlyToTheIssuer,
+    KeptFromTheMediator,
+    AgentNeverVotes,
+    MemberNeverVotes,
+}
+
+impl Stall {
+    const ALL: [Self; 4] = [
+        Self::ShownOnlyToTheIssuer,
+        Self::KeptFromTheMediator,
+        Self::AgentNeverVotes,
+        Self::MemberNeverVotes,
+    ];
+
+    /// The member that never votes is the registrar.
+    fn send(self, scene: &mut Scene, trades: &[(&str, &str)]) {
+        let trades = scene.releases(trades);
+        let mut request = scene.stage.hostile().batch(&trades);
+        match self {
+            Self::ShownOnlyToTheIssuer => request.parts.retain(|(to, _)| *to == member("mint")),
+            Self::KeptFromTheMediator => request.parts.retain(|(to, _)| *to != member("mediator")),
+            Self::AgentNeverVotes => withhold_own_vote(scene, &mut request),
+            Self::MemberNeverVotes => scene.stage.pause("registrar"),
+        }
+        scene.stage.send(member("mallory"), request);
+    }
+}
+
+/// Each batch reserves all that `a` has. A trade gives up once it has waited for half of the decision timeout.
+#[test]
+fn batches_that_are_left_undecided_one_after_another_make_no_gross_trade_fail() {
+    let names = Vec::from_iter((0..20).map(|it| format!("mallory/t{it}")));
+    let payments = Vec::from_iter(names.iter().map(|it| (it.as_str(), "a pays b 80 EUR")));
+    let committed = Stall::ALL.map(|stall| {
+        let mut scene = Scene::with_agent(&[&RING, &payments[..]].concat());
+        for (number, payment) in payments.iter().enumerate() {
+            stall.send(&mut scene, &[RING[0], RING[1], RING[2], *payment]);
+            scene.stage.submit(&trade(&format!("a/g{number}"), "a pays a 100 EUR")).unwrap();
+            scene.wait(SECOND / 4);
+        }
+        scene.wait(SECOND / 4);
+        let outcomes = (0..payments.len()).map(|it| scene.stage.outcome("a", &format!("a/g{it}")));
+        outcomes.filter(|it| *it == Some(Outcome::Committed)).count()
+    });
+    assert_eq!(committed, [payments.len(); 4]);
+}
+
+#[test]
+fn a_batch_keeps_a_trade_from_gross_settlement_for_a_quarter_of_the_decision_timeout_at_most() {
+    let states = Stall::ALL.map(|stall| {
+        let mut scene = Scene::with_agent(&RING);
+        stall.send(&mut scene, &RING);
+        scene.stage.fund("a", "30 EUR");
+        scene.wait(scene.stage.registry.roster.decision_timeout / 4);
+        scene.life("a", "a/ab")
+    });
+    assert_eq!(states, [InstructionState::Settled; 4]);
+}
+
+/// The mediator reads the vote and the passing of the time together, or else one after the other.
+#[test]
+fn a_late_vote_commits_no_batch_however_the_mediator_comes_to_read_it() {
+    for lags in [false, true] {
+        let mut scene = Scene::with_agent(&RING);
+        Stall::MemberNeverVotes.send(&mut scene, &RING);
+        if lags {
+            scene.stage.pause("mediator");
+        }
+        scene.wait(SECOND / 2);
+        ["registrar", "mediator"].into_iter().for_each(|it| scene.stage.wake(it));
+        assert_eq!(scene.life("a", "a/ab"), InstructionState::Pending);
+    }
 }

@@ -7,6 +7,9 @@
 //! **Invariant:** a batch that aborts leaves gross settlement as it found it. It is no attempt, takes no
 //! id, and uses up only the releases that were made for batches. So the nodes of a trade stay in step
 //! even if the agent shows a batch to only some of them.
+//!
+//! **Invariant:** no batch makes a trade give up waiting for funds. The mediator reads every batch, and aborts it
+//! at its [cutoff](commit::Roster::batch_cutoff) if a vote is missing.
 
 use commit::{Reason, Root, TradeSecret, Vouched};
 use ledger::Offset;
