@@ -682,6 +682,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
 - 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
+- 1440: [a stream of small deliveries starved a large one](bugs/1440-small-deliveries-starved-a-large-one.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)

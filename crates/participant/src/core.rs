@@ -213,6 +213,7 @@ impl Participant {
                 backing: backing.into(),
                 abandoned: Arc::default(),
                 backlog: Duration::ZERO,
+                earmarks: scheduler.waitlists.earmarks.clone(),
                 may_have_high_needs,
             },
             position,

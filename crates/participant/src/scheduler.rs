@@ -19,6 +19,7 @@ mod line;
 mod look;
 mod netting_order;
 mod parking;
+mod precedence;
 mod waitlist;
 mod waitlists;
 
@@ -147,6 +148,7 @@ impl Scheduler {
 
     /// The case has changed, and next has something to send at that offset, if at all.
     pub fn set(&mut self, case: &InstructionKey, due: Option<Offset>) {
+        self.waitlists.unqueue(case);
         if due.is_some_and(|due| self.appointments.get(case) == Some(&(due, Kind::News))) {
             return;
         }
@@ -319,7 +321,9 @@ impl Scheduler {
         let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
         let (held_back_since, overdue_at) = (self.strike(&case), now.plus(TRY_AGAIN_AFTER));
         self.line.leave(&case);
-        Ok(Some(Look { case, has_turn, is_found, held_back_since, overdue_at }))
+        self.waitlists.unqueue(&case);
+        let has_had_turn = self.waitlists.has_had_turn(&case);
+        Ok(Some(Look { case, has_turn, has_had_turn, is_found, held_back_since, overdue_at }))
     }
 
     /// Gives the case its next appointment. It returns how many messages were offered for it.
@@ -335,8 +339,10 @@ impl Scheduler {
         if may_net {
             self.netting.book.recover(db, snapshot.context(), &case, snapshot.offset())?;
         }
-        if let Some((resource, place)) = waitlisted.and_then(|it| it.place(&case.1)) {
-            self.waitlists.join(resource, place);
+        if let Some(life) = waitlisted
+            && let Some((resource, place)) = life.place(&case.1)
+        {
+            self.waitlists.join(resource, place, life.filed_at);
         }
         let is_refused = matches!(finding, Finding::RefusedUntil(_) | Finding::Overloaded(_));
         self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(is_refused);
@@ -346,6 +352,10 @@ impl Scheduler {
             Finding::DueAt(due) => self.put(case, due, Kind::News),
             Finding::RepeatAt(due) | Finding::RefusedUntil(due) => {
                 self.put(case, due, Kind::Repeat)
+            }
+            Finding::Queued(queued, until) => {
+                self.waitlists.queue(case.clone(), *queued);
+                self.put(case, until, Kind::News);
             }
             Finding::Deferred(wait) => self.wants_rescan |= !self.deferred.insert(case, wait),
             Finding::Silent(member, ticket) => self.parking.park(member, &case, ticket),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use commit::Message;
 use commit::codec::decode;
-use harbourline_simulator::stage::{Stage, member, trade};
-use ledger::{InstructionState, Outcome};
+use harbourline_simulator::stage::{Stage, member, party, trade};
+use ledger::{Controls, Instruction, InstructionState, Outcome, Priority, Term};
 
 const LEGS: &str = "c pays b 5 BOND, b pays c 60 EUR";
 const MINUTE: Option<Duration> = Some(Duration::from_secs(60));
@@ -71,4 +71,79 @@ fn a_delivery_whose_sides_do_not_fit_is_shown_as_mismatched_and_never_tried() {
     let mut stage = waiting("b pays c 60 EUR");
     assert_eq!(receive(&mut stage), (1, 0));
     assert_eq!(stage.instruction("c", "c/t1").unwrap().state, InstructionState::Mismatched);
+}
+
+/// `c` is to deliver bonds to `b`, which is ready.
+fn deliver(stage: &mut Stage, name: &str, amount: u64, priority: Priority) {
+    let trade = trade(name, &format!("c pays b {amount} BOND, b pays c 1 EUR"));
+    stage.instruct_within(MINUTE, "b", trade.clone()).unwrap();
+    let (term, controls) = (
+        Term::SettleBy(stage.now().plus(MINUTE.unwrap())),
+        Controls { priority, ..Controls::default() },
+    );
+    let side = Instruction { party: party("c"), key: trade.key, legs: trade.legs, sides: None };
+    stage.instruct_with(side, term, controls).unwrap();
+    stage.coordinate_within(MINUTE, name, &["b", "c"]).unwrap();
+}
+
+fn pass(stage: &mut Stage, tenths_of_a_second: usize) {
+    (0..tenths_of_a_second)
+        .for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
+}
+
+#[test]
+fn a_stream_of_small_deliveries_does_not_starve_a_large_one_whose_receipts_have_come() {
+    let coordinators_and_priorities =
+        [("c", Priority::Unspecified), ("b", Priority::Unspecified), ("c", Priority::Normal)];
+    for (coordinator, priority) in coordinators_and_priorities {
+        for receipts in [&[100][..], &[60, 40]] {
+            let mut stage = Stage::default();
+            stage.fund("b", "100 EUR");
+            let name = |number: usize| format!("{coordinator}/t{number}");
+            deliver(&mut stage, &name(1), 5, priority);
+            deliver(&mut stage, &name(0), 100, priority);
+            receipts.iter().for_each(|it| stage.fund("c", &format!("{it} BOND")));
+            // Each small delivery is instructed before the receipt for the last one has come.
+            for number in 2..6 {
+                deliver(&mut stage, &name(number), 5, priority);
+                stage.fund("c", "5 BOND");
+                pass(&mut stage, 1);
+            }
+            let settled = |stage: &Stage| {
+                Vec::from_iter((0..6).filter(|it| stage.outcome("b", &name(*it)).is_some()))
+            };
+            assert_eq!(settled(&stage), [0, 1, 2, 3, 4], "{coordinator} {priority} {receipts:?}");
+            stage.fund("c", "5 BOND");
+            assert_eq!(stage.balance("b", "BOND", "b"), 125);
+            let attempts = |it| stage.instruction("c", &name(it)).unwrap().attempts.len();
+            assert_eq!([0, 1, 2, 3, 4, 5].map(attempts), [1; 6]);
+        }
+    }
+}
+
+#[test]
+fn a_delivery_that_was_overtaken_holds_up_later_ones_only_briefly() {
+    let mut stage = Stage::default();
+    stage.fund("b", "100 EUR");
+    deliver(&mut stage, "c/large", 100, Priority::Unspecified);
+    deliver(&mut stage, "c/small", 10, Priority::Unspecified);
+    stage.fund("c", "100 BOND");
+    deliver(&mut stage, "c/later", 20, Priority::Unspecified);
+    assert_eq!(stage.balance("b", "BOND", "b"), 10);
+    pass(&mut stage, 16);
+    assert_eq!(stage.balance("b", "BOND", "b"), 30);
+    deliver(&mut stage, "c/last", 30, Priority::Unspecified);
+    assert_eq!(stage.balance("b", "BOND", "b"), 60);
+}
+
+#[test]
+fn all_deliveries_that_have_waited_for_an_overtaken_one_follow_it_at_once() {
+    let mut stage = Stage::default();
+    stage.fund("b", "1000 EUR");
+    deliver(&mut stage, "c/large", 100, Priority::Unspecified);
+    deliver(&mut stage, "c/small", 10, Priority::Unspecified);
+    stage.fund("c", "100 BOND");
+    (0..200).for_each(|it| deliver(&mut stage, &format!("c/t{it}"), 1, Priority::Unspecified));
+    stage.fund("c", "210 BOND");
+    assert_eq!(stage.balance("b", "BOND", "b"), 310);
 }

@@ -15,7 +15,8 @@ pub enum Consequence {
     ClearTimer(Expiry),
     /// The case next has something to send at that offset, if at all.
     Due(InstructionKey, Option<Offset>),
-    JoinWaitlist(Resource, WaitKey),
+    /// The offset is when the instruction was filed.
+    JoinWaitlist(Resource, WaitKey, Offset),
     LeaveWaitlist(Resource, WaitKey),
     Released {
         case: InstructionKey,
@@ -98,8 +99,8 @@ impl Step<'_> {
             Consequence::SetTimer(expiry) => self.expiries.insert(expiry.clone()),
             Consequence::ClearTimer(expiry) => self.expiries.remove(expiry),
             Consequence::Due(case, due) => scheduler.set(case, *due),
-            Consequence::JoinWaitlist(resource, place) => {
-                scheduler.waitlists.join(resource.clone(), place.clone())
+            Consequence::JoinWaitlist(resource, place, filed_at) => {
+                scheduler.waitlists.join(resource.clone(), place.clone(), *filed_at)
             }
             Consequence::LeaveWaitlist(resource, place) => {
                 scheduler.waitlists.leave(resource, place)

@@ -162,9 +162,11 @@ pub fn may_release_at_once(
     now: Offset,
 ) -> Result<bool, StoreError> {
     let window = window(controls.settle_from, side.legs.iter(), context);
+    let needs = || needs_under(controls, &side.party, side.legs.iter());
     Ok(!term.retries()
         || !controls.is_held
             && context.calendar().allows(window, now)
             && lacks(db, context, side, Controls { priority: Priority::Normal, ..controls }, now)?
-                .is_empty())
+                .is_empty()
+            && context.earmarks.clash(db, needs())?.is_none())
 }

@@ -7,15 +7,16 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use base::version::Feature;
-use ledger::{Obstacle, Offset};
+use ledger::{Obstacle, Offset, Priority};
 use rand::CryptoRng;
 use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, MemberId, Submission, Work};
 
-use crate::matching::{FollowUp, MatchState};
+use crate::matching::{Assessment, FollowUp, MatchState, needs_under};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
-use crate::state::schema::{InstructionKey, InstructionRecord};
+use crate::scheduler::precedence::MAX_PRECEDENCE;
+use crate::state::schema::{InstructionKey, InstructionRecord, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -27,6 +28,8 @@ pub struct Look {
     pub case: InstructionKey,
     /// It is its turn at the funds that it has been waiting for.
     pub has_turn: bool,
+    /// It has had a turn since its last attempt.
+    pub has_had_turn: bool,
     /// A rescan has found it.
     pub is_found: bool,
     pub held_back_since: Option<Offset>,
@@ -58,6 +61,15 @@ pub enum Finding {
     MustWait(Ticket),
     /// The follow-up has time to spare, and there is no room for it now.
     Deferred(Wait),
+    /// Its funds are meant for others or have gone to them, so it waits for a turn until that offset.
+    Queued(Box<Queued>, Offset),
+}
+
+/// A place in a waitlist for an instruction to which the core has given none.
+pub struct Queued {
+    pub resource: Resource,
+    pub place: WaitKey,
+    pub filed_at: Offset,
 }
 
 /// All that a look reads.
@@ -135,6 +147,38 @@ impl Look {
         Ok(Report { look: self, finding, may_net, waitlisted: waitlisted.map(|it| it.life.into()) })
     }
 
+    /// A new instruction does not jump the queue, and makes no attempt for which its funds have already gone.
+    /// It waits like this for at most half of its time.
+    fn wait_for_turn(
+        &self,
+        match_state @ MatchState { case: (party, key), life, .. }: &MatchState,
+        found: &Assessment,
+        db: &dyn Read,
+        snapshot: &LedgerSnapshot,
+    ) -> Result<Option<Finding>, StoreError> {
+        let (now, filed_at) = (snapshot.offset(), life.filed_at);
+        let until = filed_at.plus(MAX_PRECEDENCE.min(match_state.deadline().since(filed_at) / 2));
+        let spends = |(due, it)| due <= now && matches!(it, FollowUp::Release | FollowUp::Assemble);
+        if self.has_had_turn
+            || until <= now
+            || !found.next.is_some_and(spends)
+            || !life.term.retries()
+            || life.allows_netting()
+            || found.rank.priority == Priority::High
+        {
+            return Ok(None);
+        }
+        if life.lack.is_some() {
+            return Ok(Some(Finding::DueAt(until)));
+        }
+        let needs = needs_under(life.controls(), party, match_state.legs());
+        let lack = found.lack.clone().or(snapshot.context().earmarks.clash(db, needs)?);
+        Ok(lack.map(|(resource, need)| {
+            let place = WaitKey::new(found.rank, filed_at, need, key.clone());
+            Finding::Queued(Queued { resource, place, filed_at }.into(), until)
+        }))
+    }
+
     fn act(
         &self,
         match_state: &MatchState,
@@ -165,6 +209,9 @@ impl Look {
         // One that the core has put in no waitlist needs no turn. A recount would not put it there either.
         let is_let_through = self.has_turn || match_state.life.lack.is_none();
         let found = match_state.assess(db, context, is_let_through, now)?;
+        if let Some(waits) = self.wait_for_turn(match_state, &found, db, snapshot)? {
+            return Ok(waits);
+        }
         let ticket = matches!(found.next, Some((_, FollowUp::Assemble))).then(|| Ticket {
             filed_at: match_state.life.filed_at,
             needed_members: found.needed_members.to_vec(),

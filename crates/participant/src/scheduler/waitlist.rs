@@ -17,6 +17,7 @@ use crate::state::schema::{Lane, RANKED_WAITLISTS, Resource, WAITLISTS, WaitKey}
 
 /// Needs in random order leave about 14 marks in a million.
 const MAX_MARKS: usize = 32;
+const CACHED: usize = 128;
 
 #[derive(Default)]
 pub struct Waitlist {
@@ -24,7 +25,9 @@ pub struct Waitlist {
 }
 
 struct Cursor {
-    head: Head<WaitKey, 128>,
+    head: Head<WaitKey, CACHED>,
+    /// These places have no rows, and count as if they had.
+    rowless: BTreeSet<WaitKey>,
     /// Each of these has a smaller need than the one before.
     marks: BTreeMap<WaitKey, u128>,
     /// These have had their turns, and their rows have yet to go.
@@ -65,8 +68,13 @@ impl Waitlist {
         cursor.head.insert(place);
     }
 
+    pub fn note_rowless(&mut self, place: WaitKey) {
+        self.cursor(place.lane()).rowless.insert(place);
+    }
+
     pub fn remove(&mut self, place: &WaitKey) {
         let cursor = self.cursor(place.lane());
+        cursor.rowless.remove(place);
         cursor.served.remove(place);
         cursor.head.remove(place);
     }
@@ -129,9 +137,9 @@ impl Waitlist {
 
     fn cursor(&mut self, lane: Lane) -> &mut Cursor {
         let index = self.lanes.iter().position(|(it, _)| *it == lane).unwrap_or_else(|| {
-            let (marks, served) = Default::default();
+            let (rowless, marks, served) = Default::default();
             self.lanes.reserve_exact(1);
-            self.lanes.push((lane, Cursor { head: Head::new(None), marks, served }));
+            self.lanes.push((lane, Cursor { head: Head::new(None), rowless, marks, served }));
             self.lanes.len() - 1
         });
         &mut self.lanes[index].1
@@ -145,16 +153,21 @@ impl Cursor {
         resource: &Resource,
         lane: Lane,
     ) -> Result<Option<&WaitKey>, StoreError> {
-        if lane == Lane::default() {
-            return self.head.first(|from| {
-                let from = (resource.clone(), (from.need, from.key));
-                let rows = WAITLISTS.resume(db, resource, Some(&from));
-                rows.map(|row| Ok(WaitKey::unranked(row?.0.1)))
-            });
-        }
         self.head.first(|from| {
-            let (prefix, from) = ((resource.clone(), lane), (resource.clone(), from));
-            RANKED_WAITLISTS.resume(db, &prefix, Some(&from)).map(|row| Ok(row?.0.1))
+            let rowless = self.rowless.range(&from..).take(CACHED + 1);
+            let mut places = Vec::from_iter(rowless.cloned().map(Ok));
+            if lane == Lane::default() {
+                let from = (resource.clone(), (from.need, from.key));
+                let rows = WAITLISTS.resume(db, resource, Some(&from)).take(CACHED + 1);
+                places.extend(rows.map(|row| Ok(WaitKey::unranked(row?.0.1))));
+            } else {
+                let (prefix, from) = ((resource.clone(), lane), (resource.clone(), from));
+                let rows = RANKED_WAITLISTS.resume(db, &prefix, Some(&from)).take(CACHED + 1);
+                places.extend(rows.map(|row| Ok(row?.0.1)));
+            }
+            // An error comes first.
+            places.sort_by(|a, b| a.as_ref().ok().cmp(&b.as_ref().ok()));
+            places.into_iter()
         })
     }
 

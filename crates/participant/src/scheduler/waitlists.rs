@@ -8,17 +8,22 @@
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Hours, Leg, Offset};
+use hashbrown::HashMap;
+use ledger::{Hours, Leg, Offset, Priority};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::largest_part;
 use crate::netting::{Book, Placing};
 use crate::scheduler::delay::Delay;
+use crate::scheduler::look::Queued;
 use crate::scheduler::netting_order::NettingOrder;
+use crate::scheduler::precedence::{GrossSupply, Precedence};
 use crate::scheduler::waitlist::{Funds, Next, Waitlist};
+use crate::state::earmarks::Earmarks;
 use crate::state::high_needs;
 use crate::state::schema::{
     Account, InstructionKey, RANKED_WAITLISTS, Rank, Resource, Shortfall, WAITLISTS, WaitKey,
@@ -54,9 +59,63 @@ struct List {
     /// Turns may need this many times the holdings. It doubles with each that runs out of patience,
     /// so that those whose counterparties are absent cannot keep the funds from the rest for long.
     overbooking: u128,
+    /// These credits have yet to be offered to those that wait.
+    unoffered: u128,
+    gross_supply: GrossSupply,
+    precedence: Option<Precedence>,
+    /// This is what [`Earmarks`] has for the list.
+    earmark: u128,
 }
 
 impl List {
+    fn publish(&mut self, resource: &Resource, earmarks: &Earmarks) {
+        let earmark =
+            self.promised + self.unoffered + self.precedence.as_ref().map_or(0, |it| it.need);
+        if std::mem::replace(&mut self.earmark, earmark) != earmark {
+            earmarks.set(resource, earmark);
+        }
+    }
+
+    /// Returns the next of those that are no latecomers.
+    fn next_in_order(
+        &mut self,
+        db: &dyn Read,
+        resource: &Resource,
+        funds: Funds,
+        (context, now): (&Context, Offset),
+        bypasses: &mut u32,
+    ) -> Result<Next, StoreError> {
+        loop {
+            let next =
+                self.waiting.next(db, resource, funds, (context.calendar(), now), bypasses)?;
+            match (&next, &self.precedence) {
+                (Next::Ready(place), Some(it)) if it.latecomers.contains(place) => {
+                    self.waiting.serve(place)
+                }
+                _ => return Ok(next),
+            }
+        }
+    }
+
+    /// Returns whether that has let any latecomers in.
+    fn end_precedence(&mut self) -> bool {
+        let latecomers = self.precedence.take().map(|it| it.latecomers).unwrap_or_default();
+        let has_any = !latecomers.is_empty();
+        latecomers.into_iter().for_each(|place| self.waiting.insert(place));
+        has_any
+    }
+
+    /// No more turns can be given now, and this one is next among those that were `overtaken`.
+    /// It returns whether any latecomers have been let in.
+    fn give_precedence(&mut self, overtaken: Option<WaitKey>, now: Offset) -> bool {
+        match (overtaken, &mut self.precedence) {
+            (Some(place), None) => self.precedence = Some(Precedence::of(&place, now)),
+            (Some(place), Some(it)) if place.priority <= it.priority => it.need = place.need,
+            _ => return self.end_precedence(),
+        }
+        false
+    }
+
     /// Takes the one that is ready from its place. It returns `None` if that must wait for the turns that are out.
     fn next(
         &mut self,
@@ -68,11 +127,10 @@ impl List {
         bypasses: &mut u32,
     ) -> Result<Option<Next>, StoreError> {
         let (party, _) = resource.account().expect("nothing waits for a label");
-        let (when, has_agent) =
-            ((context.calendar(), now), context.keyring.roster().netting_agent.is_some());
+        let has_agent = context.keyring.roster().netting_agent.is_some();
         let saves_until = book.on_supply(resource, funds.supply, now).filter(|_| has_agent);
         let usual = loop {
-            let place = match self.waiting.next(db, resource, funds, when, bypasses)? {
+            let place = match self.next_in_order(db, resource, funds, (context, now), bypasses)? {
                 Next::Ready(place) => place,
                 Next::Unfinished => return Ok(Some(Next::Unfinished)),
                 waiting => break waiting,
@@ -130,6 +188,9 @@ struct Turn {
 
 pub struct Waitlists {
     lists: BTreeMap<Resource, List>,
+    pub earmarks: Arc<Earmarks>,
+    /// These places have no rows. Each lasts until its case changes or has its next look. It is never iterated.
+    queued: HashMap<InstructionKey, Queued>,
     /// When each list next has an instruction whose date comes.
     dates: BTreeSet<(Offset, Resource)>,
     /// When the calendar next opens or closes. All lists are stirred then.
@@ -152,6 +213,8 @@ impl Waitlists {
     pub(super) fn new() -> Self {
         Self {
             lists: BTreeMap::new(),
+            earmarks: Arc::default(),
+            queued: HashMap::new(),
             dates: BTreeSet::new(),
             calendar_changes_at: Some(Offset::ZERO),
             stirred: VecDeque::new(),
@@ -196,8 +259,10 @@ impl Waitlists {
     }
 
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
-    pub fn join(&mut self, resource: Resource, place: WaitKey) {
-        self.list(&resource).waiting.insert(place);
+    pub fn join(&mut self, resource: Resource, place: WaitKey, filed_at: Offset) {
+        let list = self.list(&resource);
+        list.precedence.iter_mut().for_each(|it| it.on_join(&place, filed_at));
+        list.waiting.insert(place);
         // The funds may be there already, and then no credit will come to stir the list.
         self.stir(&resource);
     }
@@ -206,8 +271,27 @@ impl Waitlists {
         if let Some(list) = self.lists.get_mut(resource) {
             list.waiting.remove(place);
             list.netting.remove(place);
+            list.precedence.iter_mut().for_each(|it| _ = it.latecomers.remove(place));
         }
         self.stir(resource);
+    }
+
+    pub(super) fn queue(&mut self, case: InstructionKey, queued: Queued) {
+        self.list(&queued.resource).waiting.note_rowless(queued.place.clone());
+        self.join(queued.resource.clone(), queued.place.clone(), queued.filed_at);
+        self.queued.insert(case, queued);
+    }
+
+    pub(super) fn unqueue(&mut self, case: &InstructionKey) {
+        if !self.queued.is_empty()
+            && let Some(Queued { resource, place, .. }) = self.queued.remove(case)
+        {
+            self.leave(&resource, &place);
+        }
+    }
+
+    pub fn has_had_turn(&self, case: &InstructionKey) -> bool {
+        self.turns.contains_key(case)
     }
 
     /// A commit has brought the account these legs.
@@ -216,10 +300,16 @@ impl Waitlists {
             return;
         }
         for leg in legs {
-            self.stir(&match leg.lot_received() {
-                None => Resource::Funds(account.clone()),
-                Some(name) => Resource::Lot(account.clone(), name, leg.amount),
-            });
+            let (resource, amount) = match leg.lot_received() {
+                None => (Resource::Funds(account.clone()), leg.amount.into()),
+                Some(name) => (Resource::Lot(account.clone(), name, leg.amount), 1),
+            };
+            if let Some(list) = self.lists.get_mut(&resource) {
+                list.gross_supply.on_credit(amount);
+                list.unoffered += amount;
+                list.publish(&resource, &self.earmarks);
+                self.stir(&resource);
+            }
         }
     }
 
@@ -256,8 +346,10 @@ impl Waitlists {
         is_dated: bool,
         now: Offset,
     ) {
-        let list = self.list(&resource);
+        let (earmarks, list) = (self.earmarks.clone(), self.list(&resource));
         (list.promised, list.turns_out) = (list.promised + need, list.turns_out + 1);
+        list.unoffered = list.unoffered.saturating_sub(need);
+        list.publish(&resource, &earmarks);
         self.turns_out += 1;
         self.least_window *= f64::from(!is_dated);
         self.stir(&resource);
@@ -336,7 +428,36 @@ impl Waitlists {
             list.is_stirred = false;
             let supply = resource.stored_supply(db)?;
             let funds = Funds { supply, high_needs: high_needs::sum(db, context, &resource, now)? };
+            let gross_supply = list.gross_supply.given(supply, list.precedence.as_ref(), now);
+            if list.precedence.as_ref().is_some_and(|it| it.ends_at() <= now) {
+                list.end_precedence();
+            }
+            let (party, _) = resource.account().expect("nothing waits for a label");
             let next = list.next(db, book, &resource, funds, (context, now), &mut bypasses)?;
+            if let None | Some(Next::Waiting(_)) = next {
+                // A high priority collects its funds anyway, and those that allow netting have an order of their own.
+                let may_precede = |it: &WaitKey| {
+                    it.priority != Priority::High
+                        && !book.contains(&(party.clone(), it.key.clone()))
+                };
+                let funds = Funds { supply: gross_supply, ..funds };
+                let overtaken = match list.next_in_order(
+                    db,
+                    &resource,
+                    funds,
+                    (context, now),
+                    &mut bypasses,
+                )? {
+                    Next::Ready(place) => Some(place).filter(may_precede),
+                    Next::Waiting(_) | Next::Unfinished => None,
+                };
+                if list.give_precedence(overtaken, now) {
+                    self.stir(&resource);
+                    continue;
+                }
+                list.unoffered = 0;
+                list.publish(&resource, &self.earmarks);
+            }
             let place = match next {
                 None => continue,
                 Some(Next::Ready(place)) => place,
@@ -345,6 +466,8 @@ impl Waitlists {
                     return Ok(None);
                 }
                 Some(Next::Waiting(date)) => {
+                    let ends_at = list.precedence.as_ref().map(Precedence::ends_at);
+                    let date = date.into_iter().chain(ends_at).min();
                     if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
                         self.dates.remove(&(earlier, resource.clone()));
                     }
@@ -355,7 +478,6 @@ impl Waitlists {
                     continue;
                 }
             };
-            let (party, _) = resource.account().expect("nothing waits for a label");
             let case = (party.clone(), place.key);
             let promise = largest_part(db, &case)?.unwrap_or((resource, place.need));
             self.begin_turn(&case, promise, place.hours != Hours::Always, now);
@@ -408,6 +530,7 @@ impl Waitlists {
         let list = self.lists.get_mut(&resource).expect("a list stays while it has promised");
         (list.promised, list.overbooking) = (list.promised - need, overbooking(list.overbooking));
         list.turns_out -= 1;
+        list.publish(&resource, &self.earmarks);
         self.turns_out -= 1;
         self.stir(&resource);
     }

@@ -12,6 +12,7 @@ use store::StoreError;
 use stream::{Abandoned, MemberId};
 
 use crate::state::directory::{Backing, StoredDirectory};
+use crate::state::earmarks::Earmarks;
 use crate::state::schema::Names;
 
 #[derive(Clone)]
@@ -26,6 +27,7 @@ pub struct Context {
     pub abandoned: Arc<[Abandoned]>,
     /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
     pub backlog: Duration,
+    pub(crate) earmarks: Arc<Earmarks>,
     /// If this is false, no instruction here has a high priority, and the others need not look for one.
     pub(crate) may_have_high_needs: bool,
 }

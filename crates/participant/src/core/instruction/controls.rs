@@ -144,7 +144,11 @@ impl Step<'_> {
             self.count_high_needs(control, 1, now)?;
         }
         if let Some((resource, place)) = life.place(key) {
-            self.in_order(Consequence::JoinWaitlist(resource.clone(), place.clone()));
+            self.in_order(Consequence::JoinWaitlist(
+                resource.clone(),
+                place.clone(),
+                life.filed_at,
+            ));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),
                 false => RANKED_WAITLISTS.insert(&mut self.db, &(resource, place), &()),
