@@ -23,7 +23,7 @@ use generation::Generation;
 use handshakes::Handshakes;
 use io_threads::IoThreads;
 use members::{FromMember, ToMember};
-use metrics::METRICS;
+use metrics::{METRICS, PRESSURES_EVERY_US};
 use peers::{Dialler, Peers};
 use pool::{Offloader, Pool, run_on};
 use rustc_hash::FxHashMap;
@@ -263,6 +263,9 @@ impl Node {
             METRICS.sequenced.inc_by(new.sequenced_bytes.saturating_sub(old.sequenced_bytes));
         }
         METRICS.connections.set(self.members.len() as i64);
+        if new.offset / PRESSURES_EVERY_US != old.offset / PRESSURES_EVERY_US || !new.leader {
+            METRICS.show_pressures(&self.replica.pressures());
+        }
         for (code, what) in new.alarms.iter().filter(|(code, _)| !old.alarms.contains_key(*code)) {
             tracing::warn!(code, what, "alarm raised");
         }

@@ -6,6 +6,7 @@
 //! Only shells count. Each keeps its metrics in a `static LazyLock`, which it forces as it starts,
 //! so that a count is exported while it is still zero. docs/operate/monitor.md lists them all.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
 use prometheus_client::encoding::prometheus_text;
@@ -18,6 +19,8 @@ pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::{Alarm, Health};
+
+pub type RealGauge = Gauge<f64, AtomicU64>;
 
 const PREFIX: &str = "harbourline";
 /// From a fast disk's sync to several decision timeouts.

@@ -55,9 +55,20 @@ pub struct Reading {
     pub per_s: f64,
 }
 
+/// A level and the delays behind it, for operators. For the ledger, each wait is the median member's.
+#[derive(Clone, Copy, Debug)]
+pub struct Pressure {
+    pub level: Level,
+    /// The delay that steers the level.
+    pub delay: Duration,
+    pub in_stream: Duration,
+    pub own_waits: OwnWaits,
+}
+
 #[derive(Default)]
 struct Controller {
     delay: Duration,
+    shed: u8,
     /// `None` while nothing is shed.
     integral: Option<f64>,
     idle_for: Duration,
@@ -78,8 +89,9 @@ impl Controller {
         self.integral = (self.integral.or((self.delay >= SHED_FROM).then_some(0.0)))
             .map(|it| (it + slope * elapsed.as_secs_f64()).clamp(LEAST, 0.0))
             .filter(|it| *it < 0.0 || excess_s > 0.0);
-        let admitted = (self.integral? - GAINS.0 * excess_s).clamp(LEAST, 0.0).exp();
-        Some(Level { member, shed: (256.0 * (1.0 - admitted)) as u8 })
+        let admitted = self.integral.map(|it| (it - GAINS.0 * excess_s).clamp(LEAST, 0.0).exp());
+        self.shed = (256.0 * (1.0 - admitted.unwrap_or(1.0))) as u8;
+        admitted.map(|_| Level { member, shed: self.shed })
     }
 }
 
@@ -186,6 +198,32 @@ impl Levels {
         self.ledger.delay
     }
 
+    /// Returns the ledger's, and those of the members that have a level or a queue.
+    pub fn pressures(&self) -> Vec<Pressure> {
+        let pressure = |member, it: &Controller, in_stream, own_waits| Pressure {
+            level: Level { member, shed: it.shed },
+            delay: it.delay,
+            in_stream,
+            own_waits,
+        };
+        let typical = OwnWaits {
+            at_node: self.median(|it| it.own_waits().at_node),
+            at_clients: self.median(|it| it.own_waits().at_clients),
+        };
+        let in_stream = self.median(Member::wait_in_stream);
+        let ledger = pressure(MemberId::SEQUENCER, &self.ledger, in_stream, typical);
+        let members = (self.members.iter())
+            .filter(|(_, it)| it.controller.shed > 0 || it.whole_wait() >= AIM / 4)
+            .map(|(id, it)| pressure(*id, &it.controller, it.wait_in_stream(), it.own_waits()));
+        members.chain([ledger]).collect()
+    }
+
+    fn median(&self, wait: impl Fn(&Member) -> Duration) -> Duration {
+        let mut waits = Vec::from_iter(self.members.values().map(wait));
+        let Some(last) = waits.len().checked_sub(1) else { return Duration::ZERO };
+        *waits.select_nth_unstable(last / 2).1
+    }
+
     pub fn fastest_commit(&self) -> Duration {
         self.commit.least.unwrap_or_default()
     }
@@ -213,10 +251,8 @@ impl Levels {
         if unread.sum::<usize>() <= SHORT_LINE {
             return Duration::ZERO;
         }
-        let mut delays = Vec::from_iter(self.members.values().map(Member::whole_wait));
-        let middle = (delays.len() - 1) / 2;
         // Where all queue, so do their answers to clients, which nothing measures.
-        *delays.select_nth_unstable(middle).1 * 3 / 2 + self.commit.latest
+        self.median(Member::whole_wait) * 3 / 2 + self.commit.latest
     }
 }
 
