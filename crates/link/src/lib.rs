@@ -327,6 +327,11 @@ impl Sender {
         self.link.outbox().admission().shed(self.link.member)
     }
 
+    /// See [`Outbox::is_stuck`].
+    pub fn is_stuck(&self) -> bool {
+        self.link.outbox().is_stuck(self.link.now())
+    }
+
     /// See [`Outbox::set_saturated`].
     pub fn set_saturated(&self, is_saturated: bool) {
         self.link.outbox().set_saturated(is_saturated);

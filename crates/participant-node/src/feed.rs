@@ -97,7 +97,8 @@ impl Feed {
     }
 
     fn try_turn(&mut self, context: &mut Context, now: Instant) -> Result<(), Stop> {
-        if let Some(is_saturated) = self.saturation.sample_if_due(now, self.shared.workers.pool()) {
+        let (pool, is_stuck) = (self.shared.workers.pool(), || self.serving.link.is_stuck());
+        if let Some(is_saturated) = self.saturation.sample_if_due(now, pool, is_stuck) {
             self.serving.link.set_saturated(is_saturated);
         }
         let _applied = self.take_back(context)?;

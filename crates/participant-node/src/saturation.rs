@@ -2,6 +2,9 @@
 //!
 //! That queue is in sockets and in clients' buffers, where nothing can time it, and the log may be calm
 //! meanwhile. But a thread with a standing queue never rests, and the runtime counts that.
+//!
+//! On a starved machine the thread is not busy, but waits for a processor, and the log stops before anybody
+//! has seen a queue. The kernel counts that wait, which tells such a node from one that was paused.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +13,8 @@ use tokio::runtime::Handle;
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 /// The runtime does not count the time that it spends polling its sockets.
 const BUSY_SHARE: f64 = 0.85;
+/// A thread is starved if it waits for a processor for this share of its time.
+const STARVED_SHARE: f64 = 0.25;
 /// A pause of the process, however long, is only one.
 const SAMPLES_IN_A_ROW: u32 = 2;
 
@@ -18,16 +23,29 @@ pub struct Saturation {
     sampled_at: Instant,
     /// By worker, since one client's exchange is one task.
     busy: Vec<Duration>,
+    waited: Duration,
     in_a_row: u32,
 }
 
 impl Saturation {
     pub fn new(api: Handle) -> Self {
-        Self { sampled_at: Instant::now(), busy: busy_times(&api), in_a_row: 0, api }
+        Self {
+            sampled_at: Instant::now(),
+            busy: busy_times(&api),
+            waited: run_queue_wait().unwrap_or_default(),
+            in_a_row: 0,
+            api,
+        }
     }
 
-    /// Whether the API or its `pool` of workers is saturated, if a sample was due.
-    pub fn sample_if_due(&mut self, now: Instant, pool: Option<&Handle>) -> Option<bool> {
+    /// Whether the API or its `pool` of workers is saturated, if a sample was due. Starvation counts only
+    /// while the node's new work `is_stuck`, since otherwise the leader sees the queues.
+    pub fn sample_if_due(
+        &mut self,
+        now: Instant,
+        pool: Option<&Handle>,
+        is_stuck: impl FnOnce() -> bool,
+    ) -> Option<bool> {
         let elapsed = Some(now - self.sampled_at).filter(|it| *it >= SAMPLE_EVERY)?;
         // The threads of the pool share one queue, so their mean counts.
         let mean = |all: Vec<Duration>| all.iter().sum::<Duration>() / all.len() as u32;
@@ -35,10 +53,18 @@ impl Saturation {
         let before = std::mem::replace(&mut self.busy, busy.collect());
         let limit = elapsed.mul_f64(BUSY_SHARE);
         let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
-        self.in_a_row = if is_busy { self.in_a_row.saturating_add(1) } else { 0 };
+        let waited = std::mem::replace(&mut self.waited, run_queue_wait().unwrap_or_default());
+        let is_starved = is_stuck() && self.waited >= waited + elapsed.mul_f64(STARVED_SHARE);
+        self.in_a_row = if is_busy || is_starved { self.in_a_row.saturating_add(1) } else { 0 };
         self.sampled_at = now;
         Some(self.in_a_row >= SAMPLES_IN_A_ROW)
     }
+}
+
+/// How long the main thread, which serves the API, has been ready to run without a processor. Only Linux says.
+fn run_queue_wait() -> Option<Duration> {
+    let figures = std::fs::read_to_string("/proc/self/schedstat").ok()?;
+    figures.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 fn busy_times(runtime: &Handle) -> Vec<Duration> {
@@ -56,11 +82,11 @@ mod tests {
     async fn a_thread_that_never_rests_is_saturated_until_it_does() {
         let mut saturation = Saturation::new(Handle::current());
         let samples = async {
-            while saturation.sample_if_due(Instant::now(), None) != Some(true) {
+            while saturation.sample_if_due(Instant::now(), None, || false) != Some(true) {
                 std::thread::sleep(Duration::from_millis(10));
                 tokio::task::yield_now().await;
             }
-            while saturation.sample_if_due(Instant::now(), None) != Some(false) {
+            while saturation.sample_if_due(Instant::now(), None, || false) != Some(false) {
                 sleep(SAMPLE_EVERY).await;
             }
         };

@@ -19,7 +19,9 @@ use std::time::Duration;
 use ledger::{Code, InstructionState, Obstacle, Offset, Outcome, TradeState};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
-use stream::{Congestion, LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark};
+use stream::{
+    Congestion, LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId, OverloadMark,
+};
 
 use crate::Context;
 use crate::state::schema::{Bottleneck, Episode, InstructionRecord, OVERLOADS, PAST_OVERLOADS};
@@ -29,9 +31,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 const MARGIN: Duration = Duration::from_secs(4);
 /// Those who were turned away come back the later, the longer an overload has lasted. So it also
 /// counts for half as long again, up to this.
-const AFTERMATH: Duration = Duration::from_secs(12);
-/// Nothing counts for longer after its last sign, however late the log has learnt of that.
-const LONGEST_AFTER_A_SIGN: Duration = MARGIN.saturating_add(AFTERMATH);
+const AFTERMATH: Duration = LONGEST_AFTER_A_SIGN.saturating_sub(MARGIN);
 /// The first sign of an overload comes about this long after it has begun to hold trades up.
 const UNNOTICED_FOR: Duration = Duration::from_millis(500);
 /// After this long, the leader has marked an overload as lasting, unless it was a hiccup.

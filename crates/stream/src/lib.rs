@@ -28,7 +28,7 @@ pub use charter::{Amendment, Approval, Basis, Charter, Council, GovernorKeys, Or
 pub use epoch_history::EpochHistory;
 pub use fail_slow::{Limp, Sample};
 pub use log::*;
-pub use mark::{LASTING_OVERLOAD, MarkedOverload, OverloadMark};
+pub use mark::{LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, OverloadMark};
 pub use outbox::{Busy, Congestion, Outbox};
 pub use policy::{MemberPolicy, Pins, Policy};
 pub use preview::{Premise, Preview};

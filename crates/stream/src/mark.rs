@@ -14,6 +14,8 @@ use crate::{Class, Delivery, MemberId, Submission, Timestamp};
 
 /// A shorter overload is a hiccup, which counts only for the trades whose time ends during it.
 pub const LASTING_OVERLOAD: Duration = Duration::from_millis(1250);
+/// No overload counts for longer after its last sign, however late the log has learnt of that.
+pub const LONGEST_AFTER_A_SIGN: Duration = Duration::from_secs(16);
 /// No message of a member begins so.
 const PREFIX: &[u8] = b"\xff\xffoverload";
 
@@ -60,9 +62,9 @@ impl OverloadMark {
         self.members.iter().all(|it| earlier.members.iter().any(|old| key(old) == key(it)))
     }
 
-    /// The members whose overload has lasted by that time.
+    /// The members whose overload has lasted by that time, and still counts.
     pub fn lasting(&self, time: Timestamp) -> impl Iterator<Item = MemberId> {
         let lasting = self.members.iter().filter(move |it| it.since.plus(LASTING_OVERLOAD) <= time);
-        lasting.map(|it| it.member)
+        lasting.filter(move |it| time <= it.seen_at.plus(LONGEST_AFTER_A_SIGN)).map(|it| it.member)
     }
 }

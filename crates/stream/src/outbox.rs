@@ -437,6 +437,11 @@ impl Outbox {
         self.is_saturation_due |= is_saturated;
     }
 
+    /// Whether a line of new work is waiting for the log, and not for the member's quota.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.check_quota().is_ok() && self.admission.deferral.in_flight.is_stuck(now)
+    }
+
     /// What this member's own admission control knows of who cannot keep up.
     pub fn congestion(&self) -> Congestion {
         let deferral = &self.admission.deferral;

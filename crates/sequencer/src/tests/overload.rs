@@ -8,8 +8,8 @@ use bytes::Buf;
 use rand::RngExt;
 use stream::wire::Request;
 use stream::{
-    AdmissionError, AdmissionRequest, Class, DedupKey, MemberId, MemberPolicy, OverloadMark, Quota,
-    Submission, Timestamp, Work,
+    AdmissionError, AdmissionRequest, Class, DedupKey, LONGEST_AFTER_A_SIGN, MemberId,
+    MemberPolicy, OverloadMark, Quota, Submission, Timestamp, Work,
 };
 
 use super::submission;
@@ -577,6 +577,36 @@ fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_
                 && members[0].since < settle_by
         });
         assert_eq!(is_in_time, (saturated > 0).then_some(true));
+    }
+}
+
+/// Bug 941. The members give their signs before the log stops, or just after, and then again at the end.
+#[test]
+fn an_overload_is_marked_however_long_the_log_then_stands_still_but_not_for_all_of_that_time() {
+    for signs in [0..3, 4..12] {
+        let mut world = super::quotas::with_a_small_quota();
+        let member = world.join_from_the_beginning(2, 0);
+        world.run_ms(3000);
+        let (stopped_at, leader) = (world.true_time().plus(Duration::from_secs(1)), world.leader());
+        for quarter in 0..180 {
+            for replica in [leader, (leader + 1) % 3] {
+                match quarter {
+                    4 => world.lose_power(replica),
+                    160 => world.start(replica),
+                    _ => {}
+                }
+            }
+            let is_saturated = signs.contains(&quarter) || quarter >= 150;
+            world.members[member].outbox.set_saturated(is_saturated);
+            world.run_ms(250);
+        }
+        let after = |seconds| stopped_at.plus(Duration::from_secs(seconds));
+        let mut later = world.members[member].read.iter().filter(|it| it.timestamp > after(30));
+        let named = later.find_map(OverloadMark::of).unwrap().members;
+        let covers = |time| {
+            named.iter().any(|it| (it.since..it.seen_at.plus(LONGEST_AFTER_A_SIGN)).contains(&time))
+        };
+        assert_eq!([after(3), after(25)].map(covers), [true, false], "{signs:?}");
     }
 }
 

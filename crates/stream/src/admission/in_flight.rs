@@ -13,6 +13,7 @@ const AIM: Duration = Duration::from_millis(80);
 const LEAST_WINDOW: usize = 2 * REPORT_SETTLED_EVERY;
 /// A longer round trip is taken for a queue, even if there has never been a shorter.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(250);
+const STUCK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct InFlight {
@@ -64,6 +65,11 @@ impl InFlight {
 
     pub fn room(&self) -> usize {
         self.window().saturating_sub(self.unsettled.len())
+    }
+
+    /// Whether half of the least window has been out for long.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.unsettled.get(LEAST_WINDOW / 2).is_some_and(|sent_at| now >= *sent_at + STUCK_AFTER)
     }
 
     /// How long new work is queueing for the leader, if there is enough of it to be a queue.

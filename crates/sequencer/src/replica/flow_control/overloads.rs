@@ -6,12 +6,16 @@
 //! A sudden overload often deposes the leader, and the next one's first entry then ends the time of many
 //! trades before any member has found it. So that entry has a mark already, for every participant. It is
 //! made of the log's last mark, and of what members have told this replica while they looked for a leader.
+//! That holds however long the log has stood still, since the trades that ended meanwhile have yet to be told why.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use stream::{LASTING_OVERLOAD, MarkedOverload, MemberId, OverloadMark, Submission, Timestamp};
+use stream::{
+    LASTING_OVERLOAD, LONGEST_AFTER_A_SIGN, MarkedOverload, MemberId, OverloadMark, Submission,
+    Timestamp,
+};
 
 use crate::replica::history::History;
 
@@ -22,13 +26,14 @@ const RESUMES_WITHIN: Duration = Duration::from_secs(2);
 /// A longer gap between two reviews means that the leader was held up, and saw no signs for that reason.
 const HELD_UP: Duration = Duration::from_millis(200);
 /// The ledger as a whole is overloaded once a quarter of its members are, within these bounds. No mark
-/// names more members than the second.
+/// names more members than the second, besides as many bygone overloads.
 const WIDESPREAD: (usize, usize) = (3, 32);
 /// Between two marks: if the second has news, and if it has none.
 const MARKS_APART: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A member that has been away for longer gets no marks, which would keep the log from being pruned.
 const AWAY_AFTER: Duration = Duration::from_secs(30);
 /// While the log stands still, nothing shows that an overload has ended. It is taken to last this long.
+/// An older one is *bygone*: it is marked once, and later signs do not continue it.
 const OLDEST_INHERITED: Duration = Duration::from_secs(10);
 /// A new leader may mark what it has taken over for up to this long, with no sign of its own.
 pub const INHERITED_FOR: Duration = Duration::from_secs(1);
@@ -37,12 +42,22 @@ const ROUND_OF_REPLICAS: Duration = Duration::from_secs(4);
 
 /// When members have said that they are overloaded, which a replica keeps whether it leads or not.
 #[derive(Default)]
-pub struct Saturations(BTreeMap<MemberId, Range<Duration>>);
+pub struct Saturations {
+    latest: BTreeMap<MemberId, Range<Duration>>,
+    /// A starved member may fall silent for a while, and the log may not have moved since it last spoke.
+    earlier: BTreeMap<MemberId, Range<Duration>>,
+}
 
 impl Saturations {
     pub fn note(&mut self, now: Duration, member: MemberId) {
-        let unbroken = self.0.get(&member).filter(|it| now < it.end + ROUND_OF_REPLICAS);
-        self.0.insert(member, unbroken.map_or(now, |it| it.start)..now);
+        let latest = self.latest.entry(member).or_insert(now..now);
+        if now >= latest.end + ROUND_OF_REPLICAS {
+            let Range { start, end } = std::mem::replace(latest, now..now);
+            let before =
+                self.earlier.get(&member).filter(|it| start < it.end + LONGEST_AFTER_A_SIGN);
+            self.earlier.insert(member, before.map_or(start, |it| it.start)..end);
+        }
+        latest.end = now;
     }
 }
 
@@ -64,6 +79,8 @@ pub struct Overloads {
     ended: BTreeMap<MemberId, Overload>,
     /// When each participant was last connected.
     readers: BTreeMap<MemberId, Duration>,
+    /// The next mark begins with these.
+    bygone: Vec<MarkedOverload>,
     reviewed_at: Duration,
     marked_at: Option<Duration>,
     has_taken_over: bool,
@@ -98,12 +115,31 @@ impl Overloads {
         history.policy.terms.keys().for_each(|member| self.add_reader(now, *member));
         let head = history.offset();
         // Whether the overload of which there was a sign at that time was still going on as the log stopped.
-        let is_open = |at: Timestamp| head < at.plus(LASTS_FOR) && time < at.plus(OLDEST_INHERITED);
+        let is_open = |at: Timestamp| head < at.plus(LASTS_FOR);
+        let is_bygone = |at: Timestamp| time >= at.plus(OLDEST_INHERITED);
         // Not by the mark's own time, or leaders that follow each other quickly would hand it on.
         let is_recent = is_open(history.overload_seen_at.plus(MARKS_APART.1));
         let mark = history.last_mark.as_ref().filter(|_| is_recent);
         let marked = mark.iter().flat_map(|(at, it)| it.members.iter().map(|it| (*it, *at)));
-        let said = saturations.0.iter().filter(|(_, it)| is_open(time.minus(now - it.end)));
+        let time_of = |moment: Duration| time.minus(now - moment);
+        let said = saturations.earlier.iter().chain(&saturations.latest);
+        let said = said.filter(|(_, it)| is_open(time_of(it.end)));
+        // It may have told the other replicas first.
+        let signs = |said: &Range<Duration>| {
+            time_of(said.start).minus(LASTING_OVERLOAD).max(head)..time_of(said.end)
+        };
+        let mut bygone = Self { readers: self.readers.clone(), ..Self::default() };
+        for (it, _) in marked.clone().filter(|(it, _)| is_bygone(it.seen_at)) {
+            bygone.note(now, it.since..it.seen_at, it.member);
+        }
+        for (member, said) in said.clone().filter(|(_, it)| is_bygone(time_of(it.end))) {
+            bygone.note(now, signs(said), *member);
+            self.add_reader(now, *member);
+        }
+        bygone.note_whole_ledger();
+        self.bygone = bygone.named().collect();
+        let marked = marked.filter(|(it, _)| !is_bygone(it.seen_at));
+        let said = said.filter(|(_, it)| !is_bygone(time_of(it.end)));
         let members = marked.clone().map(|it| it.0.member).chain(said.clone().map(|it| *it.0));
         // Then no sign has been missed, and a hiccup must not be made into more than it was.
         let is_orderly = time.since(head) < LASTING_OVERLOAD
@@ -114,11 +150,11 @@ impl Overloads {
             self.note(now.saturating_sub(age), since..seen_at, member);
         }
         for (member, said) in said {
-            let [since, seen_at] = [said.start, said.end].map(|it| time.minus(now - it));
             match is_orderly {
-                true => self.note(said.end, since.max(head)..seen_at, *member),
-                // It may have told the other replicas first.
-                false => self.note(now, since.minus(LASTING_OVERLOAD).max(head)..seen_at, *member),
+                true => {
+                    self.note(said.end, time_of(said.start).max(head)..time_of(said.end), *member)
+                }
+                false => self.note(now, signs(said), *member),
             }
             self.add_reader(now, *member);
         }
@@ -172,7 +208,8 @@ impl Overloads {
     pub fn mark(&mut self, now: Duration, after: Timestamp, time: Timestamp) -> Option<Submission> {
         let has_waited = |span| self.marked_at.is_none_or(|at| now >= at + span);
         let may_repeat = has_waited(MARKS_APART.1);
-        if self.members.is_empty() || self.readers.is_empty() || !has_waited(MARKS_APART.0) {
+        let is_calm = self.members.is_empty() && self.bygone.is_empty();
+        if is_calm || self.readers.is_empty() || !has_waited(MARKS_APART.0) {
             return None;
         }
         // No review is held while the log stands still.
@@ -182,15 +219,22 @@ impl Overloads {
         let is_lasting = |it: &Overload| it.since.plus(LASTING_OVERLOAD) <= time;
         let is_news = |it: &Overload| it.marked_as_lasting != Some(is_lasting(it));
         let named = Vec::from_iter(self.members.iter_mut().rev().take(WIDESPREAD.1));
-        if !named.iter().any(|(_, it)| is_news(it) || may_repeat && is_lasting(it)) {
+        let is_due = named.iter().any(|(_, it)| is_news(it) || may_repeat && is_lasting(it));
+        if !is_due && self.bygone.is_empty() {
             return None;
         }
         self.marked_at = Some(now);
-        let members = named.into_iter().map(|(member, overload)| {
-            overload.marked_as_lasting = Some(is_lasting(overload));
-            MarkedOverload { member: *member, since: overload.since, seen_at: overload.seen_at }
-        });
+        named.into_iter().for_each(|(_, it)| it.marked_as_lasting = Some(is_lasting(it)));
+        let members = std::mem::take(&mut self.bygone).into_iter().chain(self.named());
         let mark = OverloadMark { after, members: members.collect() };
         Some(mark.submission(self.readers.keys().copied()))
+    }
+
+    fn named(&self) -> impl Iterator<Item = MarkedOverload> {
+        self.members.iter().rev().take(WIDESPREAD.1).map(|(member, it)| MarkedOverload {
+            member: *member,
+            since: it.since,
+            seen_at: it.seen_at,
+        })
     }
 }
