@@ -329,7 +329,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 926: [a deletion that lands late takes a part that has been stored again](bugs/926-a-late-deletion-takes-a-part-that-was-stored-again.md)
 - 927: [a part that has been deleted can still be needed again](bugs/927-a-deleted-part-can-still-be-needed-again.md)
 - 942: [after a resumption, a member with new keys can wait for its operator](bugs/942-a-member-waits-after-a-resumption.md)
-- 941: [on a starved machine, trades that an overload has held up are told that they expired](bugs/941-expiry-is-said-on-a-starved-machine.md) (open)
+- 941: [on a starved machine, trades that an overload has held up are told that they expired](bugs/941-expiry-is-said-on-a-starved-machine.md)
 - 928: [a missing anchor that no catalog records is not reported after a start](bugs/928-an-anchor-that-no-catalog-records.md)
 - 832: [a deletion that lands late takes the anchor](bugs/832-a-late-deletion-takes-the-anchor.md)
 - 833: [a restart kept a full store full](bugs/833-a-restart-kept-a-full-store-full.md)

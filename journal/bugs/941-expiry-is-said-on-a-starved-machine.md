@@ -1,6 +1,6 @@
 # Bug 941: on a starved machine, trades that an overload has held up are told that they expired
 
-**This bug is open.** It is what is left of [209](209-expiry-said-under-overload.md).
+**This bug is fixed,** as the last section says. It was what was left of [209](209-expiry-said-under-overload.md).
 
 **How it shows.** The script of 209 gives a whole cluster two cores and 7,000 trades a second. If other work competes for those cores as well, some instructions that were funded and sent in time end as `EXPIRED`, and not as `OVERLOADED_UNTIL_DEADLINE`.
 At a load average of about 150 on 32 cores, that was between 500 and 7,900 of 70,000. They do not settle, and no party is told that they did. Only the reason is wrong.
@@ -11,7 +11,27 @@ The fix of [603](603-elections-prolong-an-overload.md) is not the cause, since a
 **What was done.** The message of `EXPIRED` said that the trade "was not sequenced before its expiry". That was false of an instruction that had had attempts, and pointed at the sender. A starved node looks like a paused one, so no node can know the cause.
 The message now says only that the time has passed without a settlement, and that the code does not say why. The documents say that it does not rule out overload. The choice of the code is left to the work on shedding load early.
 
-**Which test shows it.** `checks/breaches/941-expiry-said-on-a-starved-machine.py` is expected to fail. It depends on timing.
+**Which test shows it.** `checks/breaches/941-expiry-said-on-a-starved-machine.py` shows it, but depends on timing.
 
 **The script could hide the worst case.** It asked whether any trade had been told of the overload before it looked for expiries. So a ledger that was too starved to tell any gave "there was no overload", as one run did.
 It now looks for expiries first, goes on to its next try, and prints how the trades ended. With admission levels the bug is still there: two runs had 1,596 and 1,341 such trades.
+
+## The cause, and the fix
+
+We had taken the cause to be a race that a starved node must lose. Printing each expiry beside the leader's terms showed something plainer. In every bad run **the log had no leader for 17 to 21 s**,
+and all wrong expiries had fallen due in the first 3 s of that. There were two holes.
+
+- A new leader took over no sign that was more than 10 s old, and a replica kept only a member's latest run of signs. Such *bygone* overloads now go into the first mark, beside the current ones and apart from them.
+  Each still counts for only 16 s after its last sign, so an outage of an hour does not become an overload.
+- On a machine that is starved enough, the log stops before anybody has seen a queue, and the API's thread is not busy but waiting. Linux counts a thread's wait for a processor, and a paused process has none.
+  A node now says that it is overloaded if that wait is a quarter of its time while more than 16 of its submissions have been stuck for half a second.
+
+| run, at a load average of 120 to 180 | funded, sent in time and told `EXPIRED`: before | after |
+| --- | --- | --- |
+| the script, twice, with up to three tries each | 0 and 1,473 | 0 and 0 |
+| its workload, with 8 busy processes on the nodes' two cores | 5,421 | 0 |
+| the same with 20 | 7,965 | 0 |
+
+The two changes were not run apart. `an_overload_is_marked_however_long_the_log_then_stands_still_but_not_for_all_of_that_time` shows the first, and only these runs show the second.
+
+**What it rests on.** Some member must have reached a replica that later leads, and that has not restarted since.
