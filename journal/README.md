@@ -675,6 +675,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md)
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
+- 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)
 - 1142: [the simulator forbade what the fix of 628 requires](bugs/1142-the-simulator-forbade-what-628-requires.md)

@@ -2,6 +2,11 @@
 //!
 //! Its header is the first line that names every required column, between commas, semicolons or tabs.
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
+//!
+//! A comma between two digits, outside quotes, never parts a number from a column that is passed over.
+//! It may as well be within the number, so the row is refused.
+
+mod rows;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -9,13 +14,10 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use csv::{ByteRecord, ReaderBuilder, Terminator};
+use self::rows::{Row, Rows};
 
 /// The header must be within this much of the file's beginning.
 const MAX_HEAD_BYTES: u64 = 64 << 10;
-
-/// It is put after the file, where it ends the last row and makes an empty one, unless a quote is still open.
-const END: &[u8] = b"\n\x0c\x0c";
 
 /// The first of its names is the one that messages use. A header may have any, in either case.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,27 +54,26 @@ impl CsvError {
 
 pub struct CsvFile {
     path: PathBuf,
-    reader: csv::Reader<Box<dyn Read + Send>>,
+    reader: Rows<Box<dyn BufRead + Send>>,
     /// Each heading, and the column that it names.
     header: Vec<(String, Option<Column>)>,
     header_line: u64,
     delimiter: u8,
-    row: ByteRecord,
-}
-
-fn parser(delimiter: u8) -> ReaderBuilder {
-    let mut builder = ReaderBuilder::new();
-    // A carriage return is left to the trimming of cells, so that the reader's count of lines is exact.
-    builder
-        .delimiter(delimiter)
-        .terminator(Terminator::Any(b'\n'))
-        .has_headers(false)
-        .flexible(true);
-    builder
+    row: Row,
 }
 
 fn text_of(cell: &[u8]) -> String {
     String::from_utf8_lossy(cell).trim().to_owned()
+}
+
+/// A date is the one thing that begins with a digit, and is known to be no piece of a number.
+fn is_date(cell: &[u8]) -> bool {
+    let text = text_of(cell);
+    let day = text.split([' ', 'T']).next().unwrap_or_default();
+    ['-', '/', '.'].into_iter().any(|mark| {
+        let lengths = Vec::from_iter(day.split(mark).map(str::len));
+        matches!(lengths[..], [4, 1..=2, 1..=2] | [1..=2, 1..=3, 2 | 4])
+    })
 }
 
 impl CsvFile {
@@ -81,9 +82,10 @@ impl CsvFile {
         let mut text = BufReader::new(crate::decoding(File::open(path).map_err(unreadable)?));
         let required = || columns.iter().filter(|it| matches!(it, Column::Required(_)));
         let as_header = |line: &[u8], delimiter| {
-            let cells = parser(delimiter).from_reader(line).into_byte_records().next()?.ok()?;
+            let mut row = Row::default();
+            Rows::new(line, delimiter).read(&mut row).ok()?;
             let column = |heading: &str| columns.iter().copied().find(|it| it.is_called(heading));
-            let header = Vec::from_iter(cells.iter().map(|it| (text_of(it), column(&text_of(it)))));
+            let header = Vec::from_iter(row.cells().map(|it| (text_of(it), column(&text_of(it)))));
             let has = |column: &Column| header.iter().any(|(_, it)| *it == Some(*column));
             required().all(has).then_some((delimiter, header))
         };
@@ -106,9 +108,9 @@ impl CsvFile {
             let why = format!("two columns give the {}. Rename one", column.names()[0]);
             return Err(CsvError::at(path, header_line, why));
         }
-        let rest: Box<dyn Read + Send> = Box::new(text.chain(END));
-        let (path, reader) = (path.to_owned(), parser(delimiter).from_reader(rest));
-        Ok(Self { path, reader, header, header_line, delimiter, row: ByteRecord::new() })
+        let rest: Box<dyn BufRead + Send> = Box::new(text);
+        let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
+        Ok(Self { path, reader, header, header_line, delimiter, row: Row::default() })
     }
 
     /// The headings that name no column. One may be a misspelling, so tell the user.
@@ -125,38 +127,36 @@ impl CsvFile {
         self.header.iter().position(|(_, it)| *it == Some(column))
     }
 
+    fn is_passed_over(&self, place: usize) -> bool {
+        self.header.get(place).is_none_or(|(_, column)| column.is_none())
+    }
+
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
     pub fn advance(&mut self) -> Result<bool, CsvError> {
         loop {
-            let read = self.reader.read_byte_record(&mut self.row);
+            let read = self.reader.read(&mut self.row);
             if !read.map_err(|error| self.error(error))? {
                 return Ok(false);
             }
-            if self.row.as_slice().ends_with(END) {
+            if self.row.has_open_quote() {
                 return Err(self.error("a quote is never closed"));
             }
-            let filled = self.row.iter().enumerate().filter(|(_, it)| !it.trim_ascii().is_empty());
-            // In a row that is too long, a cell that is passed over may be the rest of a number.
-            let is_too_long = self.row.len() > self.header.len();
-            let may_end_at = |last: usize| {
-                self.header.get(last).is_some_and(|it| it.1.is_some() || !is_too_long)
-            };
-            match filled.map(|(place, _)| place).max() {
-                None => {}
-                Some(last) if may_end_at(last) => return Ok(true),
-                Some(_) => {
-                    return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
-                }
+            let cells = self.row.cells().enumerate();
+            let mut filled = cells.filter(|(_, it)| !it.trim_ascii().is_empty()).peekable();
+            if filled.peek().is_none() {
+                continue;
             }
+            // Even an empty cell too many may have been pushed out by one that nothing checks.
+            if self.row.len() > self.header.len() && filled.any(|it| self.is_passed_over(it.0)) {
+                return Err(self.error("it has more cells than the header. Put quotes around a cell that has the separator in it"));
+            }
+            return Ok(true);
         }
     }
 
     /// Where the present row begins, counted from 1.
     pub fn line(&self) -> u64 {
-        let within = self.row.as_slice().iter().filter(|byte| **byte == b'\n').count() as u64;
-        // A quote that is never closed takes the row's own end with it.
-        let end = u64::from(!self.row.as_slice().ends_with(END));
-        (self.header_line + self.reader.position().line()).saturating_sub(within + end)
+        self.header_line + self.reader.line_of(&self.row)
     }
 
     pub fn error(&self, why: impl Display) -> CsvError {
@@ -170,7 +170,7 @@ impl CsvFile {
         parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<Option<T>, CsvError> {
         let text =
-            text_of(self.place_of(column).and_then(|it| self.row.get(it)).unwrap_or_default());
+            text_of(self.place_of(column).and_then(|it| self.row.cell(it)).unwrap_or_default());
         let wrong = |why| {
             let shown = String::from_iter(text.chars().take(70));
             self.error(format!("the {} {shown:?} cannot be read. {why}", column.names()[0]))
@@ -178,12 +178,42 @@ impl CsvFile {
         (!text.is_empty()).then(|| parse(&text).map_err(wrong)).transpose()
     }
 
-    /// Returns the cell after a column's, if a comma parts the two and nothing reads it.
-    /// It may be the rest of a number that was written without quotes.
-    pub fn unread_after_comma(&self, column: Column) -> Option<String> {
-        let next = self.place_of(column)? + 1;
-        let is_unread = self.delimiter == b',' && self.header.get(next)?.1.is_none();
-        self.row.get(next).filter(|_| is_unread).map(text_of)
+    /// Refuses the present row if the cell at `place` and the next one may be pieces of one number.
+    fn check_apart(&self, place: usize) -> Result<(), CsvError> {
+        let (Some(left), Some(right)) = (self.row.unquoted(place), self.row.unquoted(place + 1))
+        else {
+            return Ok(());
+        };
+        let is_ambiguous = self.delimiter == b','
+            && (self.is_passed_over(place) || self.is_passed_over(place + 1))
+            && [left.last(), right.first()].iter().all(|it| it.is_some_and(u8::is_ascii_digit))
+            && !(is_date(left) || is_date(right));
+        if !is_ambiguous {
+            return Ok(());
+        }
+        let joined = format!("{},{}", text_of(left), text_of(right)).escape_debug().to_string();
+        Err(self.error(format!(
+            "{joined:.40} may be one number or two cells. Put quotes around each number, \
+             delete the unused column beside it, or save the file with semicolons"
+        )))
+    }
+
+    /// Reads a number that every row has. If a cell before it has fallen in two, this finds the
+    /// number itself in the next column, and so refuses that row too.
+    pub fn required_number<T: FromStr<Err: Display>>(&self, column: Column) -> Result<T, CsvError> {
+        self.place_of(column).map_or(Ok(()), |place| self.check_apart(place))?;
+        self.required(column)
+    }
+
+    /// Reads a number that a row may lack, in whose place the rest of the cell before it could stand.
+    pub fn optional_number<T: FromStr<Err: Display>>(
+        &self,
+        column: Column,
+    ) -> Result<Option<T>, CsvError> {
+        if let Some(place) = self.place_of(column) {
+            (place.saturating_sub(1)..=place).try_for_each(|it| self.check_apart(it))?;
+        }
+        self.optional(column)
     }
 
     pub fn optional<T: FromStr<Err: Display>>(
@@ -211,7 +241,7 @@ mod tests {
         let rows = || {
             let (mut file, mut rows) = (CsvFile::open(saved.path(), &[NAME, COUNT])?, Vec::new());
             while file.advance()? {
-                rows.push((file.line(), file.required(NAME)?, file.required(COUNT)?));
+                rows.push((file.line(), file.required(NAME)?, file.required_number(COUNT)?));
             }
             Ok(rows)
         };
@@ -230,10 +260,34 @@ mod tests {
     }
 
     #[test]
+    fn a_bare_comma_between_digits_never_ends_a_number() {
+        let under_header = |row| read(&format!("name,price,count,note,desk\na,{row}"));
+        for row in [",12,34,567", ",1,2345", ",0,125,", ",1,5 EUR", ",1,2E+9", ",1,500-", "1,25,7"]
+        {
+            let why = under_header(row).unwrap_err();
+            assert!(why.starts_with(", line 2: ") && why.contains("may be one number"), "{why}");
+        }
+        for row in [
+            "9,12",
+            ",\"12\",34",
+            ",12,\"34\"",
+            ",12,,34",
+            ",12,x1",
+            ",12,2027-01-08",
+            ",12,8/1/27",
+        ] {
+            assert_eq!(under_header(row), Ok(vec![(2, "a".into(), 12)]), "{row}");
+        }
+        assert!(read("count,note,name\n\n12,34,a").unwrap_err().starts_with(", line 3: 12,34"));
+        assert_eq!(read("name;count;note\na;12;34"), Ok(vec![(2, "a".into(), 12)]));
+    }
+
+    #[test]
     fn no_row_is_dropped_or_cut_short_in_silence() {
         for (text, beginning) in [
             ("name,count\na,1\nb,1,234\n", ", line 3: it has more cells"),
             ("name,count,note\na,1,\nb,1,234,\n", ", line 3: it has more cells"),
+            ("name,price,count\na,1,234,\n", ", line 2: it has more cells"),
             ("name,count\na,1\nb\n", ", line 3: it has no count"),
             ("name,count\n\na,x\n", ", line 3: the count \"x\""),
             ("name,count,note\na,1,\"open\nb,2,\n", ", line 2: a quote"),

@@ -46,7 +46,7 @@ impl NamesFile {
                 name: file.required(INSTRUMENT)?,
                 kind: file.required(KIND)?,
                 issuer: file.required(ISSUER)?,
-                decimals: file.optional(DECIMALS)?,
+                decimals: file.optional_number(DECIMALS)?,
                 isin: file.optional(ISIN)?,
             });
             Ok(())

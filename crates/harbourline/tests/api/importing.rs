@@ -77,14 +77,20 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
         let refusal = failure(&mut command(&test, "import p.csv --as registrar"));
         assert!(refusal.0 == code && refusal.1.contains("line 203:"), "{last}: {refusal:?}");
     }
-    for amount in ["1,500.00", "1,500", "1500,25", "1,500.125"] {
-        save("p.csv", &format!("owner,instrument,amount,note\nregistrar,B1,{amount}"));
+    for amount in ["1,500.00", "1,500", "1500,25", "1,500.125", "12,34,567", "1500,125"] {
+        save("p.csv", &format!("owner,instrument,amount,note,desk\nregistrar,B1,{amount}"));
         let (_, why) = failure(&mut command(&test, "import p.csv --as registrar"));
-        assert!(why.contains(&format!("line 2: {amount} may be one amount")), "{why}");
+        let shown = amount.trim_end_matches(",567");
+        assert!(why.contains(&format!("line 2: {shown} may be one number")), "{why}");
+    }
+    for columns in ["coupon,decimals", "decimals,note"] {
+        save("more.csv", &format!("name,kind,issuer,{columns}\nBUND,bond,registrar,2,5"));
+        let (_, why) = failure(&mut command(&test, "govern add-instruments more.csv"));
+        assert!(why.contains("line 2: 2,5 may be one number"), "{why}");
     }
     save(
         "p.csv",
-        "owner,instrument,amount,note\nregistrar,B1,\"1,500.00\",7\nregistrar,B2,2500,99.5",
+        "owner,instrument,amount,note\nregistrar,B1,\"1,500.00\",7\nregistrar,B2,\"2500\",99.5",
     );
     assert_eq!(run("import p.csv --check --as registrar"), json!([2, 0, 0]));
     save_with(&rows, share);

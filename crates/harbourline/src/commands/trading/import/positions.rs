@@ -47,7 +47,6 @@ struct Row {
     instrument: Option<Instrument>,
     isin: Option<Isin>,
     amount: String,
-    after_amount: Option<String>,
     line: u64,
 }
 
@@ -72,8 +71,7 @@ impl Positions {
                     owner: file.required(OWNER)?,
                     instrument: file.optional(INSTRUMENT)?,
                     isin: file.optional(ISIN)?,
-                    amount: file.required(amount)?,
-                    after_amount: file.unread_after_comma(amount),
+                    amount: file.required_number(amount)?,
                     line: file.line(),
                 });
             }
@@ -130,7 +128,7 @@ struct Names<'a> {
 impl Names<'_> {
     /// `None` if its amount is zero.
     fn position(&self, row: Row) -> Result<Option<Position>, String> {
-        let Row { owner, instrument, isin, amount, after_amount, line } = row;
+        let Row { owner, instrument, isin, amount, line } = row;
         let instrument = self.instrument(instrument, isin)?;
         self.directory.host(&owner).map_err(|it| it.message)?;
         let issuer = self.directory.issuer(&instrument).map_err(|it| it.message)?;
@@ -141,17 +139,6 @@ impl Names<'_> {
             let shown = String::from_iter(amount.chars().take(40));
             format!("the amount {shown:?} of {instrument} cannot be read. {why}{advice}")
         };
-        // Digits that are grouped in thousands count even if they have too many decimals.
-        let is_number = |it: &String| {
-            matches!(number::units(it, decimals, self.mark), Ok(_) | Err(BadNumber::Ambiguous))
-                || number::units(it, decimals, Some(DecimalMark::Point)) != Err(BadNumber::NoNumber)
-        };
-        if let Some(joined) = after_amount.map(|it| format!("{amount},{it}")).filter(is_number) {
-            return Err(format!(
-                "{joined:.40} may be one amount or two cells. Put quotes around one amount. \
-                 Otherwise delete the column after it, or save the file with semicolons"
-            ));
-        }
         let amount = match number::units(&amount, decimals, self.mark).map_err(unreadable)? {
             0 => return Ok(None),
             units => Amount::try_from(units).map_err(|_| unreadable(BadNumber::TooLarge))?,

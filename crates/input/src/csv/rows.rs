@@ -1,0 +1,89 @@
+//! The rows of CSV text. They come from the `csv` crate's parser, since its reader does not tell which cells had quotes.
+
+use std::io::{self, BufRead, Chain};
+
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
+
+/// It is put after the text, where it ends the last row and makes an empty one, unless a quote is still open.
+const END: &[u8] = b"\n\x0c\x0c";
+
+#[derive(Default)]
+pub struct Row {
+    bytes: Vec<u8>,
+    cells: Vec<Cell>,
+}
+
+struct Cell {
+    bytes: std::ops::Range<usize>,
+    had_quotes: bool,
+}
+
+impl Row {
+    pub fn len(&self) -> usize {
+        self.cells.len()
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = &[u8]> {
+        (0..).map_while(|place| self.cell(place))
+    }
+
+    pub fn cell(&self, place: usize) -> Option<&[u8]> {
+        Some(&self.bytes[self.cells.get(place)?.bytes.clone()])
+    }
+
+    pub fn unquoted(&self, place: usize) -> Option<&[u8]> {
+        self.cell(place).filter(|_| !self.cells[place].had_quotes)
+    }
+
+    pub fn has_open_quote(&self) -> bool {
+        self.bytes.ends_with(END)
+    }
+}
+
+pub struct Rows<R> {
+    text: Chain<R, &'static [u8]>,
+    parser: Reader,
+}
+
+impl<R: BufRead> Rows<R> {
+    pub fn new(text: R, delimiter: u8) -> Self {
+        // A carriage return is left to the trimming of cells, so that the count of lines is exact.
+        let parser =
+            ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
+        Self { text: text.chain(END), parser }
+    }
+
+    /// Returns the line, counted from 1, on which the row begins that has just been read.
+    pub fn line_of(&self, row: &Row) -> u64 {
+        let within = row.bytes.iter().filter(|byte| **byte == b'\n').count() as u64;
+        // A quote that is never closed takes the row's own end with it.
+        self.parser.line().saturating_sub(within + u64::from(!row.has_open_quote()))
+    }
+
+    /// Replaces `row` with the next one. Returns false at the end of the text.
+    pub fn read(&mut self, row: &mut Row) -> io::Result<bool> {
+        row.bytes.clear();
+        row.cells.clear();
+        let (mut piece, mut start, mut first_byte) = ([0; 256], 0, None);
+        loop {
+            let text = self.text.fill_buf()?;
+            let (result, read, written) = self.parser.read_field(text, &mut piece);
+            // The parser takes empty lines together with the cell that follows them.
+            first_byte = first_byte.or(text[..read].iter().copied().find(|it| *it != b'\n'));
+            self.text.consume(read);
+            row.bytes.extend(&piece[..written]);
+            match result {
+                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
+                ReadFieldResult::End => return Ok(false),
+                ReadFieldResult::Field { record_end } => {
+                    let had_quotes = first_byte.take() == Some(b'"');
+                    row.cells.push(Cell { bytes: start..row.bytes.len(), had_quotes });
+                    start = row.bytes.len();
+                    if record_end {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+    }
+}
