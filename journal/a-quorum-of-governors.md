@@ -63,3 +63,15 @@ cargo test --workspace --test council                  # the nodes' rule, behind
 cargo test --workspace --test hostile governors        # one governor, and the authority, on sockets of their own
 cargo test --workspace --test governance council       # the operator's guide
 ```
+
+## Who has which power
+
+| power | who has it |
+| --- | --- |
+| admit, add, rotate, suspend, waive legs, set quotas and the timeout, release the archive, move a sequencer, appoint governors | *k* governors. The leader and each node check the signatures |
+| `resume-log`, `retire-sequencer`, `reinstate-sequencer` | *k* governors. The replica checks them against the last governors in its own log, or in the archive |
+| read the names of parties and instruments | each governor, as each participant can. The secret that the directory's keys derive from is given to it as it is appointed, and gives no power. After a governor's removal the next change to the directory has a new one, so that governor reads no later names |
+| put anything else into the log | nobody. The leader takes only approved changes from a governor |
+| be a member, a governor or a sequencer | only the holder of a pinned key. The registry pins members' and governors' certificates, and each node's `authority.pem` the sequencers' |
+| issue certificates | whoever has the records. One that is not pinned opens nothing but the roster and the encrypted directory. It can still pass for an API, unless the member has [its own authority](../docs/operate/deploy.md#founders-who-make-their-own-keys) |
+| sign the log's first entries | a key that `init` makes, and never stores. The last of those entries hands over to the governors |

@@ -81,3 +81,14 @@ node cannot apply fails the run at once. The 1,200 were not run again.
 
 All 2,000 seeds from 13,500,000,000 passed, with 9,037 holds. Their nodes prune no history, so they need no waiver, and only the stage and the real
 processes try one. With the hold taken out, those seeds, the test on real processes and six of the seven tests on the stage fail. The seventh is about answers.
+
+## What holds in each case
+
+| the real node had found | what holds |
+| --- | --- |
+| no mandate or instruction, a cancellation, or an expiry | Owner and issuer apply the same contracts. An honest issuer still checks the sender's consent, though a thief can give that too. The trade counts against a mandate's total, even beyond it. An instruction whose very legs it moves under its id shows as settled, even where it had shown another end |
+| too little, or too little beside what others have reserved, or it was still waiting | An honest issuer approves only what is covered, so the owner has it. Trades that the node had approved of the same funds are stopped by the issuer |
+| the same, and the thief has the issuer's keys too | The payment takes what the account has, a lot that is not there stays untouched, and the receiver gets all. The difference is in effect issued, as those keys can do anyway. A lot whose name recurs replaces the older. No contract is consumed twice, and owner and issuer agree |
+| an id that was taken | Each commit is applied, and is in the parties' updates. The id shows its first commit, even where it had shown an abort |
+| a view that lacked some of its legs, that it could not open, or that was of another tree | This takes a hostile submitter too. The node stops short of the commit and answers no client until the other confirmers have given it its legs, which it checks against the committed root. It then applies the commit at its own offset ([protocol](../docs/concepts/protocol.md#legs-that-a-node-was-not-sent)). Every participant learns that it asked, and about which two offsets |
+| the same, and no node gives it one of the legs | Then every other stakeholder of that leg is hostile or robbed too, or has pruned it from its history. The node stays unready and names the request, until governance [waives the leg](../docs/operate/runbook.md#keys_stolen). The thief cannot do that. One waiver covers any number of such commits, and the node still takes every leg of them that another node has. As [a limit](../docs/limits.md#dishonest-members), a member that withholds its answer must be suspended first |

@@ -36,3 +36,14 @@ a hold and a cancellation come in any order. It takes the commit of one request 
 ## What is left
 
 - One rejection aborts the whole batch, and the agent is not told whose it was.
+
+## Who checks what
+
+| who | checks | so that the agent cannot |
+| --- | --- | --- |
+| a side's node | that its party chose `netting`, and the legs, date, hold, deadline and priorities | settle anything that an attempt could not, funds aside |
+| the coordinator's node | that the coordination is open and chose `netting`, and that the tree has exactly the leaves which its sides have *endorsed* to it with their tags | leave a side out, or settle other legs under the id |
+| every confirmer | that the trade's coordinator has *warranted* it to this node, after the last batch that had it | hold an id that it has guessed, with legs of its own |
+| every confirmer | that each parcel was released for a batch, and after the last batch that had its trade; and that no other undecided request has the id | use a release twice, or settle a trade twice |
+| every confirmer | that the node of each receiver has *consented* to its legs with a tag | try credits of its own, and learn from the issuer's vote how short a party is |
+| the mediator | that the agent sent it, and that each voter has seen all of its legs, headers and side leaves | hide a trade from a node |

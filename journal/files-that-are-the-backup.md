@@ -87,3 +87,15 @@ That run was overloaded at times: 2% of its trades were refused, and the busiest
 - The simulator's search for memos failed on rows that were pruned before any sync. It now searches both the files and all that was given to the store.
 
 A row that somebody alters through the store, with sound hashes, is now in the very next backup. Before, it took a full copy.
+
+## Which backups are kept and checked
+
+A backup's objects never change, are about 4 MiB at most unless one row is larger, and are encrypted with AES-256-GCM-SIV under a key derived from the seed.
+Each upload has a random suffix, so a deletion that the store carries out late cannot take a part that is needed again. A node that restarts midway through a backup therefore uploads that backup's parts again.
+Until `govern upgrade`, a ledger of format 4 has no suffixes, and so lacks that protection.
+Whoever can list them learns when each member was busy, and how much it wrote. A replica keeps its last six backups unless they would more than double the newest, and up to 256 for as long as they
+add no more than 4 MiB and a sixteenth to the newest. It also keeps its [anchor](../docs/operate/recovery.md#the-way-on), one backup beyond the archive's end or four if that lags far behind, and its newest within the archive, which will be the next anchor. After a start it keeps every backup from its anchor on until the archive reaches its last backup. So it needs a little more than its store does. An idle node adds nothing, unless it prunes. `backed_up` in `/healthz` is the offset that the
+newest backup reaches.
+
+A replica lists its parts, and so finds any that is missing, after every eighth backup. With more than 8,192 parts it does so that much less often.
+In a directory, an upload that a crash cut short leaves a file whose name ends in `#` and a number. Its node removes that two minutes after its next start.

@@ -98,3 +98,17 @@ Each fix was then taken out of the code again, at `3245cc2`, and `harbourline si
 | `Participant::on_abandoned` drops the ranges | 34 | 10000000000 | a client may go on from 1800000016229383, which was lost |
 
 Those seeds have right clocks, no hostile member and no change of the registry. A position that a member makes up is left to a test of its own.
+
+## Anchors, and orders that are cut short
+
+A wiped node learns in the same way that its newest backup is of the lost history, and never votes or answers from it. If the log no longer reaches back to a backup
+from before the offset, the node asks the log about each later one that both branches of a fork may have, and restores the first whose position it accepts. Failing that, the node waits, and says so. Against that, each replica keeps an *anchor*: a backup from before the archive's end, which the leader tells it. A backup at an offset that is in doubt may be of the lost branch, so no anchor is given up for it unless the node's store was last at it. The archive keeps all that a member was sent after its anchor,
+whatever later backups cover. So a node waits only if its anchor was lost too, or if the log went on from before the archive's end. A mediator starts afresh. A client that names an abandoned offset gets [`OFFSET_ABANDONED`](../docs/integrate/api.md#an-abandoned-offset).
+
+A lost disk that turns up after step 4 is evidence too, and so is the disk of a replica that was [retired](../docs/operate/recovery.md#retiring-a-sequencer) then. If it holds entries after the
+offset, a sequencer that is started or reinstated on it ends with `LOG_ABANDONED`, before it has served anything or changed its log. Start that one on an empty directory.
+That holds however often the log has been resumed since. The archive records each resumption before `resume-log` succeeds. So after a second disaster
+the archive is preferred to such a disk. Only if the object store is lost as well can nothing tell that its history was given up, so take the disk out of use.
+
+If step 4 is cut short, and the ledger goes on from other disks, the order is void. A command that is still waiting then fails with `NOT_HALTED`. A sequencer that is later started on a disk which had taken it ends with `LOG_ABANDONED`, and the others go on.
+If the resumed log had run as well, however briefly, there are two histories, and the sequencers halt with `LOG_LOST`. `resume-log` then keeps the one that the archive has recorded an order for, or else the one that ran last, on a disk or in the archive.

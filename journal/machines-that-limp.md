@@ -82,7 +82,7 @@ all that is in flight again, and the wait is up to 378 ms.
 
 ## On separate machines
 
-These are two runs of `bench --seed 7 --replicas 2 --cluster …` at `fcb5c91`, on 15 machines with 90 cores in all, as in [the guide](../docs/operate/deploy.md#measuring-across-machines).
+These are two runs of `bench --seed 7 --replicas 2 --cluster …` at `fcb5c91`, on 15 machines with 90 cores in all, as in [the guide](../docs/develop/measuring.md#across-machines).
 Each fault lasted 12 s, and struck the three replicas in turn, so it mostly met the leader. The figures are p99s of single seconds, in ms: the median of the eight before, the worse of the first two, and the worst
 of the next ten. Every fundable trade committed. The canary audit was not run.
 
@@ -154,3 +154,25 @@ fault, and nothing then sent a reader back. So those two figures prove little.
 ## Not done
 
 The 1,657 ms above were a time to retry, which [held calls](held-calls.md) deal with. The first tables of real machines are from before that. The lead still moves now and then without a fault, and under overload on a starved machine.
+
+## The thresholds
+
+Nothing moves when all are slow, or because a site has always been far off. A busy leader has queues of its own, so above about 6,000 trades a second
+the 10 ms grow with the square of the load, to 100 ms at 18,000. A leader is not judged at all under overload, nor for up to 10 s after a lasting one. The lead does not move back when a replica recovers. If the new leader is
+slow too, the load is to blame, and it keeps the lead ([journal](machines-that-limp.md)), unless its disk alone takes 3 s over a sync.
+
+A leader that cannot serve gives way too:
+
+- One that has lost the object store for 3 s, or whose backlog has reached 512 MiB or half of `retention.backlog_bytes`, hands the lead to a replica that has the store. Any such replica sends away the readers that wait for the archive.
+  If the store is away or full for all of them, the lead stays where it is.
+- One whose entries have reached no majority for 3 s, as when its link drops large packets, steps down unless it knows that the others cannot elect a leader without it. So does one whose disk alone has hung for 6 s, if it has not managed to hand over. It waits twice as long each time that this happens within ten minutes, and for that long no leader that limps hands over to it.
+
+A follower that needs a snapshot is sent one at a time, and the leader keeps up to 256 MiB of later entries for it. It is not ready until it has caught up with those.
+
+A leader that is stopped with `SIGTERM` hands the lead over before it exits. One whose process dies is replaced as soon as its connections close, and its successor orders from 0.13 s and a round trip after the last answer to it.
+One that merely falls silent, as when it is frozen or its machine has gone, is replaced after 0.14 s and a round trip. Its followers wait longer, up to
+0.3 to 0.5 s, if it has been irregular in the last minute, is overloaded, or has only just started. Members that were reading from that very replica move after 0.4 s.
+
+Each mediator and each replica of a participant samples its own delays five times a second, or its stalls once a second while it has had none, and the leader tells it the median of all members'. One that has been
+more than twice as slow for some seconds, and 20 ms slower still, raises [`NODE_SLOW`](../docs/operate/runbook.md#node_slow). A link is judged by how much later it is than usual, so a site
+that has always been far off raises nothing, and neither does a node that has been slow on its link ever since it started.

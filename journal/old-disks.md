@@ -82,3 +82,28 @@ A reader's position is now judged at once, so a member that reaches only a follo
 
 Seed 10400000266 then found a false `ARCHIVE_GAP`. Every witness was away, the log went on, and when the store came back the replicas archived the fork before they had looked at it.
 That segment was never compared with the history that the operator gave up. A replica now archives and prunes only after its look, and not while the look shows a fork.
+
+## After a fork
+
+**Old disks go on unnoticed only if no surviving replica remembers more, and the witness that vouches is wrong:**
+
+- A survivor remembers if it ran for 0.2 s after the copies were made, or for about a second if it then lost power.
+- The store is wrong if it was rolled back too, or took no note in all of the lost time, because that was under a second or it went away just as the copies were made. A node that has a lost position must then also fail to connect in time.
+- The participants are wrong if every one of their nodes was rolled back too. The store must then also be away or wrong.
+
+The sequencers then halt as soon as a witness that knows better is back. Only one branch can be kept. That is the one which the old disks have made, unless the real disks are put back and theirs is [chosen](../docs/operate/recovery.md#the-way-on). `resume-log` names the offset at which the branches part if the archive, a note or a member shows it. It can be up to 24 entries earlier.
+For that, every member keeps an *epoch history* beside its position, and every note has one too. It says where each of the latest 100 leaders began, and each of the latest 100 starts of most replicas. The sequencers authenticate it.
+A store or backup from a release of format 4 has none, and nor has a note until the ledger is [upgraded](../docs/operate/upgrade.md). A position alone shows the fork only if its branch has been started no more than once since.
+If a slow clock may have had both use the same offsets, the kept branch's offsets since then are [in doubt](../docs/integrate/api.md#an-abandoned-offset).
+Every gap between two leaders of the kept branch, from where the branches may have parted to where the lost one ran, is listed as abandoned too, since the lost one may have used those offsets.
+If nothing shows where they parted, that is every gap since the ledger began, and after a slow clock every earlier offset is in doubt. Without an epoch history, the same can happen if the sequencers were all restarted twice after the last entry that survives.
+A member of a branch that had left the log earlier than an order knew, or had used offsets that it did not put in doubt, halts the log once more. So does one that cannot show where its lost history left the log. If every witness has been rolled back for good,
+nothing in the ledger can tell that the lost commits were made. **So never put copies back on most of the sequencers.** Empty disks are always noticed.
+
+A real disk that is put back after that ends its sequencer with `LOG_ABANDONED` if it holds anything that the log lacks, even a single submission, and the others go on.
+Keep it as evidence, and tell every member that commits from just after the copies were made are lost. The same can happen if only that disk was swapped out while all the sequencers started. Its last entries were then never committed, and nothing is lost.
+
+In three cases a real disk whose lost commits are all among its last 24 entries, and unmarked, looks just like a deposed leader's, and is refilled: it is put back before its seat has committed anything on another disk, its replica was retired,
+or the others ran on from snapshots of their memory. The sequencer first copies the entries that hold submissions to `overwritten-OFFSET` in its data directory,
+and logs "set aside entries that the leader lacks" with their offsets. In the first two cases a cold start has replaced them. The file's name then ends in `.aside-1`, and it raises [`LOG_DAMAGED`](../docs/operate/runbook.md#log_damaged) until you remove it.
+The third case looks like an ordinary failover, which raises no alarm. Of those files the latest eight stay, each of about 12 MiB at most.

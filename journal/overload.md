@@ -103,3 +103,17 @@ What the sequencer costs is writes and wake-ups.
 
 `6dc429b` lets arriving batches be a link's clock, and a member with nothing unsettled gets a status every 150 ms. An idle participant, one of
 50, went from 80 wake-ups and 9.0 ms of processor a second to 46 and 7.1 ms. A thousand members were not run.
+
+## The rules of a pace
+
+A pace stops single sides of trades, so it passes instructions with a settle-by time, and their attempts, while the reader has a level and its line is under 0.4 s.
+A reader that is 0.2 s behind, and has room for only a few of one sender's envelopes, because they are large or have shrunk that sender's window, is given a pace for that sender alone.
+If a sender's new work must wait for such a reader or a silent one, or for 0.1 s for any other, its node takes back what the leader has queued, and keeps that reader's share until the reader has room. Its other trades pass ([journal](bugs/370-a-burst-holds-up-other-trades.md)).
+A reader that reports without having moved is waiting for its stream, and gets 0.25 s to catch up before it can be given a pace.
+A node answers `OVERLOADED` too when its own requests are waiting 0.25 s for the leader. A pause of the log does not count while fewer than 128 requests are waiting in all, other than for a quota.
+A node whose API thread has hardly rested for half a second tells the leader, as does one that turns work away. Only then does the wait of its calls count towards its own level, and not just towards the ledger's.
+
+Within a pace, the attempts at instructions that have been taken go first, oldest first. Then comes a coordination whose sides are all in the log, then new work, and last whatever was turned away
+before, which is late already. An instruction that is to fail at once is held to a reader's pace only once its line is 0.4 s long, and to its own node's like any new work.
+One with a settle-by time is [new work at every node that it will need](../docs/integrate/instructions.md#overload). A reader that empties its line faster than work was coming, or much faster than it had been reading, had only stalled, and
+loses its pace at once.

@@ -78,3 +78,22 @@ The first two attempts at a test of bug 1010 passed without its fix. The first a
 A leader that is put back twice in one term can make three branches, of which none is ruled out. Nothing is lost then, but no leader is elected until an operator empties a disk.
 The restart rule's model holds for four replicas. With one of four retired, its search did not end in two minutes, and it has no room for six, so only the storms and the simulator cover those.
 Two machines that are put back together, or one while another replica is being refilled, are beyond what four or six promise.
+
+## The signs of a snapshot
+
+A bare majority of three or five needs a witness after these signs. The others are heeded with any count.
+
+- Two replicas are out of touch if one may lack a commit that is 0.6 s old, and has since then lost its connection from the other or not heard it for 0.6 s. The loss of a leader does not cause that.
+- An election by two such replicas takes one voter more than a majority, or [a witness that vouches](../docs/operate/recovery.md#who-vouches-for-a-log): every participant's nodes, or the object store and a second's wait for members.
+  No replica campaigns if one of those shows a commit that its log lacks. A store that comes back ends such a halt only if it was there until 3 s before.
+- A replica whose wall clock steps ahead by 50 ms, or that finds a peer's 0.3 s further on than it can be, may have been suspended or put back. It is out of touch at once, and the store cannot vouch for its election. Have the sequencers' clocks slewed, and not stepped.
+- A replica whose whole process has not run for a second may have been put back with clocks that went on. Until it has caught up with a leader again, the store cannot vouch for its election either. A slow link, disk or election is no pause, and nor is a stall of one thread.
+- If most replicas' clocks jump ahead by 50 ms or more, the witnesses are given up to two seconds to object, since all may have been put back. If all have been paused, the store is given one.
+- A replica that finds a peer's clock to have jumped during the restart rule asks all the others again.
+- A leader that has not heard a majority for 0.6 s steps down, even if it was itself paused.
+- A follower that has started, or has not heard its leader for 0.6 s, takes nothing from it until enough other followers have shown that the leader has forgotten nothing. Failing that, there is an election.
+- A leader that has stamped anything after it was put back ends with `LOG_FORKED`. Start it on an empty directory.
+- If sequencers have restarted since the snapshot, one may end with `SEQUENCER_REPLACED`. Start it again.
+
+Without the counter, three or five replicas can still lose a commit if the clocks show nothing: if the machine is put back within 0.6 s of its snapshot and its clocks go on, or within a second and the store has no later note,
+or its clocks go back and the other's have stood still for just as long. No rule can tell that from a failover, so it is a limit of an odd count.

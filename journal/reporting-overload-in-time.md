@@ -50,3 +50,24 @@ taskset -a -p -c 2-7 DRIVER_PID   # once the nodes have started
 cargo test --workspace --test overload
 cargo test --workspace --lib overload
 ```
+
+## The rule in full
+
+Later fixes have led to this rule for `OVERLOADED_UNTIL_DEADLINE`.
+It is said only if overload stood in the way of this very trade:
+
+- the coordinator's node told the sides, in the last 2 s, that it was holding the attempt back;
+- the instruction was funded and still queueing for its turn at its own node, and no node that it needs was silent; or
+- a node that the trade needs was overloaded at the settle-by time, and the instruction was ready, had had an attempt time out, or had been given during that overload.
+  Those nodes are the mediator and the hosts of the party, its counterparties, its issuers and the coordinator. A coordinator also counts the issuers of the sides that have released.
+
+A member is overloaded while it has a pace, is turning work away for overload, or has a saturated API, and for as long afterwards as it is reading but too far behind to be sent work.
+One that is down, paused or over its quota is not. The whole ledger is overloaded once a quarter of its members are (at least 3, and 32 are always enough), or while the sequencer has no room for new work.
+For 4 s after that, a member also counts as overloaded while 40 instructions a second reach it after their settle-by times, since those are the backlog. That ends 16 s after it has last seen any other sign.
+The leader marks an overload in the log at its first sign, again when it has lasted 1.25 s, and then every second. A mark also speaks for the time since the entry before it, however long the log stood still.
+A new leader's first entry has a mark for every participant, if the log ends during an overload or members have told of one while they looked for a leader. An outage alone is no overload. Each node also records there what its own admission control meets. So all replicas agree, and a
+node that is starved need get no word in. Signs that are up to 2 s apart belong to one overload. A hiccup, which is shorter than 1.25 s, counts only for what ends within 1.45 s of its first sign. A lasting overload counts for 4 s more, and for up to 16 s after a long one, while those who were turned away come back. The 16 s are from its last sign, however late a new leader marks it.
+Only what was in the log before any reader could pass the settle-by time counts, so an instruction that has been shown as expired stays so. An overload begins with its first sign, which takes up to half a second to show ([journal](bugs/209-expiry-said-under-overload.md)).
+
+A trade of any kind that is not in the log by its time is `REFUSED`, in a call and in `GetTrade`. The code is `OVERLOADED_UNTIL_DEADLINE` if the node or the whole ledger was overloaded then, or a pace that had stopped or kept back some of its work still stood.
+It is `EXPIRED` otherwise, as when its client sent it late to a ledger that was calm.

@@ -175,3 +175,16 @@ participants, and a few minutes. With 1,000 participants, one on each machine ne
 The sequencer should see what it saw in run 46, since it pays for connections and not for machines: with relays, 65,000 packets a second at each of three replicas, at the top of the peak.
 Five replicas would leave more room. So 4,000 trades/s should take about 14 cores of work, spread over some 2,000. 40,000/s needs what is not built: the cash issuer's work on
 two threads or more, and a leader with 10 Gbit/s, or one that orders only hashes.
+
+## What each role took in an early run
+
+One minute of the full `peak` on 18 small virtual machines took this, in one run that `e31ef9a` recorded.
+
+| | CPU a trade | cores, on average | memory | disk after that minute |
+| --- | --- | --- | --- | --- |
+| the sequencer's leader; a follower | 0.17 ms; 0.07-0.10 ms | 0.7; 0.4 | 240 MiB | 54 MiB |
+| both mediators | 0.05 ms | 0.2 | | |
+| the busiest participant | 0.13 ms | 0.5 | 200 MiB | 77 MiB |
+| all 151 participant nodes | 1.72 ms | 6.9 | about 15 GiB | 3.1 GiB |
+| three object servers | 0.06 ms | 0.2 | | 3.3 GiB |
+| the driver | 0.32 ms | 1.3 | 0.9 GiB | |

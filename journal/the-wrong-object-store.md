@@ -98,3 +98,23 @@ After the last of these fixes to the cores, the 2,500 seeds from 9,000,000,000 o
 - The simulator never mounts an older copy and then brings the real store back. A test of the sequencer's core does.
 - `ARCHIVE_GAP` goes by what members report. A member that is stopped is named even if its backups are safe on another object server.
 - A segment that is deleted from the middle of the archive is noticed only when a reader or the pruning reaches it.
+
+## Objects that are damaged or unreadable
+
+| what is damaged | what happens |
+| --- | --- |
+| a segment's directory | The segment counts as [lost](../docs/operate/recovery.md#after-the-store-has-been-replaced), and pruning goes on past it |
+| one member's share of a segment | That member alone is told `LOG_PRUNED`, and restores a backup that covers it. Until it reports one, the leader raises `ARCHIVE_GAP` |
+| a marker in `pruned/` | The next segment says all that it did. Pruning passes over what backups cover |
+| a note in `heads/` | The store [vouches](../docs/operate/recovery.md#who-vouches-for-a-log) for nothing until a leader has written over it, which one that is running does within a second |
+| a note in `gaps/` | Every member counts as exposed until its backups reach the end of that gap |
+| the checkpoint in `ends/` or `registries/` | It is written again with a later segment. Meanwhile the rest still bears witness against old disks, but `resume-log` waits, and names the object. Put it back, or else delete the folder `ends` to go on without the archive |
+
+| what cannot be read | what happens meanwhile |
+| --- | --- |
+| a leader's note, or the checkpoint | The store vouches for no log, and `resume-log` waits. The notes that can be read still halt old disks. A sequencer that starts meanwhile archives only if it can read the newest segment, and the log has never been resumed |
+| a segment, or a marker | Readers that need it wait, and pruning stops there. A sequencer that has yet to compare that segment with its own keeps all later ones too |
+| an object of a running node's newest backup | The node withdraws its promise, and stores the same data again from its disk |
+| an object of an older backup | It stays until it would have gone anyway, and that backup does not become the anchor |
+| an object of the backup that a node is restoring | The node waits, and takes no earlier backup |
+| a copy of revocations | After a resumed log, the node waits for it |

@@ -61,3 +61,15 @@ Four deliberate faults each failed a test: a catalog decrypted under the build's
   Converting at opening gives up the way back. The store's version has a row of its own for that day.
 - **A log entry has no mark.** To change `Stamp` or `Record`, the upgrade's entry must first close its segment, so that a header's version covers all of its entries.
 - If a governor can reach no sequencer's health port, and most replicas lack the version, an upgraded leader orders the change and they stop. The log then waits until they are replaced.
+
+## What format 4 does differently
+
+Until `govern upgrade`, a new build keeps these behaviours of format 4:
+
+- If a coordination ends while its last attempt is on its way, the sides are shown an abort and the coordinator an expiry, although nothing moves. Format 5 shows them all an expiry.
+- After 100 attempts an instruction fails with `ABORTED`, where in format 5 it expires.
+- When one party's time is over, the others' instructions may wait until their own times.
+- The refusal of a call without an expiry cannot be recorded, so the call gets `UNAVAILABLE`.
+- A waiting coordination's repeat with an earlier expiry gets `ID_CONFLICT` only at the same twin.
+- A backup's parts have no random suffix, so a deletion that the store carries out late can take a part that is needed again.
+- A leader's notes have no epoch history, which tells the branches of a fork apart.

@@ -1,4 +1,4 @@
-//! How a fault was felt, and how soon it was got over. docs/develop/measuring.md defines each figure.
+//! How a fault was felt, and how soon it was got over. The times of a recovery count from the fault's end.
 
 use std::ops::Range;
 
