@@ -24,6 +24,12 @@ fn an_address_may_be_advertised_under_another_name_than_it_listens_on() {
 }
 
 #[test]
+fn the_example_keeps_the_default_retention_and_quota() {
+    let example = load(EXAMPLE).unwrap();
+    assert_eq!((example.retention, example.quota), Default::default());
+}
+
+#[test]
 fn each_mistake_is_named() {
     let [third, fourth] = [2, 4].map(|port| {
         format!(
