@@ -219,6 +219,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The canary audit](canary-audit.md) | The audit searches memory and decrypted traffic as well as disks, and must also find each memo where it belongs. | current |
 | [A faster CI](a-faster-ci.md) | Real clusters and simulations run in two pools under cargo-nextest, and everything else runs beside them. | current |
 | [Reshaping the tree](reshaping-the-tree.md) | A script cut the crates by layer and the modules by feature, and gave the types the field's names, with no change of behaviour. | current |
+| [A shorter manual](a-shorter-manual.md) | The manual has what its reader acts on, once, and the exact rules of a design stand in its journal entry. | current |
 
 ## Measurements
 
@@ -673,6 +674,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [a second reading of admission levels and of the API's threads](reviews/review-admission-and-api.md)
 - 1390: [a repeat was rejected while its instruction stood](bugs/1390-a-repeat-was-rejected-while-its-instruction-stood.md), from [a second reading of the ISO 20022 gateway](reviews/review-iso-20022-gateway.md)
 - 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md)
+- 1510: [the example kept a backlog of 1 GiB](bugs/1510-the-example-kept-a-small-backlog.md)
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md)
