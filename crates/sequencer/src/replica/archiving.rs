@@ -469,7 +469,9 @@ impl Archiving {
         let may_upload = is_uploader
             || segments[0].through().offset <= self.replaced_at
             || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
-        let needs_pages = may_upload && segments.iter().any(|it| it.is_cold());
+        // Whoever finds an abandoned segment writes its own over that one.
+        let may_write = may_upload || segments[0].after().offset() < history.head.resumed.at;
+        let needs_pages = may_write && segments.iter().any(|it| it.is_cold());
         self.is_cut_short = needs_pages && segments.len() > READ_AHEAD;
         if needs_pages {
             segments.truncate(READ_AHEAD);

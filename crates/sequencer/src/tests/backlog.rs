@@ -1,6 +1,8 @@
 //! The object store is away for longer than the replicas' memory lasts, so the archive's backlog waits on their disks.
 
-use stream::Class;
+use futures::executor::block_on;
+use object_store::ObjectStoreExt;
+use stream::{Class, Start};
 
 use super::archive::alarm;
 use super::damage::names;
@@ -16,13 +18,17 @@ const SEGMENTS: usize = 150;
 /// Member 3 has read none of it.
 fn with_a_backlog(retention: Retention) -> (World, usize) {
     let (mut world, member) = running(3, retention);
+    build_a_backlog(&mut world, member);
+    (world, member)
+}
+
+fn build_a_backlog(world: &mut World, member: usize) {
     world.store_is_away = true;
     for number in 0..SEGMENTS {
         world.send(member, submission(Class::NewWork, format!("{number:4096}"), &[2, 3]));
         world.run_ms(100);
     }
     world.say(member, "last");
-    (world, member)
 }
 
 #[test]
@@ -68,6 +74,37 @@ fn a_backlog_is_archived_whole_and_leaves_the_disks_once_the_store_is_back() {
         world.until("it has read all", |world| world.members[absent].has_read("last"));
         assert_eq!(world.members[absent].texts(), world.members[member].texts());
     }
+}
+
+/// The lost leader has archived a segment, and not its checkpoint. A follower is the first to find it.
+#[test]
+fn a_segment_that_has_left_memory_takes_the_place_of_an_abandoned_one() {
+    let (mut world, member) = running(3, SMALL);
+    let survivor = (world.leader() + 1) % 3;
+    world.say(member, &"x".repeat(SMALL.segment_bytes));
+    world.say(member, "kept");
+    let kept = Start::After(world.members[member].position);
+    world.run_ms(100);
+    world.lose_power(survivor);
+    world.say(member, &"y".repeat(SMALL.segment_bytes));
+    world.run_ms(100);
+    world.members[member].is_frozen = true;
+    names(&world, "ends").iter().for_each(|it| block_on(world.store.delete(it)).unwrap());
+    for lost in (0..3).filter(|it| *it != survivor) {
+        world.restart(lost, |disk, _| *disk = FakeDisk::default());
+    }
+    world.start(survivor);
+    world.resume_log();
+    let leader = world.leader();
+    let member = world.join(2, kept, survivor);
+    build_a_backlog(&mut world, member);
+    assert_eq!(names(&world, "abandoned"), []);
+
+    (world.store_is_away, world.machines[leader].lacks_store) = (false, true);
+    world.until("it is set aside", |world| !names(world, "abandoned").is_empty());
+    world.machines[leader].lacks_store = false;
+    world.until("all is archived", |world| names(world, "segments").len() >= SEGMENTS);
+    assert!(world.whole_log().concat().contains(&world.members[member].texts().concat()));
 }
 
 #[test]
