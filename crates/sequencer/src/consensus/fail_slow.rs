@@ -211,6 +211,16 @@ impl FailSlowDetector {
 
     pub fn hear(&mut self, now: Duration, from: u8, probe: Probe) {
         let peer = &mut self.peers[usize::from(from)];
+        // A probe that has been overtaken or repeated has waited in no queue. If the later ones have
+        // ceased, the peer's clock may have gone back with its machine.
+        let is_overtaken = peer.heard.as_ref().is_some_and(|(last, at)| {
+            last.sent_at.0 == probe.sent_at.0
+                && probe.sent_at.1 <= last.sent_at.1
+                && now < *at + ROUND
+        });
+        if is_overtaken {
+            return;
+        }
         if let Some(((run, sent_at), held)) = probe.echo
             && run == self.run
         {

@@ -64,3 +64,23 @@ fn a_cold_start_with_a_stale_note_goes_on_once_it_is_ordered_to_and_loses_nothin
     assert!(world.resume_log() >= paid);
     world.say(member, "resumed");
 }
+
+/// Each replica says that it is in doubt in some messages that are repeated seconds later.
+#[test]
+fn a_late_message_from_a_cold_start_halts_nothing_once_every_witness_is_away() {
+    for is_a_site_lost in [false, true] {
+        let (mut world, member) = six_with_an_absent_participant();
+        world.machines.iter_mut().for_each(|it| it.repeats_after_ms = Some(5000));
+        (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.say(member, "started");
+        world.run_ms(500);
+        world.machines.iter_mut().for_each(|it| it.repeats_after_ms = None);
+        world.store_is_away = true;
+        if is_a_site_lost {
+            let leader = world.leader();
+            [leader, leader ^ 1].into_iter().for_each(|it| world.lose_power(it));
+        }
+        world.run_ms(6000);
+        assert!(commits_within(&mut world, Duration::from_secs(1)), "{is_a_site_lost}");
+    }
+}

@@ -306,3 +306,17 @@ fn a_replica_that_limps_and_is_elected_after_an_outage_does_not_pass_the_lead_ro
         assert!(wait < Duration::from_millis(600), "{wait:?} at phase {phase_ms}");
     }
 }
+
+/// The leader's probes turn up again, each later than the last, as if a queue were growing.
+#[test]
+fn probes_that_are_repeated_late_do_not_make_a_link_seem_slow() {
+    let mut world = running(3);
+    let leader = world.leader();
+    for round in 0..8 {
+        world.machines[leader].repeats_after_ms = Some(1000 + 50 * round);
+        world.run_ms(50);
+    }
+    world.machines[leader].repeats_after_ms = None;
+    world.run_ms(3000);
+    assert_eq!((alarmed(&world), world.leader()), (vec![], leader));
+}

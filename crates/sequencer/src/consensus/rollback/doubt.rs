@@ -9,11 +9,20 @@
 //! after that replica's start, and until it ends no replica serves a reader. It holds because the
 //! passes that a Raft message must show are issued in the very messages that carry the doubt. An
 //! election among replicas that have kept running, or the restart of a minority, needs no audit.
+//!
+//! A doubt that arrives after its sender has said that it is over would begin a second audit, when the witnesses may be
+//! gone. Its whole message is dropped, with the pass that it issues, as the network might have done.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
 use crate::Seat;
+use crate::consensus::message::{Body, PeerMessage};
+
+/// A replica whose clock has gone back seems to send late messages too, and is heard again after this long.
+const OVERTAKES_FOR: Duration = Duration::from_secs(10);
 
 /// What every message says of its sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +44,16 @@ struct Known {
     is_in_doubt: bool,
     /// Whether this leader has begun an audit since that replica last asked it anything.
     is_covered: bool,
+    /// The latest that it has said with no doubt since it joined, and when that arrived.
+    settled: Option<(Sent, Duration)>,
+}
+
+/// When a message was made.
+#[derive(Clone, Copy)]
+struct Sent {
+    /// The sender's run and incarnation.
+    life: (u64, u64),
+    wall_clock: Timestamp,
 }
 
 pub struct Doubt {
@@ -91,6 +110,21 @@ impl Doubt {
     /// The peer may have just started.
     pub(crate) fn asked_by(&mut self, peer: u8) {
         self.replicas[usize::from(peer)].is_covered = false;
+    }
+
+    /// Whether `message` has a doubt that a later one has ended. Call it for every message.
+    pub(crate) fn is_overtaken(&mut self, now: Duration, peer: u8, message: &PeerMessage) -> bool {
+        let sent = Sent { life: (message.run, message.vector.own), wall_clock: message.wall_clock };
+        let settled = &mut self.replicas[usize::from(peer)].settled;
+        let is_late = settled.is_some_and(|(it, at)| {
+            it.life == sent.life && sent.wall_clock < it.wall_clock && now < at + OVERTAKES_FOR
+        });
+        let is_in_doubt = message.assurance == Assurance::InDoubt;
+        // Every replica that has joined probes all the others.
+        if !is_in_doubt && !is_late && matches!(message.body, Body::Probe(_)) {
+            *settled = Some((sent, now));
+        }
+        is_in_doubt && is_late
     }
 
     /// A doubt counts even in a message that does not show the current pass.
