@@ -32,9 +32,10 @@ The restart of 300 participants was not timed again.
 **Other seeds with that message.** Bug 1193 has two of the four in [the reading of the quorum rule](../reviews/review-the-quorum-rule.md). The other two, and 64500000185 from [the reading of offers](../reviews/review-offers.md),
 already passed before this fix, since the simulator's draws have changed. Their causes remain unproved.
 
-**What is left.** Before the fix, three of 2,802 seeds failed (2,501 from 1000000000, and 301 from 59000000000), and after it one did. These are the other two of the three.
+**What that left.** Before the fix, three of 2,802 seeds failed (2,501 from 1000000000, and 301 from 59000000000), and after it one did. These are the other two of the three.
 
 - Seed 1000000499 had the same message. Governance sat out 3.2 s, paused for 0.6 s, and then changed a member's keys. That ended a connection which had waited a second for the election, so that member paused for 1.6 s.
-  The seed passes now, and the first of those pauses cannot recur. The second can: a change of keys still counts as a flap within 4 s of a slow connection. The member would have to be told why the sequencer hangs up.
-- Seed 1000000641 fails with and without the fix, and its cause is not known. The log's time jumps by 32.6 s within 2.5 s, to a time that some clock has yet to reach.
-  Its story has two jumps of clocks, a wiped leader, and then the election of a replica that stutters.
+  The seed passes now, and the first of those pauses cannot recur. The second could, and did once in some 9,000 later seeds (43001460110): a change of keys counted as a flap within 4 s of a slow connection.
+  The sequencer now says why it hangs up, and neither that nor a refusal of old keys is a flap. The word is a new one, since a reader that is refused twice stops for good.
+  `a_member_that_has_flapped_dials_again_at_once_when_its_keys_change`, in `sequencer/src/tests/ordering.rs`, failed with 1.4 s before that.
+- Seed 1000000641 failed with and without the fix. It is [bug 1460](1460-time-leapt-to-clocks-that-were-all-wrong.md).

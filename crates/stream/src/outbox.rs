@@ -608,7 +608,7 @@ impl Outbox {
             Reply::Preview(_) if self.previews.len() == MAX_PREVIEWS => {}
             Reply::Preview(preview) => self.previews.push(preview),
             Reply::Redirect(leader) => self.route.redirect(now, leader),
-            _ => self.route.close(now),
+            last_word => self.route.close_after(now, &last_word),
         }
     }
 

@@ -13,6 +13,9 @@
 
 use std::time::Duration;
 
+use crate::StreamError;
+use crate::wire::Reply;
+
 /// How often the cores that follow a [`Route`] should be ticked. While replies come, a third as often will do.
 pub const TICK: Duration = Duration::from_millis(50);
 
@@ -142,6 +145,13 @@ impl Route {
         if self.seeking_for.is_none() {
             (self.seeking_for, self.longest_silence) = (Some(Duration::ZERO), Duration::ZERO);
         }
+    }
+
+    /// The connection ends on this reply. A change of keys says nothing about the replicas' load, so it is no flap.
+    pub(crate) fn close_after(&mut self, now: Duration, last_word: &Reply) {
+        self.was_slow &=
+            !matches!(last_word, Reply::KeysChanged | Reply::Broken(StreamError::KeysRetired));
+        self.close(now);
     }
 
     /// As [`Self::close`], for a caller that has no clock.

@@ -176,9 +176,9 @@ impl Subscription {
                 self.route.suggest(now, replica);
                 None
             }
-            (Reply::Broken(StreamError::KeysRetired), _) if !self.was_refused => {
+            (refusal @ Reply::Broken(StreamError::KeysRetired), _) if !self.was_refused => {
                 self.was_refused = true;
-                self.route.close(now);
+                self.route.close_after(now, &refusal);
                 None
             }
             (Reply::Broken(error), _) => Some(self.stop(now, error)),
@@ -199,8 +199,8 @@ impl Subscription {
                 Some(Event::Batch(batch))
             }
             // Nothing of it was handed on, so another replica may still fill the gap.
-            _ => {
-                self.route.close(now);
+            (last_word, _) => {
+                self.route.close_after(now, &last_word);
                 None
             }
         }

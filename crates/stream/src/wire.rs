@@ -146,6 +146,8 @@ pub enum Reply {
     Recalled(u64),
     /// It follows the head, and comes again ahead of the first batch of each new epoch.
     Epochs(EpochHistory),
+    /// The last word: the member's keys have just changed, so it must dial again and show the new pass.
+    KeysChanged,
 }
 
 /// How far an operator's order to resume the log has got.

@@ -20,6 +20,14 @@ fn tagged(text: &'static str) -> Submission {
     Submission { once: Some(DedupKey([1; 16])), ..submission(Class::Completion, text, &[2]) }
 }
 
+fn rotation_of(member: MemberId) -> Submission {
+    let passes = stream::RotationHashes::from([(member, stream::RotationSecret([7; 32]).hash())]);
+    let policy = stream::Policy { passes, ..Default::default() };
+    let mut rotation = submission(Class::Registry, "rotation", &[]);
+    rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
+    rotation
+}
+
 fn archived_segments(world: &World) -> usize {
     block_on(world.store.list(Some(&"segments".into())).count())
 }
@@ -405,12 +413,7 @@ fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_a
     world.run_ms(200);
 
     world.members[thief].is_frozen = true;
-    let passes =
-        stream::RotationHashes::from([(MemberId(2), stream::RotationSecret([7; 32]).hash())]);
-    let policy = stream::Policy { passes, ..Default::default() };
-    let mut rotation = submission(Class::Registry, "rotation", &[]);
-    rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
-    world.send(governance, rotation);
+    world.send(governance, rotation_of(MemberId(2)));
     world.run_ms(10_000);
     assert_eq!(block_on(world.store.list(Some(&"pruned".into())).count()), 0);
 }
@@ -444,4 +447,22 @@ fn when_a_round_is_long_new_work_does_not_wait_for_earlier_rounds_to_end() {
     let stamped: Vec<_> = world.members[member].read[1..].iter().map(|it| it.timestamp).collect();
     let longest = stamped.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
     assert!(longest < Duration::from_millis(SYNC_MS / 3), "nothing was stamped for {longest:?}");
+}
+
+#[test]
+fn a_member_that_has_flapped_dials_again_at_once_when_its_keys_change() {
+    let mut world = World::new(3, SMALL, 0);
+    // This clock draws the longest pause.
+    world.now += Duration::from_micros(999);
+    let member = world.join_from_the_beginning(2, 0);
+    for round in 0..4 {
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.say(member, &format!("after restart {round}"));
+    }
+    let governance = world.join_from_the_beginning(0, 0);
+    world.send(governance, rotation_of(MemberId(2)));
+    world.until("it is hung up on", |world| !world.members[member].outbox.route().is_open());
+    // It lacks the new keys, which it finds out by dialling twice.
+    let took = world.until("it is refused", |world| world.members[member].broken.is_some());
+    assert!(took < Duration::from_millis(500), "{took:?}");
 }

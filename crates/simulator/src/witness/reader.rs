@@ -114,6 +114,7 @@ impl Reader {
             | Reply::Recalled(_)
             | Reply::Redirect(_)
             | Reply::Refused(_)
+            | Reply::KeysChanged
             | Reply::Broken(_) => {}
         }
         Ok(())

@@ -147,7 +147,7 @@ impl Connections {
     pub fn close_those_without_pass(&mut self, wanted: &RotationHashes) {
         let rotated = wanted.keys().flat_map(|member| self.of(*member));
         for connection in Vec::from_iter(rotated.filter(|it| self.lacks_pass(*it, wanted))) {
-            self.close(connection);
+            self.close_with(connection, Reply::KeysChanged);
         }
     }
 
