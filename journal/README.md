@@ -652,7 +652,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1341: [a coordinator that allowed netting never released again after a rotation](bugs/1341-coordinator-idle-after-rotation.md)
 - 1410: [a deadline that passed on its way conflicted with itself](bugs/1410-a-late-deadline-conflicted-with-itself.md)
 - 1411: [the witness waited for a ring of which one trade was never instructed](bugs/1411-the-witness-awaited-a-broken-ring.md)
-- 1335: [a very late message halts the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md) (open)
+- 1335: [a very late message halted the log just after a site's loss](bugs/1335-a-late-message-just-after-a-sites-loss.md)
 - 1380: [a roster outlived its release](bugs/1380-a-roster-outlived-its-release.md), from [a second reading of marking out](reviews/review-marking-out.md)
 - 1381: [a tail was passed over, and then committed](bugs/1381-a-tail-was-passed-over-and-then-committed.md)
 - 985: [a minute without the object store stopped all trades](bugs/985-a-minute-without-the-store.md)
@@ -684,6 +684,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1143: [an open entry grew old](bugs/1143-an-open-entry-grew-old.md)
 - 1144: [one flood raised the ledger's level](bugs/1144-one-flood-raised-the-ledgers-level.md)
 - 1321: [calls were held for longer than programs expect](bugs/1321-calls-were-held-for-longer-than-programs-expect.md)
+- 1460: [the ledger's time leapt to clocks that were all wrong](bugs/1460-time-leapt-to-clocks-that-were-all-wrong.md)
+- 1461: [a follower tried to upload a segment that had left its memory](bugs/1461-a-follower-uploaded-an-outline.md)
+- 1462: [repeated probes made a link seem slow](bugs/1462-repeated-probes-made-a-link-seem-slow.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
 - 1440: [a stream of small deliveries starved a large one](bugs/1440-small-deliveries-starved-a-large-one.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)

@@ -14,6 +14,6 @@ Only answers to its open round count, since any other may be of any age. Forgett
 **Which tests show it.** Both are in `sequencer/src/tests/sites.rs`. Without the fix, the time is 600 s ahead in `time_does_not_jump_when_a_new_run_leads_and_every_clock_that_it_hears_is_ahead`,
 and 0.65 s behind in `time_does_not_fall_behind_when_a_new_run_leads_and_a_dead_replica_was_last_heard_late`.
 
-**What is left.** By reading, the replicas vouch for a moment after a cold start before its first entry reaches them. If the leader dies just then, they have no time to tell.
-A later reading found no wrong answer in that. Every majority has a replica that vouches, so if none of those has a time, nothing has been committed since the cold start.
-The next leader then makes the cold start itself, by the same rule and with the same witnesses for a long jump. Only the dead leader's clock is missing from it. This was argued, and not run.
+**What that left.** The replicas vouch for a moment after a cold start before its first entry reaches them. If the leader died just then, they had no time to tell.
+Such a replica now tells the time from which it would go on itself, which is the earliest of all the clocks, since it has heard them all.
+Without that, the time is 600 s ahead in `time_does_not_jump_when_a_new_run_leads_after_a_cold_start_that_made_no_entry`.

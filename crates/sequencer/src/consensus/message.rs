@@ -100,9 +100,9 @@ impl PeerMessage {
     }
 
     /// Adds the log's time to an answer that vouches. Any other sender may have stood still, or be a copy.
-    pub(crate) fn vouch_for_time(&mut self, time: Option<Timestamp>, usual_leads: ClockLeads) {
+    pub(crate) fn vouch_for_time(&mut self, time: impl Fn() -> Timestamp, usual_leads: ClockLeads) {
         if let Body::Answer { report, .. } = &mut self.body {
-            (report.time, report.usual_leads) = (report.vouches_as.and(time), usual_leads);
+            (report.time, report.usual_leads) = (report.vouches_as.map(|_| time()), usual_leads);
         }
     }
 

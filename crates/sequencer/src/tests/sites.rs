@@ -385,6 +385,13 @@ fn two_survivors_that_run_on_from_snapshots_lose_no_commit_if_the_clocks_of_one_
     }
 }
 
+/// Leaves only the links of `hub`, so that no other replica can be elected.
+fn cut_all_but(world: &mut World, hub: usize) {
+    let count = world.machines.len();
+    let others = || (0..count).filter(move |it| *it != hub);
+    world.cuts.extend(others().flat_map(|from| others().map(move |to| (from, to))));
+}
+
 /// The leader dies and a follower restarts, which then leads without having had an entry.
 /// Returns how far the log's time is from the true time. `meddle` is given the leader and that follower.
 fn error_under_a_new_run(count: usize, meddle: fn(&mut World, usize, usize)) -> Duration {
@@ -396,8 +403,7 @@ fn error_under_a_new_run(count: usize, meddle: fn(&mut World, usize, usize)) -> 
     world.lose_power(old);
     world.run_ms(20);
     world.restart(new, |_, _| {});
-    let others = || (0..count).filter(|it| *it != new);
-    world.cuts.extend(others().flat_map(|from| others().map(move |to| (from, to))));
+    cut_all_but(&mut world, new);
     assert_eq!(world.leader(), new);
     let (paid, truth) = (world.paid_at(member), world.true_time());
     paid.max(truth).since(paid.min(truth))
@@ -428,4 +434,21 @@ fn time_does_not_fall_behind_when_a_new_run_leads_and_a_dead_replica_was_last_he
         world.run_ms(2800);
     });
     assert!(error < Duration::from_millis(200), "{error:?}");
+}
+
+/// The leader has told the others that it has no doubt, and never hears their leave to stamp.
+#[test]
+fn time_does_not_jump_when_a_new_run_leads_after_a_cold_start_that_made_no_entry() {
+    let error = error_under_a_new_run(6, |world, old, _| {
+        (0..6).for_each(|replica| world.lose_power(replica));
+        (0..6).filter(|it| *it != old).for_each(|it| world.machines[it].clock_error_s = 600);
+        (0..6).for_each(|replica| world.start(replica));
+        world.run_ms(200);
+        cut_all_but(world, old);
+        assert_eq!(world.leader(), old);
+        world.machines[old].is_frozen = true;
+        world.cuts.clear();
+        world.run_ms(10);
+    });
+    assert!(error < Duration::from_secs(1), "{error:?}");
 }

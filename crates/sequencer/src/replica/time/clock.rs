@@ -184,7 +184,12 @@ impl Clock {
 
     /// The time to which a new leader would jump, unless this run has seen the log alive.
     pub fn cold_start(&self, now: Now) -> Option<Timestamp> {
-        self.log.is_none().then(|| self.walls(now)[0])
+        self.log.is_none().then(|| self.estimate(now))
+    }
+
+    /// The time from which this replica would go on as the leader.
+    pub fn estimate(&self, now: Now) -> Timestamp {
+        self.counted(now).unwrap_or_else(|| self.walls(now)[0])
     }
 
     /// The time for a leader whose log ends at `last`.

@@ -12,6 +12,8 @@ use std::time::Duration;
 use base::Fingerprint;
 use stream::{MemberId, Policy, Timestamp};
 
+use crate::replica::disaster::audit::witnesses;
+
 /// The ledger does not mind clocks that are an hour out, and two of those may be out either way.
 const TOLERANCE: Duration = Duration::from_secs(2 * 3600 + 300);
 /// A member says the time every second, and whenever it dials, as it does again and again while the log stands still.
@@ -80,16 +82,11 @@ impl ClockWitnesses {
         leeway: Duration,
         policy: &Policy,
     ) -> Testimony {
-        let fresh = || self.0.iter().filter(|(_, reading)| now < reading.at + READING_LASTS);
-        let mut agreement = BTreeMap::<MemberId, bool>::new();
-        for ((member, _), reading) in fresh() {
-            let wall = reading.wall.plus(now - reading.at);
-            *agreement.entry(*member).or_default() |= time.since(wall) <= leeway.min(TOLERANCE);
-        }
+        let agreement = self.poll(now, |wall| time.since(wall) <= leeway.min(TOLERANCE));
         let dissenters = Vec::from_iter(agreement.iter().filter(|it| !it.1).map(|it| *it.0));
         let backers = agreement.len() - dissenters.len();
         let is_complete = 2 * backers.max(dissenters.len()) > participants(policy)
-            || fresh().any(|(_, reading)| now >= reading.since + WAIT_FOR_OTHERS);
+            || self.fresh(now).any(|(_, reading)| now >= reading.since + WAIT_FOR_OTHERS);
         match (is_complete, backers > dissenters.len()) {
             _ if agreement.is_empty() => Testimony::None,
             (true, true) => {
@@ -99,10 +96,40 @@ impl ClockWitnesses {
             (false, _) => Testimony::Incomplete(dissenters),
         }
     }
+
+    /// Whether most of all the participants show `time` to within `leeway`, on each of their nodes that is heard.
+    /// It is `None` while that depends on those who have yet to be heard.
+    pub fn do_most_show(
+        &self,
+        now: Duration,
+        time: Timestamp,
+        leeway: Duration,
+        policy: &Policy,
+    ) -> Option<bool> {
+        let differs = self.poll(now, |wall| wall.max(time).since(wall.min(time)) > leeway);
+        let all = witnesses(policy);
+        let count = |answer| all.iter().filter(|it| differs.get(it) == Some(&answer)).count();
+        let do_most_show = 2 * count(false) > all.len();
+        (do_most_show || 2 * count(true) >= all.len()).then_some(do_most_show)
+    }
+
+    /// By member that has been heard lately, whether the present time at any of its nodes passes `test`.
+    fn poll(&self, now: Duration, test: impl Fn(Timestamp) -> bool) -> BTreeMap<MemberId, bool> {
+        let mut answers = BTreeMap::new();
+        for (member, reading) in self.fresh(now) {
+            *answers.entry(member).or_default() |= test(reading.wall.plus(now - reading.at));
+        }
+        answers
+    }
+
+    fn fresh(&self, now: Duration) -> impl Iterator<Item = (MemberId, &Reading)> {
+        let fresh = self.0.iter().filter(move |(_, reading)| now < reading.at + READING_LASTS);
+        fresh.map(|((member, _), reading)| (*member, reading))
+    }
 }
 
 fn participants(policy: &Policy) -> usize {
-    crate::replica::disaster::audit::witnesses(policy).len()
+    witnesses(policy).len()
 }
 
 #[cfg(test)]

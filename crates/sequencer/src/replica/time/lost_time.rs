@@ -1,8 +1,8 @@
 //! Time that the monotonic clocks have missed, as they do while a virtual machine is suspended.
 //!
-//! To the replicas, that looks the same as wall clocks that have all been stepped ahead by mistake. A short
-//! gap is made up on their word, since a wrong jump is then soon steered out. For a long one, or if a replica
-//! is away, [the members](crate::replica::time::clock_witnesses) say which it was.
+//! To the replicas, that looks the same as wall clocks that are all ahead by mistake, and a wrong jump ends deadlines
+//! early. So [the members](crate::replica::time::clock_witnesses) are asked. A short gap is made up on the word of all
+//! replicas, unless most of all the participants keep the log's time. For a long one, or if a replica is away, the members must agree.
 //!
 //! **Invariant.** Time jumps only to where every replica that is heard says it has got. A leader whose own
 //! wall clock has stepped stamps nothing until it has heard the others' again.
@@ -66,18 +66,30 @@ impl Replica {
         }
         let time = walls.into_iter().fold(now.wall, Timestamp::min);
         let gap = time.since(counted);
-        if ahead < seat.replica_count.into() || gap > FAR_APART {
-            // What they said before may be from before they woke.
-            let since = *lost.asking_since.get_or_insert_with(|| {
-                self.clock_witnesses = Default::default();
-                now.monotonic
-            });
-            match self.clock_witnesses.testimony(now.monotonic, time, gap / 2, &self.history.policy)
-            {
+        // What they said before may be from before they woke.
+        let since = *lost.asking_since.get_or_insert_with(|| {
+            self.clock_witnesses = Default::default();
+            now.monotonic
+        });
+        let has_waited = now.monotonic >= since + WAIT_FOR_OTHERS;
+        let (witnesses, policy) = (&self.clock_witnesses, &self.history.policy);
+        if ahead == usize::from(seat.replica_count) && gap <= FAR_APART {
+            match witnesses.do_most_show(now.monotonic, counted, gap / 2, policy) {
+                Some(false) => {}
+                None if lost.is_refuted => return true,
+                None if has_waited => {}
+                None => return false,
+                Some(true) => {
+                    lost.is_refuted = true;
+                    return true;
+                }
+            }
+        } else {
+            match witnesses.testimony(now.monotonic, time, gap / 2, policy) {
                 Testimony::Agreed { is_by_most_of_all }
                     if is_by_most_of_all || !lost.is_refuted => {}
                 _ if lost.is_refuted => return true,
-                Testimony::None => return now.monotonic >= since + WAIT_FOR_OTHERS,
+                Testimony::None => return has_waited,
                 Testimony::Incomplete(_) => return false,
                 Testimony::Agreed { .. } | Testimony::Disputed(_) => {
                     lost.is_refuted = true;
