@@ -96,14 +96,14 @@ async fn follow(shared: Arc<Shared>, place: usize, stop: CancellationToken) {
             };
             let mut updates = Vec::new();
             for (name, own) in batch.parties {
-                let party = context.ids().party(&name).ok();
-                let Some(party) = party.filter(|it| parties.binary_search(it).is_ok()) else {
-                    // A cluster that has been used may have parties that the trace does not know.
+                // A cluster that others use may have parties that the trace does not know.
+                let Ok(party) = context.ids().party(&name) else { continue };
+                if parties.binary_search(&party).is_err() {
                     if own.updates.iter().any(|it| it.offset > shared.earlier) {
                         context.note_stranger(parties[0], &format!("the updates of {name}"));
                     }
                     continue;
-                };
+                }
                 for update in own.updates {
                     if update.offset > shared.earlier || update.outcome == Outcome::Committed {
                         match shared.condense(update) {
