@@ -19,7 +19,7 @@ from world import FINAL_STATES
 
 Terms = dict[str, Any]
 
-# The first has twins and shares the netting agent's node. The last is down throughout an upgrade.
+# The first has twins and shares the netting agent's node. The last upgrades late, and has no offers until then.
 HOUSES = {"house-c": "central", "house-a": "alpha", "house-b": "beta", "house-g": "gamma"}
 REGISTRAR, BANK = "house-registrar", "house-bank"
 HOST = HOUSES | {REGISTRAR: "registry", BANK: "central"}
@@ -44,7 +44,7 @@ class Market(Offers):
 
     def _rounds(self, pause: float) -> Iterator[None]:
         while not self.stopping.wait(pause):
-            if self.api.cluster.has_new_format:
+            if self.api.cluster.has_new_client:
                 yield
 
     def _pair(self, rng: Random, seller: str, buyer: str, **terms: object) -> list[Terms]:
@@ -130,8 +130,6 @@ class Market(Offers):
 
     def _prove(self, rng: Random, end: Terms) -> None:
         """Has `verify` judge the receipt of the offer's last part, and changed copies of it."""
-        if not self.api.cluster.has_new_client:
-            return
         party, key = end["party"], end["settlements"][-1]
         name = dict(zip(("submitter", "trade_id"), key.split("/")))
         receipt = self.insist(rng, party, "GetReceipt", party=party, min_offset=end["offset"], **name)

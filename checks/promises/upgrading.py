@@ -122,11 +122,12 @@ def the_ledger_is_upgraded_while_a_member_and_a_twin_are_down(f: Faults) -> None
         f.expects("S24", "the late member's old build says why it waits", f.alarmed(LATE_MEMBER, "VERSION_MISMATCH"))
         _the_rest_trade(f, "S22", "with the old build as the client that seals")
         f.halts(4, LATE_MEMBER)
-        cluster.binary, cluster.has_new_client = cluster.new_build, True
+        cluster.binary = cluster.new_build
 
         late = f.rng.sample([LATE_MEMBER, LATE_TWIN], 2)
         f.kill(late[0])
         f.kill(late[1], disk="empty")
+        cluster.has_new_client = True
         f.undo_all()
         what = f"{late[0]} catches up on its old disk, and {late[1]} from a backup"
         f.expects("S24", what, lambda: not cluster.unready(), RECOVERY_S)
