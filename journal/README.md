@@ -688,6 +688,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1461: [a follower tried to upload a segment that had left its memory](bugs/1461-a-follower-uploaded-an-outline.md)
 - 1462: [repeated probes made a link seem slow](bugs/1462-repeated-probes-made-a-link-seem-slow.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
+- 1490: [a replay took other parties' trades for a breach](bugs/1490-a-replay-took-other-parties-for-a-breach.md)
 - 1440: [a stream of small deliveries starved a large one](bugs/1440-small-deliveries-starved-a-large-one.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
