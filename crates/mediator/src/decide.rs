@@ -150,6 +150,8 @@ impl Mediator {
         self.on_log_time(batch.through.offset);
         let mut rest = &batch.deliveries[..];
         while let [first, later @ ..] = rest {
+            // Every replica seals such a verdict under the keys of its cutoff, however it has read the log.
+            self.abort_batches_cut_off_by(first.timestamp.minus(Duration::from_micros(1)));
             if let Some(keyring) = self.keyring.lapsed_by(first.timestamp) {
                 self.keyring = keyring;
             }
@@ -170,7 +172,7 @@ impl Mediator {
             }
         }
         self.position = batch.through;
-        self.abort_stalled_batches();
+        self.abort_batches_cut_off_by(self.offset());
         self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
         Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
     }
@@ -201,8 +203,8 @@ impl Mediator {
         })
     }
 
-    fn abort_stalled_batches(&mut self) {
-        let passed = ..=(self.offset(), Timestamp::MAX);
+    fn abort_batches_cut_off_by(&mut self, time: Timestamp) {
+        let passed = ..=(time, Timestamp::MAX);
         for (_, requested_at) in self.cutoffs.extract_if(passed, |_| true) {
             if let Some(Undecided { request, .. }) = self.undecided.remove(&requested_at) {
                 self.counts.aborts += 1;
