@@ -25,8 +25,8 @@ use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 use self::back_offices::BackOffices;
 use self::mandates::Mandates;
 use self::market::{Market, any_instrument, any_party};
-pub use self::offers::Desk;
 use self::offers::Desks;
+pub use self::offers::{Desk, UNISSUED};
 pub use self::orders::CallId;
 use self::orders::{Call, Order};
 use self::timelines::Timelines;
@@ -382,6 +382,7 @@ impl Clients {
         let committed = self.deals.iter().filter(|deal| deal.is_committed());
         crate::witness::batches::audit(env, |at| {
             committed.clone().filter(|it| it.offsets.0 == at).count()
+                + self.desks.record.commits_of(at)
         })?;
 
         let trades: Vec<_> = self.deals.iter().map(|deal| &deal.terms[deal.winner()]).collect();

@@ -120,9 +120,11 @@ pub const CONTROL_SEEDS: Range<u64> = 72_000_000_000..73_000_000_000;
 pub const NETTING_SEEDS: Range<u64> = 74_000_000_000..75_000_000_000;
 /// In these, the hostile member is that agent.
 pub const HOSTILE_AGENT_SEEDS: Range<u64> = 75_000_000_000..76_000_000_000;
+/// In these, desks trade by offers that allow netting, some of them in rings. Every fourth run has the hostile agent.
+pub const NETTED_OFFER_SEEDS: Range<u64> = 76_000_000_000..77_000_000_000;
 
 /// The first seed of every kind of run. Each kind has at least a hundred million.
-const KINDS: [u64; 35] = [
+const KINDS: [u64; 36] = [
     0,
     FIRST_GOVERNED_SEED,
     FIRST_RECONCILING_SEED,
@@ -158,6 +160,7 @@ const KINDS: [u64; 35] = [
     OFFER_SEEDS.start,
     NETTING_SEEDS.start,
     HOSTILE_AGENT_SEEDS.start,
+    NETTED_OFFER_SEEDS.start,
 ];
 
 /// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
@@ -412,6 +415,11 @@ impl Scenario {
             let first = dice.pick(&[FIRST_MIXING_SEED, FIRST_STORAGE_SEED, RECYCLING_SEEDS.start]);
             let storm = Self::draw(first + seed % 100_000_000, dice);
             return Self { is_upgraded: true, ..storm };
+        }
+        if NETTED_OFFER_SEEDS.contains(&seed) {
+            let kind = if seed % 4 == 3 { HOSTILE_AGENT_SEEDS } else { NETTING_SEEDS };
+            let storm = Self::draw(kind.start + seed % 100_000_000, dice);
+            return Self { offer_count: dice.pick(&[6, 20]), ..storm };
         }
         if HOSTILE_AGENT_SEEDS.contains(&seed) {
             let storm = Self::draw(NETTING_SEEDS.start + seed % 100_000_000, dice);

@@ -8,10 +8,10 @@ use harbourline_simulator::{
     FIRST_EVEN_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED,
     FIRST_THIEVING_SEED, Fault, GOVERNED_OFFER_SEEDS, Group, HIDING_SEEDS, HOSTILE_AGENT_SEEDS,
-    LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTING_SEEDS, OFFER_SEEDS, OLD_DISK_SEEDS,
-    OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS,
-    SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, TANGLED_DISASTER_SEEDS,
-    UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
+    LONE_LEADER_SEEDS, LONG_OUTAGE_SEEDS, MOVING_SEEDS, NETTED_OFFER_SEEDS, NETTING_SEEDS,
+    OFFER_SEEDS, OLD_DISK_SEEDS, OUTAGE_SEEDS, PREVIEW_SEEDS, PRUNED_HIDING_SEEDS, PUT_BACK_SEEDS,
+    QUOTA_SEEDS, RECYCLING_SEEDS, SECOND_DISASTER_SEEDS, SITE_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
+    TANGLED_DISASTER_SEEDS, UNREADABLE_SEEDS, UPGRADE_SEEDS, seeds_of_every_kind, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -82,6 +82,21 @@ fn a_hostile_agent_splits_no_batch_settles_nothing_twice_and_strands_no_funded_t
             (Group::Attacks, "a batch with a trade hidden"),
             (Group::Attacks, "a batch without the mediator"),
             (Group::Attacks, "a batch of old releases"),
+            (Group::Recovery, "backups restored"),
+        ],
+    );
+}
+
+#[test]
+fn rings_of_offers_settle_and_netted_offers_keep_their_promises_under_faults() {
+    exercising(
+        NETTED_OFFER_SEEDS,
+        48,
+        &[
+            (Group::Offers, "settled in a batch"),
+            (Group::Offers, "settled in a ring"),
+            (Group::Offers, "settled in parts"),
+            (Group::Offers, "cancelled by both sides"),
             (Group::Recovery, "backups restored"),
         ],
     );

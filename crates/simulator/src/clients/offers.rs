@@ -26,6 +26,8 @@ const SECURITY: &str = "NOTE";
 const CURRENCY: &str = "COIN";
 /// The hostile member issues this, so that it can always pay.
 const SCRIP: &str = "SCRIP";
+/// None of this is ever issued, so only netting can settle a ring of it.
+pub const UNISSUED: &str = "STUB";
 
 /// There is one on each participant, and a second on the first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +55,10 @@ impl Desk {
             let kind =
                 if instrument == SECURITY { InstrumentKind::Bond } else { InstrumentKind::Cash };
             directory.instruments.insert(name(instrument), Listing { kind, issuer });
+        }
+        if let Some(issuer) = desks.last().filter(|_| scenario.netting_agent.is_some()) {
+            let listing = Listing { kind: InstrumentKind::Bond, issuer: issuer.party() };
+            directory.instruments.insert(name(UNISSUED), listing);
         }
     }
 }
@@ -114,6 +120,10 @@ impl Desks {
 
     /// Some offers of one quantity: a pair, twins, a lone one, a near miss, or one to the hostile member.
     pub fn plan(&mut self, env: &mut Environment) {
+        let has_agent = env.scenario.netting_agent.is_some();
+        if has_agent && env.dice.chance(30) {
+            return self.plan_ring(env);
+        }
         let mut desks = Desk::all(env.scenario);
         let [seller, buyer] = [(); 2].map(|()| desks.swap_remove(env.dice.below(desks.len())));
         let quantity = 20 + self.record.next_quantity();
@@ -152,8 +162,41 @@ impl Desks {
                 env.dice.chance(partial_percent).then(|| amount(env.dice.pick(&[2, 15])));
             (offer.controls.settle_from, offer.controls.is_held) =
                 (settle_from, env.dice.chance(20));
+            offer.controls.netting = has_agent && env.dice.chance(90);
             let (tasks, delay) = (second_thoughts(env, offer, now), some_pause(env));
             self.begin(env, desk, tasks, delay);
+        }
+    }
+
+    /// Two or three desks each sell the next what none of them holds, all at one price.
+    fn plan_ring(&mut self, env: &mut Environment) {
+        let mut desks = Desk::all(env.scenario);
+        let ring = Vec::from_iter(
+            (0..env.dice.between(2, 3)).map(|_| desks.swap_remove(env.dice.below(desks.len()))),
+        );
+        let quantity = amount(20 + self.record.next_quantity());
+        let cash = env.dice.chance(70).then(|| (name(CURRENCY), amount(1_000_000)));
+        let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
+        for (&seller, &buyer) in ring.iter().zip(ring.iter().cycle().skip(1)) {
+            let terms = OfferTerms {
+                party: seller.party(),
+                direction: OfferDirection::Deliver,
+                counterparty: buyer.party(),
+                instrument: name(UNISSUED),
+                quantity,
+                cash: cash.clone(),
+            };
+            for (desk, terms) in [(buyer, terms.mirrored()), (seller, terms)] {
+                let reference = name(&format!("ring/{}", self.scripts.len()));
+                let mut offer = Offer::new(reference, terms, now.plus(FOR_THE_DAY));
+                offer.controls.netting = env.dice.chance(95);
+                let tasks = match env.dice.chance(20) {
+                    true => second_thoughts(env, offer, now),
+                    false => [(Task::Make(offer), Duration::ZERO)].into(),
+                };
+                let delay = some_pause(env);
+                self.begin(env, desk, tasks, delay);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use ledger::{
 };
 use participant::{CallError, Holdings, LedgerSnapshot, OfferQuery, Subscription};
 
-use crate::clients::Desk;
+use crate::clients::{Desk, UNISSUED};
 use crate::dice::Dice;
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::nodes::{HostileNode, Nodes, ParticipantNode};
@@ -21,6 +21,8 @@ pub struct Record {
     quantities: u64,
     /// The last answer about each offer.
     answers: Vec<(Desk, OfferStatus)>,
+    /// Once it has been judged, this has the timestamp of the request that committed each trade.
+    requests: BTreeMap<TradeKey, Offset>,
 }
 
 /// One party's stream, from a replay of the whole log.
@@ -28,6 +30,8 @@ pub struct Record {
 struct History {
     changes: BTreeMap<u64, Vec<OfferStatus>>,
     commits: BTreeMap<TradeKey, Update>,
+    /// This is what each offset added to the party's balance of each instrument.
+    flows: BTreeMap<Instrument, BTreeMap<Offset, i128>>,
 }
 
 impl Record {
@@ -46,7 +50,11 @@ impl Record {
         Some((desk, Offer::new(status.reference?, status.terms, status.settle_by)))
     }
 
-    pub fn judge(&self, env: &mut Environment, nodes: &Nodes) -> Checked {
+    pub fn commits_of(&self, requested_at: Offset) -> usize {
+        self.requests.values().filter(|it| **it == requested_at).count()
+    }
+
+    pub fn judge(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
         let mut lives = Vec::new();
         for desk in Desk::all(env.scenario) {
             let history = History::of(env, replicas(env, nodes, desk)[0], &desk.party())?;
@@ -57,6 +65,9 @@ impl Record {
                 settled.extend(last(life).settlements.iter());
                 lives.push(life.clone());
             }
+            history.check_balances(&desk.party())?;
+            self.requests
+                .extend(history.commits.iter().map(|(key, it)| (key.clone(), it.requested_at)));
             settled.sort();
             require!(
                 settled.iter().copied().eq(history.commits.keys()),
@@ -68,6 +79,11 @@ impl Record {
         for life in &lives {
             check_against_the_other_side(life, &lives)?;
             count(env, life);
+            let end = last(life);
+            if end.settlements.iter().any(|key| self.commits_of(self.requests[key]) > 1) {
+                require!(end.controls.netting, "{end:?} was netted against its will");
+                env.tally.count(Group::Offers, "settled in a batch");
+            }
         }
         for (_, told) in &self.answers {
             let Some(end) =
@@ -102,6 +118,9 @@ impl History {
                 for change in news.offers {
                     history.changes.entry(change.number).or_default().push(change);
                 }
+                for update in news.updates.iter().filter(|it| it.outcome == Outcome::Committed) {
+                    history.note_flows(party, update);
+                }
                 let commits = news.updates.into_iter().filter(|it| {
                     it.outcome == Outcome::Committed
                         && !it.trade_id.as_str().starts_with("funds-")
@@ -120,6 +139,26 @@ impl History {
         };
         read().map_err(|error: CallError| Breach(error.to_string()))?;
         Ok(history)
+    }
+
+    fn note_flows(&mut self, party: &Party, update: &Update) {
+        for leg in &update.legs {
+            let sign = i128::from(leg.receiver == *party)
+                - i128::from(leg.sender == *party && !leg.is_issue());
+            let flows = self.flows.entry(leg.instrument.clone()).or_default();
+            *flows.entry(update.offset).or_default() += sign * i128::from(leg.amount.get());
+        }
+    }
+
+    fn check_balances(&self, party: &Party) -> Checked {
+        for (instrument, flows) in &self.flows {
+            let mut balance = 0;
+            for (offset, flow) in flows {
+                balance += flow;
+                require!(balance >= 0, "{party} has {balance} {instrument} at {offset}");
+            }
+        }
+        Ok(())
     }
 }
 
@@ -202,7 +241,9 @@ fn check_against_the_other_side(life: &[OfferStatus], lives: &[Vec<OfferStatus>]
 }
 
 fn are_opposite(one: &OfferStatus, other: &OfferStatus) -> bool {
-    one.terms.quantity == other.terms.quantity && one.terms.party == other.terms.counterparty
+    one.terms.quantity == other.terms.quantity
+        && one.terms.party == other.terms.counterparty
+        && one.terms.delivers() != other.terms.delivers()
 }
 
 fn count(env: &mut Environment, life: &[OfferStatus]) {
@@ -210,6 +251,10 @@ fn count(env: &mut Environment, life: &[OfferStatus]) {
     env.tally.count(Group::Offers, end.state.as_str());
     let was_bound = had(State::Pending) || had(State::InFlight);
     for (name, holds) in [
+        (
+            "settled in a ring",
+            end.state == State::Settled && end.terms.instrument.as_str() == UNISSUED,
+        ),
         ("settled in parts", end.settlements.len() > 1),
         (
             "settled within a tolerance",
@@ -254,12 +299,26 @@ pub fn unsettled(env: &Environment, nodes: &Nodes) -> Checked<Option<String>> {
         });
         is_kept || held.get(&(party.clone(), instrument.clone())).is_none_or(|it| *it < need)
     };
+    // Each desk of a ring has one offer to deliver and one to receive, so the ring is whole if those are all free.
+    let is_in_free_ring = |offer: &OfferStatus| {
+        let free = Vec::from_iter(open.iter().filter(|it| {
+            (it.state, it.terms.quantity) == (State::Pending, offer.terms.quantity)
+                && it.controls.netting
+                && !it.controls.is_held
+        }));
+        let has_both = |party| free.iter().filter(|it| it.terms.party == party).count() == 2;
+        env.scenario.netting_agent != Some(HostileNode::MEMBER)
+            && offer.terms.instrument.as_str() == UNISSUED
+            && has_both(offer.terms.party.clone())
+            && free.iter().all(|it| has_both(it.terms.counterparty.clone()))
+    };
     let is_at_rest = |offer: &OfferStatus| {
         let in_state =
             |state| open.iter().filter(move |it| it.state == state && are_opposite(it, offer));
         let terms = &offer.terms;
         match offer.state {
             State::InFlight => false,
+            _ if is_in_free_ring(offer) => false,
             _ if terms.counterparty == HostileNode::party() => true,
             State::Alleged => in_state(State::Unmatched).any(|it| it.terms == terms.mirrored()),
             State::Unmatched => {
