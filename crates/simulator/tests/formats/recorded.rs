@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{Advanced, BackupStore, Limits, Writer};
-use base::version::Protocol;
+use base::version::{Feature, Protocol};
 use commit::codec::{decode, encode};
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
-use ledger::{Amount, Instruction, Outcome, Sides};
+use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, offer, party, trade};
+use ledger::{Amount, Instruction, InstructionState, Outcome, Sides};
 use mediator::Mediator;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
@@ -48,7 +48,31 @@ fn record(protocol: Protocol) -> Log {
     for name in ["a/t1", "c/t3", "c/t4"] {
         assert_eq!(stage.outcome("a", name), Some(Outcome::Committed), "{name}");
     }
+    if protocol.allows(Feature::Netting) {
+        net_a_ring_of_offers(&mut stage);
+    }
     stage.log.into_iter().map(|it| (it.timestamp, it.sender, it.submission)).collect()
+}
+
+/// The first batch is cut off while the issuer's node is away, and the second commits.
+fn net_a_ring_of_offers(stage: &mut Stage) {
+    stage.govern(&seal::Change::SetNettingAgent { name: "c".into() }).unwrap();
+    stage.pause("registrar");
+    for (reference, text) in [
+        ("out", "a delivers b"),
+        ("in", "b receives a"),
+        ("out", "b delivers a"),
+        ("in", "a receives b"),
+    ] {
+        let mut offer = offer(reference, &format!("{text} 70 BOND for 700 EUR"));
+        offer.controls.netting = true;
+        stage.make_offer(offer).unwrap();
+    }
+    for state in [InstructionState::Pending, InstructionState::Settled] {
+        (0..25).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_millis(100))));
+        assert_eq!(stage.offer("a", "out").state, state);
+        stage.wake("registrar");
+    }
 }
 
 /// One batch for each entry of the log.
