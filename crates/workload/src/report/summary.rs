@@ -171,7 +171,8 @@ impl fmt::Display for Wave {
             percent(self.share_of_best_within_60s),
             percent(self.share_of_best),
             self.last_settled_after_ms.unwrap_or(f64::INFINITY),
-        )
+        )?;
+        writeln!(f, "  waits of the other trades meanwhile: {}", self.others_wait_ms)
     }
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::timeline::Timeline;
+use super::waits::Percentiles;
 use crate::trace::{InstrumentKind, Trade, World};
 
 /// A wave is judged by what has settled this long after its funding.
@@ -39,6 +40,8 @@ pub struct Wave {
     pub last_settled_after_ms: Option<f64>,
     /// The share that had settled at the funding, a second later, and so on until the last commit.
     pub share_of_best_by_second: Vec<f64>,
+    /// The waits of the other fundable trades that were due between the funding and the last of those commits.
+    pub others_wait_ms: Percentiles,
 }
 
 impl Wave {
@@ -65,6 +68,8 @@ impl Wave {
             settled += value;
             shares.push(settled as f64 / best as f64);
         }
+        let others = timeline.due_in(&(funded_at_ms..funded_at_ms + last_ms.unwrap_or_default()));
+        let others = others.filter(|row| row.is_fundable() && row.stake.is_none());
         let last = shares.len() - 1;
         (trades > 0).then(|| Self {
             trades,
@@ -77,6 +82,7 @@ impl Wave {
             share_of_best_within_60s: shares[last.min(JUDGED_AFTER_SECONDS)],
             last_settled_after_ms: last_ms,
             share_of_best_by_second: shares,
+            others_wait_ms: timeline.percentiles(others.map(|row| row.wait_ms)),
         })
     }
 }
@@ -98,6 +104,8 @@ mod tests {
             row(10, false, 65_000.0),
             row(20, true, 65_001.0),
             row(30, true, f64::INFINITY),
+            Row::waiting(6_000.0, 70.0),
+            Row::waiting(66_000.0, 9.0),
         ];
         assert_eq!(Wave::of(&Timeline::of(rows[..1].to_vec()), 0.0), None);
         let wave = Wave::of(&Timeline::of(rows), 5_000.0).unwrap();
@@ -106,5 +114,6 @@ mod tests {
         assert_eq!((wave.share_of_best_within_60s, wave.share_of_best), (0.6, 0.8));
         assert_eq!(wave.share_of_best_by_second[..3], [0.0, 0.0, 0.5]);
         assert_eq!(wave.last_settled_after_ms, Some(60_001.0));
+        assert_eq!(wave.others_wait_ms.trades, 1);
     }
 }
