@@ -29,7 +29,7 @@ use store::{Read, StoreError};
 use stream::{AdmissionError, Congestion, Delivery, MemberId, Submission, Work};
 
 use self::agent::Agent;
-pub use self::book::{Book, Placing, Usefulness};
+pub use self::book::{Book, Placing};
 use self::host::Host;
 use crate::netting_notice::NettingNotice;
 use crate::state::schema::Resource;

@@ -314,6 +314,35 @@ fn new_cash_is_saved_for_a_ring_and_then_spent_even_if_the_agent_is_silent() {
     }
 }
 
+/// `a` is funded with 1,000 EUR and owes more. It then receives something every two seconds.
+#[test]
+fn cash_is_saved_while_a_gridlock_clears_but_not_beyond_35_s_or_near_the_deadline() {
+    for (time_left, saved_for) in [(HOUR / 2, 36 * SECOND), (34 * SECOND, 10 * SECOND)] {
+        let mut stage = market("registrar");
+        stage.pause("registrar");
+        agree(&mut stage, &[("a/away", "a pays c 1000 EUR"), ("a/never", "a pays c 9000 EUR")]);
+        let receipts = Vec::from_iter((0..20).map(|it| format!("b/{it}")));
+        for name in &receipts {
+            let controls = |who: &str| Controls { is_held: who == "b", ..netting() };
+            agree_with(&mut stage, (name, "b pays a 1 EUR"), controls);
+        }
+        agree(&mut stage, &[("b/never", "b pays a 9000 EUR")]);
+        pass(&mut stage, 5 * SECOND);
+        let settle_by = Some(stage.now().plus(time_left));
+        stage.amend("a", "a/away", Amendment { settle_by, ..Amendment::default() }).unwrap();
+        stage.fund("a", "901 EUR");
+        let waits = receipts.iter().take_while(|name| {
+            let is_waiting = state(&stage, "a/away") == Pending;
+            stage
+                .amend("b", name, Amendment { hold: Some(false), ..Amendment::default() })
+                .unwrap();
+            pass(&mut stage, 2 * SECOND);
+            is_waiting
+        });
+        assert_eq!(waits.count() as u32 * 2 * SECOND, saved_for);
+    }
+}
+
 #[test]
 fn a_node_makes_an_eighth_of_its_suggestions_while_the_agent_is_overloaded() {
     let mut stage = market("registrar");

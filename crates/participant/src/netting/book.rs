@@ -10,10 +10,9 @@ use base::FlatSet;
 use hashbrown::HashMap;
 use ledger::{Instruction, InstructionState, Obstacle, Offset, Party, Priority};
 use store::{Read, StoreError};
-use stream::TIME_TO_SPARE;
 
 use super::candidates::Candidates;
-use super::saving::{Inflow, MAX_SAVING, Saving};
+use super::saving::{Inflow, Saving};
 use crate::Context;
 use crate::state::schema::{
     Account, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, Rank, Resource,
@@ -24,6 +23,8 @@ const MAX_ENTRIES: usize = 1 << 19;
 const GROSS_FIRST: Duration = Duration::from_secs(1);
 /// That time doubles with each release, this many times at most.
 const MAX_DOUBLINGS: u32 = 5;
+/// This close to its deadline, any payment is preferred. Time is then scarcer than funds.
+const PRESSING: Duration = Duration::from_secs(25);
 
 /// The book numbers its entries, and never gives a number twice.
 pub type Serial = u64;
@@ -97,15 +98,12 @@ struct Dealings {
     pays_in: bool,
 }
 
-/// How much the settlement of an instruction does for the party's others, from 0 to 2.
-pub type Usefulness = u8;
-
 /// What becomes of an instruction in a waitlist, once it is due and the funds would cover it.
 pub enum Placing {
     /// It has its turn in the usual order.
     Usual,
     /// It has its turn in the order of those that allow netting.
-    Ordered(Usefulness),
+    Ordered { preferred_from: Offset },
     /// A turn would lead to no attempt. The other side's release will put it back in the waitlist.
     Idle,
 }
@@ -256,27 +254,30 @@ impl Book {
         self.serials.contains_key(case)
     }
 
-    pub fn placing(&self, case: &InstructionKey, now: Offset) -> Placing {
+    /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its deadline is near.
+    pub fn placing(&self, case: &InstructionKey) -> Placing {
         let entry = self.serial(case).map(|it| self.entry(it));
         match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
             None => Placing::Usual,
             Some((entry, _)) if entry.rank.priority == Priority::High => Placing::Usual,
             Some((entry, _)) if entry.awaits_other_side => Placing::Idle,
-            Some((entry, lack)) => {
-                let cannot_wait = entry.settle_by < now.plus(MAX_SAVING + TIME_TO_SPARE);
-                Placing::Ordered(self.usefulness(entry, lack).max(cannot_wait.into()))
+            Some((entry, lack)) if self.is_useful(entry, lack) => {
+                Placing::Ordered { preferred_from: Offset::ZERO }
+            }
+            Some((entry, _)) => {
+                Placing::Ordered { preferred_from: entry.settle_by.minus(PRESSING) }
             }
         }
     }
 
     /// A payment is useful if its receiver also pays into that account, since the funds may then come back.
     /// It is useful too if it brings in something for which another of the party's instructions has waited.
-    fn usefulness(&self, entry: &Entry, payment: &Move) -> Usefulness {
+    fn is_useful(&self, entry: &Entry, payment: &Move) -> bool {
         let comes_back = (payment.counterparties.iter())
             .any(|(other, _)| self.dealings[&(payment.account.clone(), other.clone())].pays_in);
         let frees_another = (entry.moves.iter())
             .any(|it| it.debit < it.credit && self.accounts[&it.account].is_wanted);
-        u8::from(comes_back) + u8::from(frees_another)
+        comes_back || frees_another
     }
 
     /// A waitlist has looked at its funds. This returns until when it is to [save](Saving) them, if it is.
@@ -294,11 +295,11 @@ impl Book {
 
     fn note_settled(&mut self, serial: Serial, now: Offset) {
         let entry = &self.entries[&serial];
-        for payment in entry.moves.iter().filter(|it| it.credit < it.debit) {
-            if self.usefulness(entry, payment) > 0
-                && let Some(index) = self.accounts.get_mut(&payment.account)
-            {
-                index.saving.on_useful_payment(now);
+        for of_account in &entry.moves {
+            let is_useful_payment =
+                of_account.credit < of_account.debit && self.is_useful(entry, of_account);
+            if let Some(index) = self.accounts.get_mut(&of_account.account) {
+                index.saving.on_settlement(is_useful_payment, now);
             }
         }
     }

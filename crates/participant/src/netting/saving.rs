@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ledger::Offset;
 
-/// An account saves for this long after it has been funded, and after each useful payment.
+/// An account saves for this long after it has been funded, and after each settlement that shows the gridlock to be clearing.
 const SAVING: Duration = Duration::from_secs(3);
 /// But it stops this long after it has been funded.
-pub const MAX_SAVING: Duration = Duration::from_secs(15);
+const MAX_SAVING: Duration = Duration::from_secs(35);
 /// The greatest balance is forgotten after this long, so that the next day's funding counts too.
 const MEMORY: Duration = Duration::from_secs(600);
 
@@ -19,7 +19,7 @@ pub struct Saving {
     supply: u128,
     greatest_supply: u128,
     funded_at: Offset,
-    /// This is when it was last funded, or made a useful payment.
+    /// This is when it was last funded, or had such a settlement.
     active_at: Offset,
 }
 
@@ -43,8 +43,11 @@ impl Saving {
         if supply > before { Inflow::Credit } else { Inflow::None }
     }
 
-    pub fn on_useful_payment(&mut self, now: Offset) {
-        self.active_at = now;
+    /// Any settlement prolongs a saving, and a useful payment also resumes one.
+    pub fn on_settlement(&mut self, is_useful_payment: bool, now: Offset) {
+        if is_useful_payment || now < self.ends_at() {
+            self.active_at = now;
+        }
     }
 
     pub fn ends_at(&self) -> Offset {

@@ -135,21 +135,23 @@ impl List {
                 Next::Unfinished => return Ok(Some(Next::Unfinished)),
                 waiting => break waiting,
             };
-            let usefulness = match book.placing(&(party.clone(), place.key.clone()), now) {
+            let preferred_from = match book.placing(&(party.clone(), place.key.clone())) {
                 Placing::Usual => break Next::Ready(place),
                 _ if *bypasses == 0 => return Ok(Some(Next::Unfinished)),
-                Placing::Ordered(usefulness) => Some(usefulness),
+                Placing::Ordered { preferred_from } => Some(preferred_from),
                 Placing::Idle => None,
             };
             *bypasses -= 1;
             self.waiting.serve(&place);
-            if let Some(usefulness) = usefulness {
-                self.netting.insert(place, usefulness);
+            if let Some(preferred_from) = preferred_from {
+                self.netting.insert(place.into(), preferred_from, now);
             }
         };
         let unpromised = funds.supply.saturating_mul(self.overbooking).checked_sub(self.promised);
         let available = unpromised.map(|it| it.min(funds.supply).saturating_sub(funds.high_needs));
-        let netting = available.and_then(|it| self.netting.first(it, saves_until.is_some().into()));
+        let next_promotion = self.netting.promote(now).unwrap_or(Offset::MAX);
+        let saves_until = saves_until.map(|end| end.min(next_promotion));
+        let netting = available.and_then(|it| self.netting.first(it, saves_until.is_some()));
         let goes_first =
             |it: &&WaitKey| !matches!(&usual, Next::Ready(other) if other.priority <= it.priority);
         Ok(match (netting.filter(goes_first).cloned(), usual) {
