@@ -20,6 +20,7 @@ The mediator must then read every batch. A batch's common bytes now end in a mar
 The mediator already aborted at once if any confirmer was left out. Earmarks are gone, since the [model](../searching-for-batches.md) settled the same value without them, to within its noise.
 
 My first version sealed these aborts at the end of whatever the mediator had just read. Seed 76000000015 rotated its keys in between, so the verdict's bytes depended on how the log had been cut into reads. It now seals them under the keys of the cutoff.
+Seed 76000000482 has a timeout of 400 ms and votes that take over 100 ms, so no batch ever committed. The cutoff is now 250 ms at least, and the promise needs a timeout of a second or more.
 
 **What is left.** A batch can still delay a trade that needs the same funds, by 500 ms at the default timeout, and a hostile agent can do that again and again. It can make none fail.
 A member that never votes aborts the batches that it is in.

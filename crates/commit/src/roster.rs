@@ -216,8 +216,9 @@ impl Roster {
 
     /// The mediator aborts a netting batch that the votes up to here have not decided. A trade waits twice as
     /// long for what others have reserved, so it outlasts all the batches that are ahead of it.
+    /// A timeout of under a second gives that up, since votes between distant sites might never be in time.
     pub fn batch_cutoff(&self, requested_at: Timestamp) -> Timestamp {
-        requested_at.plus(self.decision_timeout / 4)
+        requested_at.plus(self.decision_timeout.max(Duration::from_secs(1)) / 4)
     }
 
     /// What takes a reader from `earlier` to this, and what the sequencer must know of it.
