@@ -18,6 +18,8 @@ use crate::write::Outgoing;
 use crate::{Gateway, GatewayError, blocking};
 
 const BATCH: usize = 2048;
+const WRITERS: usize = 4;
+const LEAST_SHARE: usize = 16;
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
 impl Gateway {
@@ -27,11 +29,32 @@ impl Gateway {
         self.folder.join("outbox").join(own.map_or("", Party::as_str))
     }
 
-    fn publish(&self, message: &Outgoing) -> io::Result<()> {
-        let (draft, folder) = (self.outbox(None).join(".draft"), self.outbox(message.to.as_ref()));
-        fs::write(&draft, message.to_xml(self.bic.as_ref()))?;
-        let rename = || fs::rename(&draft, folder.join(message.file_name()));
-        rename().or_else(|_| fs::create_dir_all(&folder).and_then(|()| rename()))
+    /// Making a file is slow, so several threads write drafts. The files still appear in the order of their messages.
+    fn publish(&self, messages: &[Outgoing]) -> io::Result<()> {
+        let shares = messages.chunks(messages.len().div_ceil(WRITERS).max(LEAST_SHARE));
+        std::thread::scope(|scope| {
+            let start = |(writer, share)| (share, scope.spawn(move || self.draft(writer, share)));
+            for (share, drafts) in Vec::from_iter(shares.enumerate().map(start)) {
+                let drafts = drafts.join().expect("work on files does not panic")?;
+                for (message, draft) in share.iter().zip(drafts) {
+                    let folder = self.outbox(message.to.as_ref());
+                    let rename = || fs::rename(&draft, folder.join(message.file_name()));
+                    rename().or_else(|_| fs::create_dir_all(&folder).and_then(|()| rename()))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Each writer has its own folder, since a folder is locked while a file is made in it.
+    fn draft(&self, writer: usize, messages: &[Outgoing]) -> io::Result<Vec<PathBuf>> {
+        let folder = self.outbox(None).join(format!(".drafts/{writer}"));
+        fs::create_dir_all(&folder)?;
+        let write = |(place, message): (usize, &Outgoing)| {
+            let draft = folder.join(place.to_string());
+            fs::write(&draft, message.to_xml(self.bic.as_ref())).map(|()| draft)
+        };
+        messages.iter().enumerate().map(write).collect()
     }
 }
 
@@ -47,10 +70,11 @@ pub async fn keep_publishing(
             let (gateway, batch) = (gateway.clone(), state.outgoing(&mut next, BATCH).await?);
             let first = *first.get_or_insert(batch.first().map_or(next, |it| it.0));
             let write = move || {
-                batch.into_iter().try_for_each(|(number, mut message)| {
+                let messages = batch.into_iter().map(|(number, mut message)| {
                     message.is_possible_duplicate |= number < first_new;
-                    gateway.publish(&message)
-                })
+                    message
+                });
+                gateway.publish(&Vec::from_iter(messages))
             };
             blocking(write).await?;
             published.send_replace(first..next);
