@@ -30,6 +30,7 @@ Run `timing.py` and `Timing.java` in [checks/clients](../checks/clients), each w
 | The node writes JSON straight from the encoded message. | Its CPU for a million contracts fell from about 4.5 to 1.6 s. A test compares every message with the library's text, byte for byte. |
 | A listing can come in columns. | Decoding and parsing fell from 4.0 to 1.75 µs a contract, timed alternately. The whole listing fell from 8.5 to 4.1 s, and from 16 to 6.7 s if the caller keeps every contract. |
 | Python sends for the next page before it hands over this one. | The listing fell from 5.4 to 4.0 s. It needs no thread, so the function for tokens is still called only by the caller's. |
+| The TLS library takes its seed from the operating system, and gathers no jitter. | `balances` fell from 41 to 56 ms of CPU to 12 to 14, in development builds timed alternately three times. A `quick` build takes 9. The table above is from before this. Every key of the ledger already rests on that source, and the library still mixes in the processor's generator. `cargo install --git` does not read the setting. |
 
 My wrong guess was that the first three would do. But `json.loads` alone took longer over the rows than gRPC takes in all.
 
@@ -39,8 +40,6 @@ My wrong guess was that the first three would do. But `json.loads` alone took lo
   What is left is the making of two objects for each contract. `slots=True` takes 25 to 30% off the parsing, but breaks `vars(contract)` in programs that exist.
 - Generated source for each type parsed rows 19% faster than closures. That is not worth an `exec`. Pages of 2,000 to 10,000 were within the noise of each other.
 - `grpcio` as an optional extra would be a second transport with the same rules to keep, and would have to make the same objects.
-- **Each command spends about 43 ms of CPU before it dials**, in the TLS library's gathering of entropy from CPU jitter. The library's build has a switch for that, `AWS_LC_SYS_NO_JITTER_ENTROPY`.
-  It would change the source of every node's TLS randomness too, so it is a question of security, and has not been tried.
 - An open offer costs 30 µs to list through gRPC, which is thirty times a contract. The likely cause is its seven searches for near misses.
 
 The listings in columns were timed while the node still quoted their large numbers, and Python left them as strings by mistake. The timing only counted rows, so it was the client's tests that showed this.
