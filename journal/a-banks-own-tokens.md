@@ -35,3 +35,7 @@ the test of that error tripped over. The API's configuration is now checked befo
 
 A stream that was open outlived the withdrawal of its key, until [bug 417](bugs/417-stolen-tls-keys.md) was fixed. Keys are kept in memory only, so a node that restarts while
 its provider is down takes only its own tokens.
+
+## Lesser rules
+
+A token without a `kid` is tried with each key. A provider's signature is checked at every call, which an `Exchange` spares. `TOKEN_EXPIRING` comes in a token's last 30 days, or in the last tenth of its life since its `iat`, if that is shorter.

@@ -61,3 +61,12 @@ A change of mandates had no id, so the copy that a failing replica had already s
 and after a later change. We documented that as lasting ten seconds. An independent check held a request up on its way to
 the node, and saw a grant take effect 20 s after its call had failed: the ten seconds ran from when the *node* got it. A
 change now carries an id and an expiry, as a trade does, and the grantor's node keeps a receipt for each.
+
+## What the libraries do in the background
+
+While a Python or Java client is in use, a background thread probes both twins about 25 times a second. A Python process keeps at most 128 idle connections. The patience of Java's `exchange` runs from the last call that succeeded.
+
+If a library chose the expiry and meets a refusal, it reads
+the node's `now` again, and sends again with a later expiry if the first was too early. The Rust library and the command line give a change of mandates an expiry ten seconds after the call begins.
+
+While most answers take over 15 ms, the Rust library writes at most once in a fifth of that time, and so may hold a call back for up to 12 ms. A busy ledger then wakes its nodes less often.

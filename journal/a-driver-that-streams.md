@@ -113,3 +113,14 @@ simpler, but a machine with a disk of 32 GiB cannot hold the record of 72 millio
   the same pause at 12,000 a second took 1,205.
 - **That a run fails if a node does not come back.** The driver gave the node up after a minute, noted `null`, and passed the run if the node then turned up for the
   closing reads. A wiped replica that was frozen for 75 s as it restarted passed at `33de29a`. Since `e8b85e0` it fails with `never_recovered`.
+
+## The rules for several drivers
+
+The processes may start in any order, and wait half an hour for each other. With several drivers, the history must be longer than the set-up, since only the first follows its parties during that.
+
+- The leader sets up the world, does the faults, and writes all the files. A fault waits only for the leader's own sends. It may also start the cluster, for drivers on its own machine: give them `--cluster DIR/cluster.toml`.
+- The records of all are judged as one, by the same checks. A process that joins exits with 0 once its share has been judged, whatever the verdict.
+  If one is lost, the others end with `DRIVER_LOST`, and there is no verdict.
+- The leader sets the others' clocks at the start, and reports how far they have drifted by the end. That affects the waits, but no check, since each
+  node's answers are timed by one process. For a long run, keep the machines' clocks running at one rate with NTP.
+- While it judges, the leader uses the others' scratch files beside its own. So their disks add up, and they should be in one site.

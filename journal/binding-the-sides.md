@@ -83,3 +83,17 @@ cargo run -p harbourline-models --example explore -- sides --weakening any-voter
 - The first version had one check more: that a side without a list rejects any request with side leaves. The other checks imply it, so it went.
 - The simulator's careless coordinators gave up when they were told that the sides made no whole trade, and the checker then reported an id with no
   outcome. The checker was right, and the clients now carry on until they are refused.
+
+## The leaves and the links
+
+If the instructions [name the sides](../docs/integrate/instructions.md#naming-the-sides), the root also commits to one *side leaf* for each:
+`H(H(salt, name), host)`. The salts derive from the sides' hash of their list and secret, and from a random value that the
+coordinator's node gives only to the sides' nodes. Every view has the hashes of all side leaves, and the salts of the names in its own legs.
+
+Without `sides`, each side gives the coordinator a *link* for each counterparty: a hash of the two names and the id, under a key that only
+their two nodes have. The coordinator's node submits only if equal links connect all of the sides. No other node can check that, since a
+group that was left out leaves no trace in the request.
+
+Without `sides`, a hostile coordinator can also put two
+groups into one request, which then commits whole or not at all. And if a hostile side is all that joins two groups, it can drop one of
+them.

@@ -53,3 +53,32 @@ do the decrypting, behind a queue of 2,048.
 The two runs did not share a load, so this is not a clean comparison. The second searched 4.3 GB of memory, 856 MB of
 traffic, 32 MB opened by mediators and 319 MB of opened backups. It saw 2.1 million canaries in stakeholders' memory, and
 none anywhere else. The audit has found no leak in a node.
+
+## What the search skips, and where it looks
+
+Memos that could be on a node by chance are skipped and counted: those under 8 bytes or with fewer than 5 different
+bytes, plain words and numbers under 20 bytes, and public names and ids. A memo that several legs share may be at the
+stakeholders of any of them. One that lies within a node's own memo, give or take 3 bytes at the end, is no leak.
+
+| source | what | may hold | `audit` too |
+| --- | --- | --- | --- |
+| `files` | All in a node's folder as it is, logs included | its own memos, but none in `node.log` | yes |
+| `stores` | Each participant's rows, decompressed | its own, and **must** hold each committed one | yes |
+| `memory` | Every page that a process has written, freed or not: before each kill, and at the end | its own | yes |
+| `objects` | Backups and archived segments, as the object store has them | none | yes |
+| `backups` | Each object, opened with its participant's key | its own | yes |
+| `health` | Every answer that the driver got from a health check, and each node's metrics at the end | none | yes |
+| `errors` | The message of every failed submission or read | none | |
+| `to_sequencers`, `to_mediators`, `to_participants` | All that one node sent another. The driver's relays take TLS off with the nodes' own key files | none | |
+| `opened_by_mediators` | The plaintext of each envelope that a mediator received, opened with its keys | none | |
+
+A node's own memos are those of the legs whose stakeholders it hosts, so a sequencer or a mediator has none. Under `audit`,
+the report gives each source's `bytes`, its sightings `at_stakeholders`, and its `leaks`. What cannot be searched fails the
+audit with `canary_not_found`: memory that may not be read, a damaged backup, an envelope for the mediator of an unknown kind.
+
+`harbourline audit` exits with 0, 1 or 2 as `replay` does. It needs the nodes' key files, and for their memory it needs
+Linux, and root unless the system lets a user trace their own processes. It passes over the memory and health of a node
+that is not running. With `--cluster`, `--audit` sees no traffic.
+
+Without `--outcomes`, `harbourline audit` finds every leak that it otherwise would, but cannot check that each
+committed memo is in its stakeholders' stores, and says so. It still fails if the participants there hold none at all.

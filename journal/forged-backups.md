@@ -53,3 +53,13 @@ cargo test --workspace --test governance forged_backups
 cargo test --workspace --lib a_promise_of_backups
 cargo test --workspace --test bit_rot
 ```
+
+## Who vouches for which backup
+
+A running node also *vouches* for each of its backups with the seeds that `new-keys` has added and governance has yet to announce, which a thief with the old ones cannot do. A backup with a voucher from the announced keys
+is taken too. `new-keys` itself vouches for the backups that the node's disk names as its own, in the file `keys/vouchers`. That needs neither a running node nor the object store,
+but on a machine with a bundle, give it the `node.toml` in the data folder. Keep that file with the seed.
+If the node's `backup` table has `records_last_backup = true`, it writes `keys/last-backup` with each backup. Neither then vouches for a backup in its own folder that it was only restored from, unless that file names it.
+`init` leaves that out of a bundle, to which no node writes. Such a node counts the backup that it was restored from as its own, and so does any node that has restored its twin's. Add the setting if the node may write to its `keys` folder, and that outlasts the data disk.
+Once a node has read a rotation, it also vouches for the earlier backups that it has made. It needs one of those if the log is resumed from before the rotation.
+Each catalog of format 5 lists those before it, so a node that counts a restored backup as its own inherits that list.

@@ -46,3 +46,10 @@ got in rose, from 283 to 335 ms, and with a single sender from 319 to 502. The b
   gives a reader no chance to show its speed, which left nine of them waiting over 1.3 s. That is why reading much faster than before counts too.
 - Holding hides `NODE_SILENT` from a test that looks for it, which is why [starved machines](starved-machines.md) rejected it. So a node counts every stop at its door,
   the tests of floods require that count not to rise, and the simulator treats a held call as it does a refused one.
+
+## The times to retry
+
+The time to retry after `NODE_SILENT` or `OVERLOADED` is at most two fifths of how long the trouble has lasted, so what has piled up comes back
+about three times as fast as it first came, and no faster. It is at most 3 s for a silence. If an overload lasts more than 4 s it grows faster, up to 16 s.
+
+While that time is 0.6 s or less, the node waits it out by itself and tries again, for up to 1.5 s in all.

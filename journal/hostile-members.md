@@ -83,3 +83,15 @@ These come from reading the code. None moves anybody's money, and none has been 
 - **Handshakes.** Anybody who can reach a sequencer can occupy its 2,048 handshakes for 5 s at a time.
 - **Splitting an instructed trade.** If its sides fall into groups that share no leg, a hostile coordinator can settle
   one group without the other. Each side still gets exactly what it instructed.
+
+## The allowances in full
+
+An envelope can cost its reader far more than it costs the log, so the sequencer lets no member get more than 512
+envelopes, or 2 MiB and one envelope, ahead of what a recipient reports as read, counted over the last second. A fast recipient earns a larger allowance,
+of what it reads in 0.15 s and a round trip. Its own node may use all of that, and so may a member whose quota has been raised. Any other may be 512 ahead of all other senders together. While
+the recipient is 0.4 s behind, that allowance shrinks for whoever uses most of it, down to 16. It reaches a reader that is keeping up in
+batches of about a quarter, so that the reader can report in between and does not pass for silent. Votes have an allowance of their
+own, of 4,096, in which a full envelope counts 17 times, and verdicts are exempt.
+
+A trade is *unsolicited* at a node that has itself rejected it for want of a mandate or an instruction, or for a suspension, and at an issuer's node that has rejected it while a sender has never held the instrument.
+Its parties are shown its abort like any other. But a node keeps only 1 MiB a day of the legs and memos of one member's unsolicited trades, which is some 30,000 legs without memos. Beyond that the update has no legs, except for the submitter.

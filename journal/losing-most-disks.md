@@ -112,3 +112,12 @@ the archive is preferred to such a disk. Only if the object store is lost as wel
 
 If step 4 is cut short, and the ledger goes on from other disks, the order is void. A command that is still waiting then fails with `NOT_HALTED`. A sequencer that is later started on a disk which had taken it ends with `LOG_ABANDONED`, and the others go on.
 If the resumed log had run as well, however briefly, there are two histories, and the sequencers halt with `LOG_LOST`. `resume-log` then keeps the one that the archive has recorded an order for, or else the one that ran last, on a disk or in the archive.
+
+## What `resume-log` keeps
+
+The source is the replica with the latest entry that a leader has stamped, or the archive if that has commits which the replica lacks. The archive is read afresh for each answer, and again for the order. The entries between `lost_after` and `kept_through` may be commits of the last moment, or the last entries of a deposed leader, which were never committed. A lone disk cannot tell, so they are kept. They are cut off only where a member or a note shows that a successor began.
+If a successor has left no trace, a trade that it had aborted can therefore commit. Keep the members running, since what they have read settles that.
+
+Revocations and cancellations hold: a node keeps those that it has read in `data/retractions` and in the object store, and makes them again before it votes or answers. A mandate that was only narrowed is then revoked. After a fork, so is one that was narrowed, or revoked and granted again, on the branch that is kept. A hold or an earlier deadline is made again too, and becomes a cancellation if the upgrade to format 5 was also lost. A member also withdraws all consent if gaps are listed as abandoned from before its record of revocations begins.
+
+Damage to the last tenth of a second of a log, or to the last second after a loss of power, looks like a torn write, and so counts as an old disk.

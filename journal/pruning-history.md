@@ -74,3 +74,15 @@ Letting a stream from 0 skip what is gone failed 160, which is every seed that p
 - A compaction cannot be interrupted, so it can delay a node's stop.
 - The canary audit searches a pruned store for leaks, but can no longer demand to find that store's own memos.
 - The check of the promises runs with a week of history, and so never meets pruning.
+
+## The rules at the edge
+
+A node counts its period back from the slowest of its streams that is making progress, and after a start from an hour before the head, until it has been serving for eight sweeps. A stream that has stalled or ended counts for as long.
+So a client loses nothing because its node was away, or its link has put it behind, for up to an hour. That keeps at most an hour more, and not when the disk is full.
+
+The replicas tell each other their periods through the object store, and one that has not reached that since it started removes nothing. Each also keeps them on its disk and in its
+backups, so that they outlast the object store.
+
+A sweep has to write before it can delete. So a node keeps a file `data/reserve`, of 1 MiB and a thousandth of its store, and gives that up for a sweep when its disk is full.
+
+If a stream moves to a twin that has pruned what it needs, the Rust library tries for 30 s to get back. An instruction for a pruned trade that committed under mandates gets `ID_CONFLICT`, since its legs can no longer be compared.

@@ -74,3 +74,28 @@ harbourline bench --dir run --participants 40 --contracts 20000 --rate 200 --sec
 
 During the last, we summed `harbourline_quota_bytes_total` over the participants twice, and it had grown by 21,984,870 bytes in 5,715 requests. That has
 40 participants, and with 150 a trade has slightly more recipients. We did not run 50,000 a second, or time what the counting costs.
+
+## The rules in full
+
+A submission is taken while any of the quota is left, so the last one may overshoot. The mediator and governance have no quota.
+
+**Votes are not held back.** Each envelope that a member receives gives it credit for 512 bytes of votes, which its sender has paid for. That is A member that writes to itself can add as much again as false votes,
+which only the log and the archive store.
+
+Cancellations, revocations, and questions and answers about [missing legs](../docs/concepts/protocol.md#legs-that-a-node-was-not-sent) are [urgent](../docs/concepts/protocol.md#cancellations-and-revocations).
+The last 4 MiB of a burst are kept for them, and for everything else the quota is used up without those. That room comes back at the quota's own rate. They count against the quota as well,
+so the member repays them before it can send new work. Only half of the overdraft can go on what names another member. The rest, which is some 4,000 cancellations,
+is kept for those that take effect at the member's own node first. Beyond the overdraft, they wait at the leader, and hold up no vote.
+
+Each replica also counts what it sends a member a second time: the past of its stream, as for a node that restores, and its own votes. That has a bucket of its own, of the size and rate of the
+member's quota, and at least of 16 MiB and 1 MiB a second. Beyond it such a reader waits, and is never refused. What is sequenced after a reader has connected is not counted, and neither is
+what the replica sends that member for the first time. So a low quota slows a restore, but the log cannot outrun it.
+
+A token's `unfinished_bytes` counts a request's headers until its body has come, and for each open exchange its largest call and all calls that wait because its answers are not read.
+
+Beyond `unsent_bytes`, an answer of more than 4 KiB is dropped. A read then gets `QUOTA_EXCEEDED`, and so does a stream of updates, which ends. A call that changes something
+has been made all the same, and gets `UNAVAILABLE`. Each open stream counts for 4 KiB and the most that it has had waiting. At four times the setting, a connection that
+makes the node hold more is closed. Calls without a token, such as reflection, count against the last token that was shown on their connection. Eight of a caller's listings are read at once, and others wait.
+While more than half of `unsent_bytes` or `unfinished_bytes` is taken, the node closes the connections on which an expired token of that caller still has a call open, or has left answers unread.
+
+At an object server, each file and folder counts for at least 4 KiB. The uploads of one folder share 512 MiB of the server's memory, and its downloads as much again. It has 512 connections, and one more closes its idlest. Of its calls, 32 are at the disk at once, and a listing comes in pages.

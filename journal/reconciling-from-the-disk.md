@@ -65,3 +65,16 @@ narrow that gap, but a hostile peer could then hold them back for ever.
 - No alarm goes off for a peer that has stopped sending statements.
 - What two nodes share must fit one envelope, which is about 100,000 accounts.
 - An account's lots are read in one step, however many there are.
+
+## The rounds in full
+
+Once in `reconcile_interval_ms`, which is an hour by default, each replica of a participant sends each peer a 16-byte
+digest of every account that they share, as of one offset. It goes through the log, encrypted for that peer alone. The
+peer works out its own digests as of that offset, and compares. A digest covers the balance, and every live contract and lot.
+Beyond 8,192 shared accounts the digests go in pages, each as of an offset of its own.
+
+A round reads only the ranges of 1,024 contracts that have changed since the last, and an eighth of the others. So **an altered row
+is found within nine intervals**, or within two if its node has restarted since, plus the time that reading takes: a node spends at
+most a quarter of a core on this, on a thread that no trade waits for.
+
+If neither replica of a peer has had all its accounts compared in four of this node's rounds, and at least 15 s, the node raises [`BOOKS_UNCOMPARED`](../docs/operate/runbook.md#books_uncompared).

@@ -37,3 +37,23 @@ Rereading the code turned up one more: a member may have 16 connections, and the
 crowd the member out. Those without the pass now go first. It can still cost the replica handshakes, as any stranger can.
 
 A replica hangs up when it *applies* the rotation. What the leader had stamped by then, a few milliseconds' worth, stays in the log.
+
+## What old keys can still do, and lost ones
+
+| whoever has only the old `keys` folder | |
+| --- | --- |
+| reads or writes the log | no. Each replica hangs up on it before serving anything past the rotation. The TLS certificate stays, but opens nothing without a *pass* that comes from the new seed |
+| reads new views, votes or backups | no. They are encrypted under the new keys, once their writer has read the rotation |
+| reads old ones | yes, if it can get them |
+| forges a backup | no. A node restores only a backup whose catalog is under the announced keys or has a voucher from them, whenever the forgery was stored. A node that restored *before* the rotation may have taken one, so [reconcile](../docs/integrate/reconciliation.md) it |
+| has the log pruned by false reports of backups | no longer: the sequencer forgets the member's promise at the rotation. What was pruned before is gone, which harms only a node that had not yet read it |
+| convinces a member with the old keys | only until the overlap ends, and only in what somebody else puts in the log |
+| signs a [receipt](../docs/integrate/receipts.md) | only for a trade from before the rotation. Old receipts stay valid, and `GetRegistry` lists `retired_keys` |
+| passes for the member's API | not to a client whose profile has been [renewed](../docs/integrate/api.md#after-a-rotation). To any other, **yes** |
+| calls the member's API, or reaches its object store | **yes.** Replace `token.key` and restart, and change the store's credentials |
+
+A replica passes over the lost keys only if its member neither voted nor sent anything under them, and no twin has read anything with them. Otherwise it stops with `MISSING_KEY`, and needs the seed.
+For that, a replica that has twins *claims* new keys in the log before it reads with them. If they are given up before any claim, it ignores them even if it has them.
+
+`govern rekey-sequencer` refuses if the records pin another key for one of the other replicas than that replica shows, or than any copy at hand pins. So finish one replacement before you begin the next.
+It also refuses a key that has been replaced before. `authority.pem` lists those, in lines that are no part of any certificate.

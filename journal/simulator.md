@@ -107,3 +107,44 @@ cores). At `e993804` a seed was on average 11 simulated seconds, 19,000 events a
 
 Seeds 0 to 99,999 take about two minutes on eight eight-core machines. At `9cc4477`, eleven failed, all on the mediator's
 `LOG_PRUNED` above: so the simulator could reach that bug, about once in 9,000 seeds. All pass at `20014e7`, `ad1c9fb` and `19c0db4`.
+
+## What it checks from the inside
+
+- All replicas commit one log, which never loses or changes an entry, and a majority has synced an entry by the time
+  that any replica calls it committed.
+- Timestamps increase, nothing expired is sequenced, and no tag comes twice in its window.
+- The log's time is never ahead of the fastest sequencer's clock, nor more than a second behind the slowest, and jumps only to a time that the clocks agree has passed, or that most agree on and that is nearer to the truth. Members' clocks are right.
+- Each batch is exactly its reader's share of that log, and a head is no older than the question.
+- No node votes, decides or answers before it has reached what was committed when it started.
+- A vote or verdict that is given twice is the same, and an outcome is the log's first verdict or else the deadline.
+- Every verdict in the log is the one that a new mediator gives from the votes before it, when it is shown no [preview](../docs/concepts/protocol.md#early-verdicts).
+- A store equals what a new node makes of the same stream in one batch, once both have been pruned up to date.
+- A read is turned away as pruned only if it asks for what is older than the history that is kept. Where a node has
+  pruned a party's updates, the checker gets them from that new node, and the rest must follow on from them.
+- Nothing is pruned that no backup covers, and a backup that was promised can be restored.
+- A node needs an operator to vouch for a backup only if `new-keys` found an old disk or no backup named on it, or the object store has lost something.
+- A memo is in nothing that the sequencer, the mediator or an outsider stores or can decrypt of what it is sent, and is
+  found at its stakeholders.
+- Of an instruction's attempts at most one commits, none after its time, and none if a party was told that it is cancelled.
+  In the end every process shows it settled, unless it is wrong, cancelled, failed, out of time or truly short of funds.
+  It is cancelled only if a party asked, expires only once its time has passed, and fails only for a [documented reason](../docs/integrate/instructions.md#waiting).
+  An id that is handed in by several ways commits at most once, and never if a party was shown it cancelled, failed or expired.
+- No party is shown an abort of an id that commits. Each party's changes of state are the same at every replica, however they were resumed,
+  end where the instruction's status does, and never tell it that another party is short.
+- By a model that knows only the clients' calls: nothing commits without the rights and limits that it needs, nothing that has them gets
+  `NO_MANDATE`, no issuer's node looks at the funds of a sender that has not agreed, and every process lists the right mandates and usage.
+- No replica tells a cancellation that an instruction is unknown once it has been confirmed.
+- No instructed trade commits unless it is the whole that every side meant, and no issuer considers a leg whose sides nobody named.
+- Each roster is made from the one before. Nothing after a rotation is sent to a connection with only the old keys, and
+  no honest trade is `MALFORMED`.
+- No honest node halts or panics. Its core asserts that each commit conserves every instrument, and leaves every reservation covered.
+- Within 30 seconds of the last fault every node is ready, every trade has its outcome, and a fresh trade that needs
+  every participant has committed. Governance resumes a log [for which nobody can vouch](../docs/operate/recovery.md#who-vouches-for-a-log) only if the object store was disturbed at its end, and a participant
+  is hostile or has an empty disk. That may give up nothing. Where there are instructions, a fresh one must settle by a time that is 5 s away.
+
+After a disaster, the run requires a loud stop if most disks were wiped, that nothing is ordered or served on a log that lacks what the leader has had time to note, that the log loses nothing else than
+the operator was told unless old disks hide it, that no member is let in on a lost position, that every store is what the remaining log makes, that a lost
+offset is refused to clients, and that a trade commits. Votes on one history must still agree, and each new commit must be synced on most disks. At the end the clients strike the lost
+offsets from their record, hand in again whatever has no outcome, and the checker judges the rest. Mandates and the final states of instructions are judged too, but not the streams of their changes. The clocks are right in those runs.
+The operator may not be asked to give up anything that the archive holds or was due to hold, or that the disks which were spared can show to be committed. Every member must come back.
+If nothing is left because the first segment was not yet due, the lost disks are put back, and the run is judged like any other.

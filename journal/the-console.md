@@ -45,3 +45,19 @@ longer wait for every node, as one may be paused, so it reads each store's offse
 - We expected an instruction under the id of an earlier trade to be an `ID_CONFLICT`. With a settle-by time it was taken,
   because its trades are `t1~1` and so on, and the page drew one timeline out of the two: aborted, and then waiting to match. Trades and
   instructions now have pages of their own.
+
+## What the review checks
+
+| the review says | because | you can |
+| --- | --- | --- |
+| the deal may have been entered already | Another entry has the same id under another coordinator, or moves the same amounts between the same parties, whatever its memos. Each would settle by itself | cancel one, or confirm that it will not settle twice |
+| only one side has instructed | A coordinator that is no side is told who has instructed, but not with whom | wait, or name the other sides |
+| no side can be added later | No node knows whether a further side has yet to instruct | wait, name it, or confirm the list |
+| so far you only receive, or only deliver | In a trade of three or more, you are told only of your legs with those who have instructed | wait, add the leg, or confirm that there is none |
+| another side has instructed other terms | The two would not match, and the id would be used up | correct yours, or confirm that they differ |
+| the id has settled already | The node would take it for a retry, and show the earlier trade as if it were this one | take a new id |
+| a side has withdrawn | The id can never settle | take a new id |
+
+An id is looked up in all that the node holds. Amounts are compared with up to 5,000 open instructions, the trades in flight and up to 1,000 of the latest outcomes.
+
+The console asks before it gives a mandate a new expiry, which starts its total's count at zero, and before it removes a total limit. It refuses the amendment if it finds that somebody else has changed the mandate meanwhile.

@@ -44,3 +44,35 @@ Sampled every 2 s, it was between 5 and 423 ms behind. A trade took 2.9 KB of th
 ```sh
 cargo test --workspace --test feed
 ```
+
+## How each setting is taken
+
+| `sslmode` | the connection |
+| --- | --- |
+| none given | is as under `require` to another machine, and as under `prefer` to a loopback address |
+| `disable`, `allow`, `prefer` | may be in the clear |
+| `require` | is encrypted. The server is verified only if there is a root certificate |
+| `verify-ca`, `verify-full` | is encrypted, to a server that `sslrootcert` has certified. The second also checks its name |
+
+A `host` that begins with `/` is the folder of a Unix socket, which is never encrypted. `sslrootcert=system` trusts the machine's own authorities, and implies `verify-full`.
+
+**Use `verify-full` in production**, since otherwise whoever can redirect the traffic can pose as the database. `--database-authority FILE` is short for
+`sslmode=verify-full sslrootcert=FILE`. Only a certificate of X.509 version 3, such as any with a `subjectAltName`, can be verified.
+
+The feed honours each of libpq's settings, or stops with `BAD_DATABASE` and names it.
+
+| settings | |
+| --- | --- |
+| `host`, `hostaddr`, `port`, `load_balance_hosts`, `dbname`, `user`, `password`, `passfile`, `channel_binding`, `options`, `application_name`, `fallback_application_name` | Honoured. A repeated `host`, `hostaddr` or `port` adds to its list. |
+| `sslmode`, `requiressl`, `sslrootcert`, `sslcrl`, `sslcert`, `sslkey`, `sslsni`, `sslnegotiation`, `ssl_min_protocol_version`, `ssl_max_protocol_version` | Honoured, with TLS 1.2 and 1.3. |
+| `connect_timeout`, `tcp_user_timeout`, `keepalives_idle`, `keepalives_interval`, `keepalives_count`, `keepalives` | Honoured. The first three default to 10 s. |
+| `target_session_attrs`, `client_encoding`, `gssencmode`, `gssdelegation`, `sslcertmode`, `sslcompression` | Refused if they demand a standby, an encoding other than UTF8, GSSAPI, a request for a certificate, or compression. |
+| any other, such as `service`, `sslpassword` and `require_auth` | Refused. |
+
+`PGTZ`, `PGDATESTYLE` and `PGGEQO` are not read, since nothing that the feed writes depends on them.
+
+If the database gives no answer for 10 s, it connects again,
+beginning with the next of the hosts in its address, and waits twice as long each time until it has got further.
+
+When the ledger gives commits up, a gap that reaches into those commits is taken out whole, and the feed goes on from its start.
+After a fork it may take out commits that stand as well, and then writes them again.

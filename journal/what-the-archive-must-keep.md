@@ -50,3 +50,34 @@ cargo test --workspace --lib tests::archive
 ```
 
 The tests of the followers' patience, of the spare room and of the archive's end each fail with their change taken out. That uploads overlap has no test.
+
+## Holds, reserves and spare copies in full
+
+One replica's backup lets the log be pruned for all of a member's replicas. So a replica that is restoring, or is more
+than 2 s behind the log, keeps a *hold* in the object store and renews it every second. While its twin sees the hold, it
+promises the sequencer no more than the hold allows, and during a restore it deletes no backup. The sequencer has no part
+in this, so a change of leader does not affect it. A hold lapses 30 s after its last renewal, also while backups are refused. Time in which the store is away
+does not count, and time in which it takes not even an empty object counts for a tenth. A replica that was stopped
+or frozen for longer may find the log pruned, and then restores its twin's backup.
+
+A request to a bucket fails after 30 s without a byte of its answer. So a download may be as slow as it likes. An upload
+fails once the server has taken no byte for 30 s, or if it is not answered within 30 s and a second for each 8 KiB.
+
+Each sequencer keeps, up to
+`spare_bytes`, every segment that some member's backup does not cover. On a busy log, those of the last 10 s may take up eight times as much. Of older segments it keeps just the envelopes that their recipient's own
+disk still lacks, in memory, on disk and in the snapshots that refill another sequencer. A stopped member is sent little, since new trades that need it are turned away.
+
+Those envelopes are never dropped to make room. Once they take up `spare_bytes` too, a sender that accounts for more than 1 MiB of them can write
+only to members that keep up, and whatever else it sends expires unsequenced, while the leader raises [`SPARE_FULL`](../docs/operate/runbook.md#spare_full). That ends within `backup_interval_ms`, and 10 s at most, of when the members that were behind have caught up.
+A node reports its disk that often even while it restores, takes a long backup, or waits for the object store.
+[Cancellations, revocations](../docs/concepts/protocol.md#cancellations-and-revocations) and the exchange of missing legs go on. Each sender may have 256 KiB more of those kept for each member that is behind.
+
+A sequencer keeps a file `reserve`, of 128 KiB and up to 16 MiB more, and spends it only on what lets segments go. While its writes fail, it drops every segment beyond `local_bytes` that the archive has.
+So disks that filled during an outage of the store free themselves when it is back. A full archive is pruned too. Pruning takes the room for its marker, and for copies of envelopes that a member still needs, from `archive/reserve`. Do not delete that.
+If the store refuses them even so, pruning deletes first, and says so by deleting one of the two empty objects in `archive/intent`. Leave those alone too.
+
+A segment that fails its checksums at a start counts as damaged, and so does any file that fails three reads. The replica keeps it, and the part of the log that follows, as `NAME.aside-N`, and is repaired from its peers.
+It raises [`LOG_DAMAGED`](../docs/operate/runbook.md#log_damaged) until you delete those files. A last write that a crash has torn is cut off with no alarm.
+If a passing error has struck most replicas, so that they halt with `LOG_LOST`, stop them and give each such file its old name again, over any new one.
+
+If the file `spare` is damaged, the replica reads what it lacks back from the archive, half a minute after its start.

@@ -52,3 +52,18 @@ every trade. A rotation leaves `token.key` alone, since changing it signs out ev
 for a pruned trade gets `ID_CONFLICT`, with a message that says to ask for the outcome first, which is the safe answer.
 
 `cargo audit` installed, but could not fetch its database, so the advisories were looked up by hand for 29 crates.
+
+## What is bounded now, and what is not
+
+At each API, health and object server's port, connections without credentials get a quarter of the process's
+open files and about 64 MiB. A newcomer takes the place of the oldest, and callers that have shown a token are not disturbed. At an API or health port they are also
+[paced](../bugs/417-stolen-tls-keys.md#a-stranger-keeps-the-thread-busy), so that a flood takes about a quarter of the node's thread, and delays only new connections from its own address. When one caller
+has taken all 32,768 places for calls, each of 64 others still has 256. Each token that names its parties has a [quota](../../docs/operate/quotas.md#a-tokens-quota) of calls, of bytes
+in requests and in the log, of bytes that it reads, of connections, of requests that the node has yet to take, and of answers that it has not read. A token that acts for all parties has only the last three, by default.
+A request's lists are bounded while it is decoded.
+
+**What is not.** Keep these ports to those who need them, and put a proxy that limits connections in front of customers whom you do not trust.
+
+- A flood from hundreds of addresses at once can take about half of the API's thread, and delay everybody's new connections by seconds.
+- A token's quota counts bytes and calls, and not time. A request is decoded before it is counted, and the answer to a call that changes something counts against no rate. So a caller can keep the API's thread busy. The node then votes from another thread,
+  but its first votes may be a quarter of a second late. Each of a caller's 1,024 connections also has buffers of its own, which it can fill to some hundreds of KB. One that acts can do most of [what a hostile member can](../../SECURITY.md#what-a-hostile-member-can-still-do), within its quota.
