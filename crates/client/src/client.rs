@@ -13,6 +13,7 @@ use api::v1::ledger_client::LedgerClient;
 use ledger::{Code, Offset, Problem};
 use prost::Message;
 use seal::{Channels, Registry, SealingKey};
+use tokio::sync::watch;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
@@ -57,7 +58,7 @@ pub(crate) struct Shared {
     /// Counts the moves from one replica to the next, and so says which is current.
     turn: AtomicUsize,
     /// The turn that began when a replica was last left for being slow. Streams leave it too.
-    quick_from_turn: AtomicUsize,
+    quick_from_turn: watch::Sender<usize>,
     authorization: AsciiMetadataValue,
     highest_offset: AtomicU64,
     /// Whether that may be an offset which another node reported.
@@ -104,7 +105,7 @@ impl Client {
         let shared = Shared {
             replicas: replicas.collect::<Result<_, _>>()?,
             turn: AtomicUsize::new(0),
-            quick_from_turn: AtomicUsize::new(0),
+            quick_from_turn: watch::Sender::new(0),
             authorization: authorization(&profile.token)?,
             highest_offset: AtomicU64::new(0),
             has_resumed: AtomicBool::new(false),
@@ -259,7 +260,10 @@ impl Client {
                     problem
                 }
             };
-            self.move_over(turn);
+            // An overload is usually the member's. If it moved all calls, they would come to a twin that lags.
+            if problem.code != Code::Overloaded {
+                self.move_over(turn);
+            }
             turn += 1;
             if tries_left == 0 {
                 return Err(problem);
@@ -282,12 +286,12 @@ impl Client {
 
     pub(crate) fn leave_slow_replica(&self, turn: usize) {
         self.move_over(turn);
-        self.shared.quick_from_turn.store(turn + 1, Relaxed);
+        self.shared.quick_from_turn.send_replace(turn + 1);
     }
 
-    /// Whether the client has left a replica for being slow since `turn`.
-    pub(crate) fn has_found_quicker(&self, turn: usize) -> bool {
-        turn < self.shared.quick_from_turn.load(Relaxed)
+    /// Returns once the client has left a replica for being slow since `turn`.
+    pub(crate) async fn finds_quicker(&self, turn: usize) {
+        let _ = self.shared.quick_from_turn.subscribe().wait_for(|quick| turn < *quick).await;
     }
 
     /// How far one replica says that it is behind the log, if it answers.

@@ -14,7 +14,7 @@ use api::v1::exchange_request::{Call, Cancel};
 use api::v1::exchange_response::Answer;
 use api::v1::ledger_client::LedgerClient;
 use api::v1::{ExchangeRequest, ExchangeResponse};
-use ledger::Offset;
+use ledger::{Code, Offset, Problem};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tonic::transport::Channel;
@@ -130,7 +130,7 @@ impl Exchange {
                 return Err(end.clone());
             }
             let mark = request.call.as_ref().and_then(|call| state.throttle.mark(call));
-            mark.map_or(Ok(()), |mark| state.throttle.check(mark, began))?;
+            mark.map_or(Ok(()), |mark| state.throttle.check(mark, began)).map_err(Miss::Final)?;
             state.last_number += 1;
             let number = state.last_number;
             state.waiting.insert(number, Waiting { caller, began, mark });
@@ -196,14 +196,18 @@ async fn listen(
             Err(status) => return broken(&status),
         };
         let answer = match answer {
-            Some(Answer::Problem(problem)) => Err(ledger::Problem::from(problem).into()),
+            Some(Answer::Problem(problem)) => Err(match Problem::from(problem) {
+                // A level has every node refuse the same trades, so a twin would say the same.
+                problem if shedding && problem.code == Code::Overloaded => Miss::Final(problem),
+                problem => problem.into(),
+            }),
             answer => answer.ok_or_else(unknown_answer),
         };
         let mut state = state.lock();
         let Some(Waiting { caller, began, mark }) = state.waiting.remove(&number) else { continue };
         match (&answer, mark) {
             (Ok(_), _) => state.answer_time.note(began.elapsed()),
-            (Err(Miss::CannotServe(problem)), Some(mark)) if shedding => {
+            (Err(Miss::Final(problem)), Some(mark)) if shedding => {
                 state.throttle.note(mark, problem, Instant::now());
             }
             _ => {}

@@ -248,7 +248,8 @@ impl<R: Follow> Follower<R> {
         };
         loop {
             match self.receive().await {
-                Ok(batch) => return self.accept(batch),
+                Ok(Some(batch)) => return self.accept(batch),
+                Ok(None) => (self.open, self.stalled_for) = (None, Duration::ZERO),
                 Err(problem) if !is_worth_a_try(&problem) => return Err(problem),
                 Err(problem) => {
                     tracing::debug!(%problem, "resuming the updates");
@@ -262,9 +263,9 @@ impl<R: Follow> Follower<R> {
         }
     }
 
-    async fn receive(&mut self) -> Result<R::Message, Problem> {
-        self.open.take_if(|(_, turn)| self.client.has_found_quicker(*turn));
-        let (stream, _) = match &mut self.open {
+    /// Returns `None` as soon as the client has found a quicker replica.
+    async fn receive(&mut self) -> Result<Option<R::Message>, Problem> {
+        let (stream, turn) = match &mut self.open {
             Some(open) => open,
             closed => {
                 let stream = Box::pin(self.request.open(&self.client, self.after)).await?;
@@ -273,10 +274,14 @@ impl<R: Follow> Follower<R> {
         };
         let started_at = Instant::now();
         let allowed = self.silence.saturating_sub(self.stalled_for);
-        let received = tokio::time::timeout(allowed, stream.message()).await;
+        let received = tokio::select! {
+            biased;
+            () = self.client.finds_quicker(*turn), if self.client.has_twins() => return Ok(None),
+            received = tokio::time::timeout(allowed, stream.message()) => received,
+        };
         self.stalled_for += started_at.elapsed();
         match received {
-            Ok(Ok(Some(batch))) => Ok(batch),
+            Ok(Ok(Some(batch))) => Ok(Some(batch)),
             Ok(Ok(None)) => Err(problems::unreachable("it ended the stream")),
             Ok(Err(status)) => {
                 Err(api::to_problem(&status).unwrap_or_else(|| problems::of_transport(&status)))

@@ -21,6 +21,8 @@ const SLOWEST: Duration = Duration::from_millis(250);
 const SAMPLES: usize = 16;
 /// A replica is left if it is slower than twice the next, and by this much more.
 const MARGIN: Duration = Duration::from_millis(10);
+/// It is left after only so many probes in a row if it is slower by this much more.
+const SUDDEN: (usize, Duration) = (2, Duration::from_millis(50));
 /// Probing stops this long after the client last heard from a node, and looks again as often.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
@@ -43,7 +45,9 @@ impl Delays {
 
     fn is_much_worse_than(&self, other: &Self) -> bool {
         let both = self.upper_quartile().zip(other.upper_quartile());
+        let latest = self.0.iter().zip(&other.0);
         both.is_some_and(|(own, other)| own >= 2 * other + MARGIN)
+            || latest.take_while(|(own, other)| **own >= 2 * **other + SUDDEN.1).count() >= SUDDEN.0
     }
 }
 
@@ -68,6 +72,8 @@ pub(crate) async fn keep_selecting(shared: Weak<Shared>, replica_count: usize) {
         if current.is_much_worse_than(next) {
             tracing::info!(replica = turn % replica_count, "leaving a replica that is slow");
             client.leave_slow_replica(turn);
+            // Older probes would send the client straight back.
+            delays.fill(Delays::default());
         }
         drop(client);
         sleep(Duration::from_millis(rand::random_range(PROBE_AFTER_MS))).await;
@@ -97,6 +103,7 @@ mod tests {
         assert!(delays(&[35]).is_much_worse_than(&well));
         assert!(delays(&[2, 30, 3, 45]).is_much_worse_than(&well));
         assert!(!delays(&[2, 2, 2, 2, 2, 2, 2, 250]).is_much_worse_than(&well));
+        assert!(delays(&[[2; 38].as_slice(), &[80, 120]].concat()).is_much_worse_than(&well));
         assert!(!delays(&[150]).is_much_worse_than(&delays(&[90])));
         assert!(!delays(&[250]).is_much_worse_than(&Delays::default()));
     }
