@@ -13,7 +13,7 @@
 //! A reader that has shown itself to be fast earns a larger allowance of requests, which lasts it for
 //! [`UNREAD_SPAN`]. Otherwise no one sender could give it more than [`MAX_UNREAD`] in a round trip. Its own
 //! node may use all of that, and so may a member whose quota governance has raised. Any other sender may
-//! only be [`MAX_UNREAD`] ahead of all the rest together, so that a flood gains nothing by it.
+//! only be [`MAX_UNREAD`] ahead of all the rest together, besides what is on its way, so that a flood gains nothing by it.
 //!
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
 //! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
@@ -155,6 +155,8 @@ struct Reader {
     /// As of then, how many requests last it for [`BUSY_SPAN`], and how many for [`UNREAD_SPAN`].
     enough: usize,
     earned_window: u16,
+    /// So many requests are on their way when nothing queues at the reader.
+    on_the_way: usize,
     /// When its line was last short. It is flooded if pausing has not shortened it in [`PATIENCE`].
     short_at: Duration,
     is_flooded: bool,
@@ -191,8 +193,9 @@ impl Reader {
             Kind::Request => {
                 let Line { oldest_first, by_sender } = &self.lines[kind as usize];
                 let own = by_sender.get(&sender).map_or(0, |share| share.count);
-                let ahead =
-                    oldest_first.len() - usize::from(own) + usize::from(MAX_UNREAD[kind as usize]);
+                let ahead = oldest_first.len() - usize::from(own)
+                    + usize::from(MAX_UNREAD[kind as usize])
+                    + self.on_the_way;
                 ahead.min(self.full_window().into()) as u16
             }
             Kind::Vote => MAX_UNREAD[kind as usize],
@@ -305,6 +308,7 @@ impl FlowControl {
         let others = requests.by_sender.iter().filter(|(sender, _)| **sender != member);
         reader.heaviest = others.map(|(sender, it)| (it.count, *sender)).max().map(|it| it.1);
         let way = *reader.way.insert(took.min(reader.way.unwrap_or(LONGEST_WAY)));
+        reader.on_the_way = gauge.read_within(way) as usize;
         reader.enough = gauge.read_within(way + BUSY_SPAN) as usize;
         reader.earned_window = gauge.read_within(way + UNREAD_SPAN) as u16;
         let unread = requests.oldest_first.len();
