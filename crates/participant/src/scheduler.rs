@@ -12,6 +12,9 @@
 //! A rescan has its own queue and a share of every period, however many repeats are turned away.
 //! Attempts that have been held back are offered from a [line], oldest first and ahead of any new one.
 //! What has time to spare is [deferred] while a node that it needs has enough to do.
+//!
+//! **Why twins do the work once:** the leader makes one of them the primary. A *standby* keeps the same appointments and
+//! gives the same turns, but takes each look [`STANDBY_DELAY`] late. By then the log has nearly always struck it.
 
 mod deferred;
 mod delay;
@@ -31,6 +34,7 @@ use hashbrown::HashMap;
 use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, ScanLimits, StoreError};
+use stream::wire::Role;
 use stream::{AdmissionError, Congestion, Submission, TIME_TO_SPARE, Work};
 
 use self::deferred::Deferred;
@@ -65,6 +69,8 @@ const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombst
 const MAX_HELD_BACK: usize = 64;
 /// The sides of an attempt that is held back are told so once no more than this is left of its time.
 const WARN_WITHIN: Duration = Duration::from_secs(2);
+/// This is longer than the primary's message takes to come back, even under overload. A primary that is lost is replaced sooner.
+const STANDBY_DELAY: Duration = Duration::from_millis(400);
 
 pub struct Scheduler {
     pub waitlists: Waitlists,
@@ -86,6 +92,8 @@ pub struct Scheduler {
     /// What is left of the rescan's share of this period.
     rescan_share: u32,
     pub reporter: Reporter,
+    /// This is when the node was last a standby.
+    stood_by_at: Offset,
     /// When each set of looks that is still out was handed out.
     sets_out: VecDeque<Offset>,
     reports: Channel<Vec<Result<Report, StoreError>>>,
@@ -96,6 +104,8 @@ type Channel<T> = (Sender<T>, Receiver<T>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     News,
+    /// A standby has given it a turn at the funds.
+    Turn,
     Repeat,
     /// The repeat of an attempt that overload has turned away since then.
     HeldBack(Offset),
@@ -111,7 +121,7 @@ const QUEUES: usize = 3;
 impl Kind {
     fn queue(self) -> usize {
         match self {
-            Self::News => NEWS,
+            Self::News | Self::Turn => NEWS,
             Self::Repeat | Self::HeldBack(_) => REPEATS,
             Self::Found => FOUND,
         }
@@ -135,6 +145,7 @@ impl Default for Scheduler {
             refusals: [0; QUEUES],
             rescan_share: 0,
             reporter: Reporter::default(),
+            stood_by_at: Offset::ZERO,
             sets_out: VecDeque::new(),
             reports: channel(),
         }
@@ -171,6 +182,13 @@ impl Scheduler {
             }
         }
         self.reporter.observe(congestion, self.waitlists.is_behind(now), context);
+        if self.is_standby() {
+            self.stood_by_at = now;
+        }
+    }
+
+    fn is_standby(&self) -> bool {
+        self.reporter.congestion.role != Role::Primary
     }
 
     pub fn want_rescan(&mut self) {
@@ -187,7 +205,7 @@ impl Scheduler {
     /// How long the oldest first look has been due, or with another thread. Admission control counts this as a queue.
     pub fn lag(&self, now: Offset) -> Duration {
         let oldest = [self.by_due[NEWS].first().map(|(due, _)| due), self.sets_out.front()];
-        oldest.into_iter().flatten().map(|since| now.since(*since)).sum()
+        oldest.into_iter().flatten().map(|since| now.since(self.stood_by_at.max(*since))).sum()
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
@@ -271,7 +289,7 @@ impl Scheduler {
                 // A case that has changed since then has another appointment, or needs none.
                 let Look { case, overdue_at, .. } = &report.look;
                 let is_kept =
-                    |(due, kind): &(Offset, Kind)| due == overdue_at && *kind != Kind::News;
+                    |(due, kind): &(Offset, Kind)| due == overdue_at && kind.queue() != NEWS;
                 if self.appointments.get(case).is_some_and(is_kept) {
                     self.strike(case);
                     self.conclude(db, &snapshot, report, &mut send)?;
@@ -318,7 +336,9 @@ impl Scheduler {
         now: Offset,
     ) -> Result<Option<Look>, StoreError> {
         let Some((case, has_turn)) = self.next_look(db, context, now)? else { return Ok(None) };
-        let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
+        let kind = self.appointments.get(&case).map(|(_, kind)| *kind);
+        let (has_turn, is_found) =
+            (has_turn || kind == Some(Kind::Turn), kind == Some(Kind::Found));
         let (held_back_since, overdue_at) = (self.strike(&case), now.plus(TRY_AGAIN_AFTER));
         self.line.leave(&case);
         self.waitlists.unqueue(&case);
@@ -402,9 +422,18 @@ impl Scheduler {
         context: &Context,
         now: Offset,
     ) -> Result<Option<(InstructionKey, bool)>, StoreError> {
+        let is_standby = self.is_standby();
+        while is_standby
+            && let Some(case) =
+                self.waitlists.next_turn(db, context, &mut self.netting.book, now)?
+        {
+            self.strike(&case);
+            self.put(case, now, Kind::Turn);
+        }
         let due = |queue: usize| {
             let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
-            let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= now)?;
+            let by = if queue == NEWS && is_standby { now.minus(STANDBY_DELAY) } else { now };
+            let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= by)?;
             Some((case.clone(), false))
         };
         if self.rescan_share > 0
@@ -419,15 +448,17 @@ impl Scheduler {
         if let Some(news) = due(NEWS) {
             return Ok(Some(news));
         }
-        let turn = self
-            .waitlists
-            .next_turn(db, context, &mut self.netting.book, now)?
-            .map(|case| (case, true));
+        if !is_standby
+            && let Some(case) =
+                self.waitlists.next_turn(db, context, &mut self.netting.book, now)?
+        {
+            return Ok(Some((case, true)));
+        }
         // One that has had an appointment since it was deferred is looked at then.
         let mut deferred =
             std::iter::from_fn(|| self.deferred.next(now, &self.reporter.congestion));
         let deferred = || Some((deferred.find(|it| !self.appointments.contains_key(it))?, false));
-        Ok(turn.or_else(|| due(REPEATS)).or_else(deferred).or_else(|| due(FOUND)))
+        Ok(due(REPEATS).or_else(deferred).or_else(|| due(FOUND)))
     }
 
     /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by
@@ -458,7 +489,7 @@ impl Scheduler {
     }
 
     fn put(&mut self, case: InstructionKey, due: Offset, kind: Kind) {
-        let room = if kind == Kind::News { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
+        let room = if kind.queue() == NEWS { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
         if self.by_due[kind.queue()].len() < room {
             self.book(case, due, kind)
         } else {

@@ -8,6 +8,7 @@ use commit::Message;
 use commit::codec::decode;
 use harbourline_simulator::stage::{Stage, member, party, trade};
 use ledger::{Controls, Instruction, InstructionState, Outcome, Priority, Term};
+use stream::wire::Role;
 
 const LEGS: &str = "c pays b 5 BOND, b pays c 60 EUR";
 const MINUTE: Option<Duration> = Some(Duration::from_secs(60));
@@ -44,6 +45,23 @@ fn a_delivery_goes_out_in_the_round_after_its_receipt() {
     let mut stage = waiting(LEGS);
     assert_eq!(receive(&mut stage), (0, 1));
     assert_settles_once(stage);
+}
+
+#[test]
+fn a_standby_sends_only_what_its_primary_has_failed_to_and_all_of_that_once_it_takes_over() {
+    for takes_over in [false, true] {
+        let mut stage = waiting(LEGS);
+        stage.give_role("c", Role::Standby);
+        assert_eq!(receive(&mut stage), (0, 0));
+        deliver(&mut stage, "c/funded", 2, Priority::Unspecified);
+        pass(&mut stage, 1);
+        assert_eq!(stage.balance("b", "BOND", "b"), 0);
+        if takes_over {
+            stage.give_role("c", Role::Primary);
+        }
+        pass(&mut stage, if takes_over { 1 } else { 4 });
+        assert_eq!(stage.balance("b", "BOND", "b"), 7);
+    }
 }
 
 #[test]

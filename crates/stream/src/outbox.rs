@@ -18,7 +18,7 @@ use crate::admission::late_calls::LateCalls;
 use crate::admission::own_rate_limit::OwnRateLimit;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::wire::{
-    Lane, OwnWaits, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT,
+    Lane, OwnWaits, Promise, REPORT_READ_EVERY, Reply, Request, Role, Status, WINDOW_WEIGHT,
 };
 use crate::{
     AdmissionError, AdmissionRequest, Batch, Class, DedupKey, Delivery, EpochHistory, Liveness,
@@ -63,6 +63,7 @@ pub struct Congestion {
     pub room: Option<usize>,
     /// Work that can wait has lately had to, here or for some reader.
     pub is_deferring: bool,
+    pub role: Role,
 }
 
 impl Congestion {
@@ -132,6 +133,7 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 3],
     shedding: bool,
+    role: Role,
     refusal_told_at: Option<Duration>,
     late_calls: LateCalls,
     /// As the leader last gave it, with all the new work that has yet to settle.
@@ -185,6 +187,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
+            role: Role::Primary,
             refusal_told_at: None,
             late_calls: LateCalls::default(),
             usage: None,
@@ -453,6 +456,7 @@ impl Outbox {
             liveness: self.admission.liveness(),
             paused: deferral.paused.clone(),
             room: Some(deferral.in_flight.room()),
+            role: self.role,
             is_deferring: deferral.is_deferring(self.now),
         }
     }
@@ -634,6 +638,7 @@ impl Outbox {
         (self.stage, self.typical_delay) = (Stage::Welcomed, status.typical_delay);
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
+        self.role = status.role;
         self.archived_through = status.archived_through;
         self.pruned_through = status.pruned_through;
         self.leaderless_for = Duration::ZERO;

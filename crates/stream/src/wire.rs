@@ -193,6 +193,7 @@ pub struct Status {
     pub time: Timestamp,
     /// That of the [`Position`]s which this leader stamps.
     pub epoch: [u8; 8],
+    pub role: Role,
     /// New work from this member would only wait.
     pub shedding: bool,
     /// Some of this member's new work is waiting for its turn, or for a reader.
@@ -217,6 +218,18 @@ pub struct Status {
     pub archived_through: Timestamp,
     /// The archive has pruned this member's envelopes at least up to here.
     pub pruned_through: Timestamp,
+}
+
+/// What the leader asks of one of a member's replicas. All of them vote, and take calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It sends what the member sends by itself.
+    #[default]
+    Primary,
+    /// It sends only what the primary has failed to.
+    Standby,
+    /// It is a standby that lags so far that its queues do not count as its member's.
+    Behind,
 }
 
 /// How long a member's new work waits before it reaches the leader.

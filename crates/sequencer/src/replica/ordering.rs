@@ -7,3 +7,4 @@ pub(crate) mod leader;
 pub(crate) mod pending_sessions;
 pub(crate) mod previews;
 pub(crate) mod resends;
+pub(crate) mod twins;

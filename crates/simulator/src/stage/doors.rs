@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stream::wire::{RateLimit, Reply, Status};
+use stream::wire::{RateLimit, Reply, Role, Status};
 use stream::{
     AdmissionError, AdmissionRequest, Liveness, MemberId, Outbox, Route, Submission, Timestamp,
     Work,
@@ -17,6 +17,7 @@ pub struct Doors {
     paces: BTreeMap<MemberId, Vec<RateLimit>>,
     outboxes: BTreeMap<MemberId, Outbox>,
     liveness: Option<Liveness>,
+    roles: BTreeMap<MemberId, Role>,
 }
 
 /// One node's, at one moment.
@@ -30,6 +31,7 @@ impl Doors {
         outbox.dial(now);
         let status = Status {
             time,
+            role: self.roles.get(&member).copied().unwrap_or_default(),
             paces: self.paces.get(&member).cloned().unwrap_or_default(),
             ..Status::default()
         };
@@ -57,6 +59,11 @@ impl Stage {
     /// From now on each node may send this one so many envelopes a second, as if it were overloaded.
     pub fn pace(&mut self, name: &str, per_s: Option<u32>) {
         NODES.into_iter().for_each(|sender| self.pace_one(sender, name, per_s));
+    }
+
+    /// The leader gives the node this role, as if it had a twin.
+    pub fn give_role(&mut self, name: &str, role: Role) {
+        self.doors.roles.insert(member(name), role);
     }
 
     /// The leader strikes this node off, or takes it back. The node itself carries on.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stream::wire::{
-    Lane, Level, REPORT_SETTLED_EVERY, RateLimit, Refusal, Reply, Status, WINDOW_WEIGHT,
+    Lane, Level, REPORT_SETTLED_EVERY, RateLimit, Refusal, Reply, Role, Status, WINDOW_WEIGHT,
 };
 use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
 
@@ -34,6 +34,7 @@ use crate::replica::ordering::dedup::DedupKeys;
 use crate::replica::ordering::fair::{FairQueue, Waiting};
 use crate::replica::ordering::previews::Previews;
 use crate::replica::ordering::resends::Resends;
+use crate::replica::ordering::twins::Twins;
 
 /// What arrives while this many entries are uncommitted shares the next one.
 const EAGER_ENTRIES: usize = 3;
@@ -133,7 +134,8 @@ pub struct Leader {
     pub delays: Delays,
     failure_detector: FailureDetector,
     member_sessions: BTreeMap<ConnectionId, MemberSession>,
-    /// Those whose reports are due an answer.
+    twins: Twins,
+    /// Those whose reports are due an answer, or whose roles have changed.
     unanswered: BTreeSet<ConnectionId>,
     queue: FairQueue,
     unread: FlowControl,
@@ -190,6 +192,7 @@ impl Leader {
             delays: Delays::default(),
             failure_detector: FailureDetector::default(),
             member_sessions: BTreeMap::new(),
+            twins: Twins::default(),
             unanswered: BTreeSet::new(),
             queue: FairQueue::default(),
             unread,
@@ -302,11 +305,17 @@ impl Leader {
         self.member_sessions.contains_key(&connection)
     }
 
+    /// The queues of a replica that is behind hold up no trade, since its twin votes and sends.
+    pub fn is_behind(&self, member: MemberId, connection: ConnectionId) -> bool {
+        self.twins.role(member, connection) == Role::Behind
+    }
+
     /// What it had queued goes too. The member sends it again on its next connection.
     pub fn forget(&mut self, connection: ConnectionId) {
         if let Some(member_session) = self.member_sessions.remove(&connection) {
             self.queue.remove(member_session.member, connection);
             self.unanswered.remove(&connection);
+            self.unanswered.extend(self.twins.forget(member_session.member, connection));
             self.previews.forget(connection);
         }
     }
@@ -381,6 +390,9 @@ impl Leader {
         (member_session.heard_at, member_session.lag) = (Some(now), head.since(through));
         self.unanswered
             .extend((now >= member_session.reported_at + ANSWER_AFTER).then_some(connection));
+        let former =
+            self.twins.note_report(now, member_session.member, connection, member_session.lag);
+        self.unanswered.extend(former.into_iter().flat_map(|it| [it, connection]));
         self.failure_detector.hear(now, member_session.member, member_session.lag);
         if !self.failure_detector.is_present(member_session.member) {
             self.overloads.prolong(now, head, member_session.member);
@@ -817,6 +829,7 @@ impl Leader {
         let paused = Vec::from_iter(busy.filter(|it| self.failure_detector.is_present(*it)));
         member_session.is_paused = !paused.is_empty();
         let status = Status {
+            role: self.twins.role(member_session.member, connection),
             paused,
             settled: member_session.settled,
             time,
