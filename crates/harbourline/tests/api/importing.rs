@@ -103,6 +103,7 @@ async fn positions_are_imported_once_with_consent_and_a_wrong_row_imports_none()
     assert_eq!(run("import p.csv --as registrar"), json!([71, 0, 0]));
     save_with(&rows, share);
     assert_eq!(run("import p.csv --as registrar"), json!([130, 71, 0]));
+    assert_eq!(consent("--as bank-a").await, json!([0, 100, 101]));
     let all = BONDS * (100_050 + 700) + 12;
     assert_eq!(total().await, all);
 

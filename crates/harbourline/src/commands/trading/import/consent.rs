@@ -122,9 +122,11 @@ async fn uncovered<'a>(
     stream::iter(relations).map(&of_relation).buffered(CALLS_AT_ONCE).try_concat().await
 }
 
+/// A mandate under which the position has already been issued needs no room for it again.
 fn covers(MandateStatus { mandate, used }: &MandateStatus, position: &Position) -> bool {
     let MandateTerms { rights, limit, total_limit, .. } = mandate.terms;
-    let total = u128::from(position.amount) + used.map_or(0, |it| u128::from(it.received));
+    let (amount, received) = (position.amount.into(), used.map_or(0, |it| u128::from(it.received)));
+    let total = if received == amount { amount } else { amount + received };
     rights.include(Right::Receive)
         && position.amount <= limit
         && total_limit.is_none_or(|it| total <= it.into())
