@@ -22,6 +22,7 @@ mod layout;
 mod notes;
 mod pruning;
 mod records;
+mod registries;
 mod rekeying;
 mod reserve;
 

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `term` | the highest term. No vote: after a start, a replica counts itself as having voted |
 //! | `base` | the registry, and the checkpoint that it was complete at |
+//! | `next-base` | as much of a large base as has been written. Nothing reads it |
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
 //! | `intact` | committed indices that the log has reached, each with how far the other disks had. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
@@ -22,6 +23,7 @@ mod direct;
 mod disk;
 mod files;
 mod log;
+mod next_base;
 mod quarantine;
 mod recycling;
 mod reserve;

@@ -2,10 +2,8 @@
 //!
 //! `ends/T` holds the base at the end of the newest segment, which ends at time `T`. It is stored
 //! after that segment, so the log can go on from it when every disk has been lost. Its registry seldom
-//! changes, and is in `registries/T`, named for the last change. `abandoned/T` keeps, as evidence, a
+//! changes, and is [stored apart](super::registries). `abandoned/T` keeps, as evidence, a
 //! segment of a history that an operator has given up.
-
-use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -16,16 +14,14 @@ use super::layout::Directory;
 use super::notes::Note;
 use super::pruning::PRUNED;
 use super::records::if_found;
+use super::registries::REGISTRIES;
 use super::{Archive, Error, SEGMENTS, path};
-use crate::entry::{Base, Boundary, RegistryChange, Stamp};
+use crate::entry::{Base, Boundary, Stamp};
 use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
 pub(super) const ENDS: &str = "ends";
-pub(super) const REGISTRIES: &str = "registries";
 const ABANDONED: &str = "abandoned";
-/// How often, in the log's time, the registry is read back, so that damage is mended before it is needed.
-const SCRUB_EVERY: Duration = Duration::from_secs(10);
 
 /// How far the archive reaches.
 pub struct End {
@@ -96,28 +92,18 @@ impl Archive<'_> {
                 Err(error) => return Err(error),
             }
         }
-        let changed_at = end.registry.last().map_or(Timestamp::ZERO, |it| it.position.offset);
-        let registries = self.list(REGISTRIES).await?;
-        let period = |time: &Timestamp| u128::from(time.0) / SCRUB_EVERY.as_micros();
-        let is_scrub_due = others.last().map(period) != Some(period(&through));
-        let is_lost = async || match self.get_registry(changed_at).await {
-            Err(Error::Unreadable(_)) => Ok(false),
-            found => found.map(|it| it.is_none()),
-        };
-        if !registries.contains(&changed_at) || (is_scrub_due && is_lost().await?) {
-            self.put_value(&path(REGISTRIES, changed_at), &end.registry).await?;
-        }
+        let (changed_at, older) =
+            self.store_registry(&end.registry, others.last().copied(), through).await?;
         let mut rest = Base { registry: Vec::new(), ..end.clone() };
         self.key.mask(&mut rest.checkpoint.stamp.key);
         self.put_value(&path(ENDS, through), &(rest, changed_at)).await?;
-        let older = registries.into_iter().filter(|time| *time < changed_at);
         let mut reached = through.max(self.lineage.end());
         if others.last() > Some(&reached) {
             reached = reached.max(self.end_of_segments().await?);
         }
         let is_replaced = |time: &Timestamp| !(through..=reached).contains(time);
         let needless = others.into_iter().filter(is_replaced).map(|it| path(ENDS, it));
-        for path in needless.chain(older.map(|it| path(REGISTRIES, it))) {
+        for path in needless.chain(older.into_iter().map(|it| path(REGISTRIES, it))) {
             self.delete(&path).await?;
         }
         Ok(true)
@@ -136,11 +122,6 @@ impl Archive<'_> {
         let mut end = self.get_value::<(Base, Timestamp)>(&path(ENDS, time)).await?;
         end.iter_mut().for_each(|(base, _)| self.key.mask(&mut base.checkpoint.stamp.key));
         Ok(end)
-    }
-
-    /// `None` if it is damaged or missing.
-    async fn get_registry(&self, time: Timestamp) -> Result<Option<Vec<RegistryChange>>, Error> {
-        Ok(if_found(self.get_value(&path(REGISTRIES, time)).await)?.flatten())
     }
 
     /// Whatever is damaged, all the rest still bears witness.

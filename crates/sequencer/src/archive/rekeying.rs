@@ -14,12 +14,13 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use shell::objects::{self, Guard};
 use stream::Timestamp;
 
-use super::ends::{ENDS, REGISTRIES};
+use super::ends::ENDS;
 use super::kept::KEPT;
 use super::key::{Key, Place};
 use super::layout::Directory;
 use super::notes::HEADS;
 use super::pruning::{GAPS, PRUNED};
+use super::registries::REGISTRIES;
 use super::{Error, SEGMENTS, UPLOADS_IN_FLIGHT};
 use crate::checked;
 use crate::entry::Base;

@@ -19,6 +19,7 @@ use crate::quotas::Quotas;
 
 pub const TERM: &str = "term";
 pub const BASE: &str = "base";
+pub const NEXT_BASE: &str = "next-base";
 /// Each discard overwrites the one that the last did not.
 pub const STARTS: [&str; 2] = ["start-0", "start-1"];
 pub const INTACT: &str = "intact";
@@ -221,9 +222,13 @@ pub fn make_tail_whole(disk: &mut impl Disk, log: &mut [SegmentFile]) -> Result<
 
 /// The base without its registry, the number of changes to that, and then each of them.
 pub fn put_base(buffer: &mut Vec<u8>, version: Version, base: &Base) {
+    put_base_header(buffer, version, base);
+    base.registry.iter().for_each(|change| checked::put_value(buffer, version, change));
+}
+
+pub fn put_base_header(buffer: &mut Vec<u8>, version: Version, base: &Base) {
     let rest = Base { registry: Vec::new(), ..base.clone() };
     checked::put_value(buffer, version, &(rest, base.registry.len()));
-    base.registry.iter().for_each(|change| checked::put_value(buffer, version, change));
 }
 
 fn take_base(bytes: &mut Bytes, what: &'static str) -> Result<Option<Base>, Mismatch> {

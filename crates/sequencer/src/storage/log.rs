@@ -19,9 +19,10 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, OVERWRITTEN, REPLAY, RETIRED, SPARE, STARTS,
-    SegmentFile, TERM, segment_name,
+    self, BASE, DRAFT, Header, INTACT, LOSS, NEXT_BASE, OVERWRITTEN, REPLAY, RETIRED, SPARE,
+    STARTS, SegmentFile, TERM, segment_name,
 };
+use super::next_base::NextBase;
 use super::quarantine::{self, ASIDE, Findings, Kept};
 use super::recycling::{FreeFile, FreeFiles};
 use super::reserve::{Reserve, is_for_want_of_room};
@@ -51,7 +52,7 @@ pub struct Write {
     pub(crate) overwritten: Vec<Entry>,
     /// Those may have been committed, so their copy goes into [quarantine].
     pub(crate) may_be_last_copy: bool,
-    /// What comes before this is archived, and may go.
+    /// What comes before this is archived, and may go. With a [large registry](NextBase), it goes some writes later.
     pub(crate) discard: Option<Box<Base>>,
     /// That base has tags that are still in their window, so a start would not do for it.
     pub(crate) rewrites_base: bool,
@@ -158,6 +159,11 @@ pub struct Log<D> {
     registry_count: u64,
     /// The stamp of the checkpoint in the base file.
     base_stamp: Stamp,
+    next_base: Option<NextBase>,
+    /// The latest discard, until it is done.
+    discard: Option<Box<Base>>,
+    /// Whether the last write has failed, perhaps for want of the room that this discard would make.
+    has_failed: bool,
     /// How many more marks may be appended to their file.
     marks_left: usize,
     /// Which of [`STARTS`] a recovery does not need.
@@ -285,6 +291,9 @@ impl<D: Disk> Log<D> {
             reserve: Reserve::default(),
             registry_count: 0,
             base_stamp,
+            next_base: None,
+            discard: None,
+            has_failed: false,
             unused_start,
             marks_left: 0,
             spare_end: None,
@@ -317,6 +326,9 @@ impl<D: Disk> Log<D> {
         self.free.remove_all(&mut self.disk)?;
         let is_kept = |index: &u64| kept.iter().any(|file| file.header.after.id.index == *index);
         let mut names = self.disk.list()?;
+        if names.iter().any(|it| it == NEXT_BASE) {
+            self.disk.remove(NEXT_BASE)?;
+        }
         names.retain(|name| files::segment_index(name).is_some_and(|index| !is_kept(&index)));
         names.sort_unstable();
         for name in names.iter().rev() {
@@ -358,8 +370,50 @@ impl<D: Disk> Log<D> {
         let is_appended = write.entries.first().map(|it| it.id.index) == next;
         let known_changes = if is_appended { self.registry_count } else { 0 };
         self.protocol = self.protocol.max(write.protocol(known_changes));
+        let written = self.try_to_write(write);
+        self.has_failed = written.is_err();
         // The disk may be full, and the next attempt may then succeed in the room that this makes.
-        self.try_to_write(write).inspect_err(|_| _ = self.free.remove_all(&mut self.disk))
+        written.inspect_err(|_| _ = self.free.remove_all(&mut self.disk))
+    }
+
+    /// Takes the latest discard a step further, or to its end.
+    fn go_on_discarding(&mut self, write: &Write) -> io::Result<()> {
+        self.discard = write.discard.clone().or(self.discard.take());
+        let Some(base) = self.discard.clone() else { return Ok(()) };
+        self.spare_end.take_if(|_| write.rewrites_spare);
+        let is_urgent = self.has_failed
+            || write.rewrites_base
+            || write.rewrites_spare
+            || write.snapshot.is_some();
+        if !have_same_base(&base.checkpoint.stamp, &self.base_stamp) && NextBase::is_worth_it(&base)
+        {
+            if !is_urgent && self.write_next_base(&base).is_ok() {
+                return Ok(());
+            }
+            self.next_base = None;
+            self.disk.remove(NEXT_BASE)?;
+        }
+        let spared = self.write_spare(&base.spare);
+        if write.rewrites_base && self.base_stamp != base.checkpoint.stamp {
+            self.replace_base(&base)?;
+        }
+        self.discard_before(&base)?;
+        spared.or_else(|_| self.write_spare(&base.spare))?;
+        self.discard = None;
+        Ok(())
+    }
+
+    /// One that has been begun is finished, even if the `latest` discard needs yet another.
+    fn write_next_base(&mut self, latest: &Base) -> io::Result<()> {
+        let mut next =
+            self.next_base.take().unwrap_or_else(|| NextBase::new(latest.clone().into()));
+        // A start passes over the segments before the base, so what is needed of them is kept first.
+        self.write_spare(&next.base.spare)?;
+        match next.write_slice(&mut self.disk, self.protocol.version())? {
+            true => self.base_stamp = next.base.checkpoint.stamp,
+            false => self.next_base = Some(next),
+        }
+        Ok(())
     }
 
     fn try_to_write(&mut self, write: &Write) -> io::Result<()> {
@@ -372,15 +426,7 @@ impl<D: Disk> Log<D> {
             begun => begun?,
         }
         // Before the rest, because on a full disk this is what makes room.
-        if let Some(base) = &write.discard {
-            self.spare_end.take_if(|_| write.rewrites_spare);
-            let spared = self.write_spare(&base.spare);
-            if write.rewrites_base && self.base_stamp != base.checkpoint.stamp {
-                self.replace_base(base)?;
-            }
-            self.discard_before(base)?;
-            spared.or_else(|_| self.write_spare(&base.spare))?;
-        }
+        self.go_on_discarding(write)?;
         if write.is_suspect {
             self.marks_left = 0;
             self.disk.remove(INTACT)?;

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fmt;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -17,7 +18,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use shell::objects::{Guard, Label};
-use stream::{Class, MemberId, StreamError, Timestamp};
+use stream::{Class, MemberId, Start, StreamError, Timestamp};
 
 use super::archive::{alarm, pruned_through, segment, trade};
 use super::disk::FakeDisk;
@@ -30,7 +31,7 @@ use super::{SMALL, submission};
 use crate::archive::{self, Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
 use crate::entry::{Base, Boundary, Checkpoint};
 use crate::lineage::{self, Lineage};
-use crate::{ConnectionId, checked};
+use crate::{ConnectionId, Retention, checked};
 
 pub fn names(world: &World, folder: &str) -> Vec<Path> {
     let objects = world.store.list(Some(&folder.into())).map_ok(|it| it.location);
@@ -389,6 +390,37 @@ fn a_damaged_checkpoint_is_mended_before_it_is_needed() {
     world.all_ready();
     let end = names(&world, "segments").pop().unwrap();
     assert!(end.filename().unwrap().parse::<u64>().unwrap() > recent.0);
+}
+
+#[test]
+fn a_change_stores_only_the_last_piece_of_a_large_registry_and_every_piece_is_mended() {
+    let mut world = World::new(3, Retention { backlog_bytes: 64 << 20, ..SMALL }, 0);
+    let governance = world.join(0, Start::Recent(Duration::ZERO), 0);
+    let active = world.join_from_the_beginning(2, 0);
+    let mut changes = Vec::from_iter((10..30).map(|it| it.to_string().repeat(256 << 10)));
+    changes.push("one more".into());
+    let mut before = Vec::new();
+    for change in &changes {
+        before = names(&world, "registries");
+        world.send(governance, submission(Class::Registry, change.clone(), &[]));
+        world.until("it is read", |world| world.members[active].has_read(change));
+        world.run_ms(600);
+    }
+    let after = names(&world, "registries");
+    assert_eq!((after.len(), &after[..2]), (3, &before[..2]));
+    assert!(after[2] != before[2] && get(&world, &after[2]).len() < 3 << 20);
+
+    after.iter().for_each(|piece| flip_last_bit(&world, piece));
+    trade(&mut world, active, 32);
+    world.members[active].is_frozen = true;
+    world.members[governance].is_frozen = true;
+    (0..3).for_each(|replica| world.lose_power(replica));
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.all_ready();
+    let newcomer = world.join(1, Start::Recent(Duration::ZERO), 0);
+    world.until("it has read all", |world| world.members[newcomer].has_read("one more"));
+    assert!(world.members[newcomer].texts()[1..] == changes);
 }
 
 /// Each request takes one turn, and one object may have a bad sector.

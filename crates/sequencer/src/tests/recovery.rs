@@ -13,7 +13,7 @@ use stream::{Class, MemberId, Timestamp};
 use super::disk::FakeDisk;
 use super::submission;
 use crate::archive::{Job, Outcome, Pruning, Session, Task};
-use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, RegistryChange, Stamp};
 use crate::segment::Segment;
 use crate::{ConnectionId, Disk, Log, PeerMessage, Seat, Write, checked};
 
@@ -147,6 +147,51 @@ fn a_file_that_cannot_be_read_counts_as_damage_and_the_whole_log_can_be_put_back
         }
         assert_eq!(recover(&disk), whole, "{name}");
         assert!(Log::open(disk, SEAT).unwrap().1.is_intact, "{name}");
+    }
+}
+
+/// Its first segment is about to be discarded, in favour of a base with four megabytes of registry.
+fn log_and_large_discard() -> (Log<FakeDisk>, Write) {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    log.write(&script()[0].0).unwrap();
+    let submission = submission(Class::Registry, vec![7; 1 << 20], &[]);
+    let registry = vec![RegistryChange { position: Default::default(), submission }; 4];
+    let base = Base { registry, ..*base(1, 3).unwrap() };
+    (log, Write { discard: Some(base.into()), ..Write::default() })
+}
+
+#[test]
+fn no_write_waits_for_a_large_base_and_a_loss_of_power_leaves_the_old_one_or_the_new() {
+    let (mut rng, (mut log, mut write)) = (ChaCha8Rng::seed_from_u64(0), log_and_large_discard());
+    for index in 11..=15 {
+        let before = log.disk().all_bytes();
+        log.write(&Write { entries: entries(1, index..=index), ..std::mem::take(&mut write) })
+            .unwrap();
+        assert!(log.disk().all_bytes() < before + (2 << 20));
+        let disk = log.disk().copy();
+        disk.lose_power(&mut rng);
+        let (_, found) = Log::open(disk.clone(), SEAT).unwrap();
+        assert!(
+            [(0, 0), (3, 4)].contains(&(found.base.checkpoint.id.index, found.base.registry.len()))
+        );
+        assert_eq!((found.entries.last().unwrap().id.index, asides(&disk).len()), (index, 0));
+    }
+    assert!(!log.disk().list().unwrap().contains(&segment_file(0)));
+}
+
+#[test]
+fn a_discard_that_is_under_way_ends_at_once_if_any_step_fails() {
+    for steps in 0..5 {
+        let (mut log, write) = log_and_large_discard();
+        log.write(&write).unwrap();
+        let write = Write { entries: entries(1, 11..=11), ..Write::default() };
+        log.disk().0.borrow_mut().fails_after = Some(steps);
+        assert!(log.write(&write).is_err());
+        log.disk().0.borrow_mut().fails_after = None;
+        log.write(&write).unwrap();
+        let names = log.disk().list().unwrap();
+        assert!(!names.contains(&segment_file(0)) && !names.contains(&"next-base".into()));
+        assert_eq!(Log::open(log.into_disk(), SEAT).unwrap().1.base.registry.len(), 4);
     }
 }
 

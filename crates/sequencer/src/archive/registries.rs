@@ -1,0 +1,97 @@
+//! The registry of the archive's checkpoint, as a chain of pieces.
+//!
+//! `registries/T` holds a run of changes that ends with the one at time `T`, and names the piece before it.
+//! A full piece never changes, so a change of the registry stores only the last piece again.
+//!
+//! **Invariant:** where a piece ends depends only on the changes up to there. So no replica deletes a full piece
+//! that another needs, however far it lags.
+
+use std::time::Duration;
+
+use base::version::{Feature, Protocol};
+use stream::Timestamp;
+
+use super::key::Place;
+use super::records::{if_found, if_sound};
+use super::{Archive, Error, path};
+use crate::entry::RegistryChange;
+
+pub(super) const REGISTRIES: &str = "registries";
+/// A piece is full once its changes' common parts have this size. It is part of the format.
+const PIECE_BYTES: usize = 4 << 20;
+/// How often, in the log's time, one piece is read back, so that damage is mended before it is needed.
+const SCRUB_EVERY: Duration = Duration::from_secs(10);
+
+/// Its changes, and the name of the piece before it.
+type Piece = (Vec<RegistryChange>, Option<Timestamp>);
+
+fn name_of(changes: &[RegistryChange]) -> Timestamp {
+    changes.last().map_or(Timestamp::ZERO, |it| it.position.offset)
+}
+
+impl Archive<'_> {
+    /// Stores the pieces that are missing, and mends those whose turn has come between the last checkpoint and
+    /// the one `through`. Returns the name of the last, and those that are needless once that checkpoint is stored.
+    pub(super) async fn store_registry(
+        &self,
+        registry: &[RegistryChange],
+        last_checkpoint: Option<Timestamp>,
+        through: Timestamp,
+    ) -> Result<(Timestamp, Vec<Timestamp>), Error> {
+        let is_chained = Protocol::of(self.key.version).allows(Feature::DirectoryRows);
+        let mut bytes = 0;
+        let mut pieces = Vec::from_iter(registry.split_inclusive(|change| {
+            bytes = if bytes < PIECE_BYTES { bytes } else { 0 } + change.submission.common.len();
+            is_chained && bytes >= PIECE_BYTES
+        }));
+        pieces.extend(registry.is_empty().then_some(registry));
+        let names = Vec::from_iter(pieces.iter().map(|it| name_of(it)));
+
+        let period = |time: Timestamp| (u128::from(time.0) / SCRUB_EVERY.as_micros()) as usize;
+        let due = last_checkpoint.map_or(usize::MAX, |it| period(it).abs_diff(period(through)));
+        let mut stored = self.list(REGISTRIES).await?;
+        for (place, (piece, &name)) in pieces.iter().zip(&names).enumerate() {
+            let is_due = (period(through) + place) % pieces.len() < due;
+            let is_lost = async || match self.get_piece(name).await {
+                Err(Error::Unreadable(_)) => Ok(false),
+                found => found.map(|it| it.is_none()),
+            };
+            if !stored.contains(&name) || (is_due && is_lost().await?) {
+                let path = &path(REGISTRIES, name);
+                match is_chained {
+                    true => self.put_value(path, &(piece, names[..place].last())).await?,
+                    false => self.put_value(path, piece).await?,
+                }
+            }
+        }
+        stored.retain(|it| *it < name_of(registry) && !names.contains(it));
+        Ok((name_of(registry), stored))
+    }
+
+    /// `None` if any piece is damaged or missing.
+    pub(super) async fn get_registry(
+        &self,
+        changed_at: Timestamp,
+    ) -> Result<Option<Vec<RegistryChange>>, Error> {
+        let (mut pieces, mut next) = (Vec::new(), Some(changed_at));
+        while let Some(name) = next {
+            let Some((changes, before)) = self.get_piece(name).await? else { return Ok(None) };
+            pieces.push(changes);
+            next = before;
+        }
+        Ok(Some(pieces.into_iter().rev().flatten().collect()))
+    }
+
+    async fn get_piece(&self, name: Timestamp) -> Result<Option<Piece>, Error> {
+        let path = path(REGISTRIES, name);
+        let Some(found) = if_found(self.fetch(&path, None).await)? else { return Ok(None) };
+        let record = self.key.take_bytes(found.bytes, Place::start_of(&path))?;
+        let piece = record.and_then(|(version, value)| {
+            match Protocol::of(version).allows(Feature::DirectoryRows) {
+                true => postcard::from_bytes(&value).ok(),
+                false => Some((postcard::from_bytes(&value).ok()?, None)),
+            }
+        });
+        if_sound(piece.ok_or(Error::Damaged(path)))
+    }
+}
