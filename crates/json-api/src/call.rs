@@ -9,7 +9,8 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
-use futures::stream::{self, Stream, StreamExt};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
 use ledger::{Code, Problem};
 use prost::Message;
 use prost_reflect::MessageDescriptor;
@@ -31,6 +32,9 @@ const JSON_COLUMNS: &str = "application/vnd.harbourline.columns+json";
 
 /// A stream that fails this soon, and before its first line, fails with an HTTP status.
 const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
+
+/// gRPC puts a flag and a length before each message.
+const FRAME_HEADER_BYTES: usize = 5;
 
 /// A larger message is converted on another thread, lest it hold up the node's other calls.
 const SMALL_BYTES: usize = 16 << 10;
@@ -65,13 +69,15 @@ where
         return Err(explain(status));
     }
 
-    let limit = Some(api::MAX_RESPONSE_BYTES);
-    let answers = Streaming::new_response(Undecoded, body, head.status, None, limit);
-    let mut lines = Box::pin(lines(route.call.output(), answers, lists).peekable());
     if !route.call.is_server_streaming() {
-        let line = lines.next().await.unwrap_or_else(|| Err(Code::Internal.into()))?;
+        let line = line(route.call.output(), sole_answer(body).await?, lists).await?;
         return Ok(([(CONTENT_TYPE, content_type)], line).into_response());
     }
+    let limit = Some(api::MAX_RESPONSE_BYTES);
+    let answers = Streaming::new_response(Undecoded, body, head.status, None, limit);
+    // Nothing is fetched until the line before has been taken, so a slow reader costs no memory.
+    let lines = answers.map_err(explain).and_then(move |it| line(route.call.output(), it, lists));
+    let mut lines = Box::pin(lines.peekable());
     if let Ok(Some(Err(problem))) =
         tokio::time::timeout(FIRST_LINE_WAIT, lines.as_mut().peek()).await
     {
@@ -110,32 +116,33 @@ async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Probl
     Ok(frame)
 }
 
-/// Nothing is fetched until the line before has been taken, so a slow reader costs no memory.
-fn lines(
+/// Takes the message out of its frame without a copy, which for a large one would hold up other calls.
+async fn sole_answer(body: Body) -> Result<Bytes, Problem> {
+    let whole = body.collect().await.map_err(|it| explain(Status::from_error(it.into_inner())))?;
+    let status = whole.trailers().and_then(Status::from_header_map);
+    if let Some(failure) = status.filter(|it| it.code() != tonic::Code::Ok) {
+        return Err(explain(failure));
+    }
+    let frame = whole.to_bytes();
+    let message = frame.get(FRAME_HEADER_BYTES..).ok_or(Code::Internal)?;
+    Ok(frame.slice_ref(message))
+}
+
+async fn line(
     descriptor: MessageDescriptor,
-    answers: Streaming<Bytes>,
+    answer: Bytes,
     lists: Lists,
-) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
-    answers.then(move |answer| {
-        let descriptor = descriptor.clone();
-        let to_line = move |encoded: &[u8]| {
-            let mut line = transcode::to_json(&descriptor, encoded, lists).ok_or(Code::Internal)?;
-            line.push(b'\n');
-            // A slow reader is charged for its length, and not for its capacity.
-            line.shrink_to_fit();
-            Ok(line)
-        };
-        async {
-            let answer = answer.map_err(explain)?;
-            let turn =
-                if answer.len() > SMALL_BYTES { Some(WRITING.acquire().await) } else { None };
-            convert(answer, move |encoded| {
-                let _until_it_is_done = turn;
-                to_line(encoded)
-            })
-            .await
-        }
+) -> Result<Vec<u8>, Problem> {
+    let turn = if answer.len() > SMALL_BYTES { Some(WRITING.acquire().await) } else { None };
+    convert(answer, move |encoded| {
+        let _until_it_is_done = turn;
+        let mut line = transcode::to_json(&descriptor, encoded, lists).ok_or(Code::Internal)?;
+        line.push(b'\n');
+        // A slow reader is charged for its length, and not for its capacity.
+        line.shrink_to_fit();
+        Ok(line)
     })
+    .await
 }
 
 async fn convert(

@@ -28,6 +28,7 @@ mod fetcher;
 mod flusher;
 mod helpers;
 mod inspect;
+mod large_answers;
 mod merger;
 mod metrics;
 mod mirror;

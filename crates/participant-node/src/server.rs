@@ -12,7 +12,7 @@ use shell::secret::Secret;
 use shell::{Alarm, ApiTls, Health, Validity};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tonic::service::Routes;
+use tonic::service::{LayerExt, Routes};
 use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
@@ -21,6 +21,7 @@ use tower::util::MapResponseLayer;
 
 use crate::ApiConfig;
 use crate::certificates::from_seeds;
+use crate::large_answers::encode_elsewhere;
 use crate::metrics::refused;
 use crate::places::COMMON_PLACES;
 use crate::service::Service;
@@ -71,6 +72,7 @@ pub async fn serve(
     let v1alpha = reflection().build_v1alpha().expect("the descriptors are compiled in");
     let ledger =
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
+    let ledger = MapResponseLayer::new(encode_elsewhere).named_layer(ledger);
     let ledger = Guard::new(ledger, refused);
     let issuers = Arc::new(Issuers { own: tokens, provider });
 

@@ -29,6 +29,7 @@ use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::exchange;
+use crate::large_answers::{LARGE_BYTES, Large};
 use crate::metrics::refused;
 use crate::places::{Places, Purpose};
 use crate::shared::Shared;
@@ -171,7 +172,7 @@ impl Service {
         'a,
         T: Message,
         R: Into<M>,
-        M: Message,
+        M: Message + 'static,
         F: Future<Output = Result<R, Problem>>,
     >(
         &'a self,
@@ -181,9 +182,22 @@ impl Service {
         let paced = |shared, caller: Caller, body| async move {
             caller.pace().await?;
             let answer: M = handle(shared, caller.clone(), body).await?.into();
-            caller.admit_read(answer.encoded_len()).await.map(|()| answer)
+            let bytes = answer.encoded_len();
+            match (caller.admit_read(bytes).await, bytes >= LARGE_BYTES) {
+                (Err(problem), true) => {
+                    tokio::task::spawn_blocking(|| drop(answer));
+                    Err(problem)
+                }
+                (admitted, is_large) => admitted.map(|()| (answer, is_large)),
+            }
         };
-        self.serve(request, paced, |_, _: &M| Ok(())).await
+        let served = self.serve(request, paced, |_, _: &(M, bool)| Ok(())).await?;
+        let (answer, is_large) = served.into_inner();
+        let mut response = Response::new(answer);
+        if is_large {
+            response.extensions_mut().insert(Large);
+        }
+        Ok(response)
     }
 
     async fn change<
