@@ -50,6 +50,10 @@ impl Pointer {
     }
 }
 
+fn shared_length(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+}
+
 /// Rows in ascending order, each key without the bytes that it shares with the one before.
 #[derive(Default)]
 pub struct RowWriter {
@@ -61,7 +65,7 @@ impl RowWriter {
     /// `None` is a deletion.
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
         let before = if self.bytes.is_empty() { &[][..] } else { &self.last_key };
-        let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();
+        let shared = shared_length(before, key);
         for mut number in [shared, key.len() - shared, value.map_or(0, |it| it.len() + 1)] {
             while number >= 0x80 {
                 self.bytes.push(number as u8 | 0x80);
@@ -94,26 +98,50 @@ impl RowReader {
         if self.next == self.block.len() {
             return Ok(false);
         }
-        let (shared, other, value) = (self.number()?, self.number()?, self.number()?);
-        let key_end = self.next + other;
-        let end = key_end + value.saturating_sub(1);
-        if shared > self.key.len() || end > self.block.len() {
-            return Err(malformed());
-        }
+        let (shared, rest) = self.step(self.key.len())?;
         self.key.truncate(shared);
-        self.key.extend_from_slice(&self.block[self.next..key_end]);
-        (self.value, self.next) = ((value > 0).then_some(key_end..end), end);
+        self.key.extend_from_slice(&self.block[rest]);
         Ok(true)
     }
 
-    /// Moves to the first row that is not before `key`. The block's index says that there is one.
+    /// Moves from the start to the first row that is not before `key`. The block's index says that there is one.
+    ///
+    /// It puts no key together on the way. A row that shares more with the one before than that did with `key`
+    /// differs from `key` at the same byte, and so is before it too.
     pub fn seek(&mut self, key: &[u8]) -> Result<(), StoreError> {
-        while self.advance()? {
-            if &self.key[..] >= key {
-                return Ok(());
+        let (mut matched, mut length) = (0, 0);
+        loop {
+            let (shared, rest) = self.step(length)?;
+            length = shared + rest.len();
+            if shared <= matched {
+                let (rest, wanted) = (&self.block[rest], &key[shared..]);
+                let alike = shared_length(rest, wanted);
+                if rest.get(alike) >= wanted.get(alike) {
+                    self.key.extend(key[..shared].iter().chain(rest));
+                    return Ok(());
+                }
+                matched = shared + alike;
             }
         }
-        Err(malformed())
+    }
+
+    /// Moves to the next row's value. Returns how much of the key before it the row shares, and where the rest is.
+    #[inline(always)]
+    fn step(&mut self, length_before: usize) -> Result<(usize, Range<usize>), StoreError> {
+        let (shared, other, value) = match self.block[self.next..] {
+            [shared @ ..0x80, other @ ..0x80, value @ ..0x80, ..] => {
+                self.next += 3;
+                (shared.into(), other.into(), value.into())
+            }
+            _ => (self.number()?, self.number()?, self.number()?),
+        };
+        let rest = self.next..self.next + other;
+        let end = rest.end + value.saturating_sub(1);
+        if shared > length_before || end > self.block.len() {
+            return Err(malformed());
+        }
+        (self.value, self.next) = ((value > 0).then_some(rest.end..end), end);
+        Ok((shared, rest))
     }
 
     pub fn value(&self) -> Option<&[u8]> {
@@ -222,4 +250,29 @@ impl<'a> Index<'a> {
 
 fn word(bytes: &[u8], number: usize) -> u32 {
     u32::from_le_bytes(bytes.as_chunks().0[number])
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_map, vec};
+
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_seek_ends_at_the_first_row_that_is_not_before_its_key(
+            rows in btree_map(vec(0..3u8, 0..6), vec(0..9u8, 0..200), 1..60),
+            key in vec(0..3u8, 0..6),
+        ) {
+            let mut writer = RowWriter::default();
+            rows.iter().for_each(|(key, value)| writer.push(key, Some(value)));
+            let (mut reader, mut read) = (RowReader::new(writer.bytes.into()), Vec::new());
+            let mut has_row = reader.seek(&key).is_ok();
+            while has_row {
+                read.push((reader.key.clone(), reader.value().unwrap().to_vec()));
+                has_row = reader.advance().unwrap();
+            }
+            assert_eq!(read, Vec::from_iter(rows.clone().split_off(&key)));
+        }
+    }
 }
