@@ -72,10 +72,20 @@ fn checked_isin(text: &str) -> Result<SmolStr, &'static str> {
         return Err("An ISIN is 2 capital letters, 9 capital letters or digits, and a check digit");
     }
     // This is Luhn's sum, from the right, over the digits that result if A counts as 10 and Z as 35.
-    let values = text.chars().rev().filter_map(|it| it.to_digit(36));
-    let digits = values.flat_map(|it| [it % 10].into_iter().chain((it > 9).then_some(it / 10)));
-    let weighted = digits.zip([1, 2].into_iter().cycle()).map(|(digit, weight)| digit * weight);
-    match weighted.map(|it| it / 10 + it % 10).sum::<u32>() % 10 {
+    const WEIGHTED: [[u8; 10]; 2] =
+        [[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]];
+    let (mut sum, mut place) = (0, 0);
+    let mut add = |digit: u8| {
+        sum += u32::from(WEIGHTED[place % 2][usize::from(digit)]);
+        place += 1;
+    };
+    for byte in bytes.iter().rev() {
+        match byte.checked_sub(b'A') {
+            Some(letter) => [letter % 10, 1 + letter / 10].into_iter().for_each(&mut add),
+            None => add(byte - b'0'),
+        }
+    }
+    match sum % 10 {
         0 => Ok(text.into()),
         _ => Err("The ISIN's check digit is wrong, so it has been mistyped"),
     }

@@ -106,8 +106,9 @@ impl DirectorySecret {
 
     /// The key of that change to the directory, if it derives from this secret.
     pub(crate) fn key_of(&self, change: &[u8]) -> Option<DirectoryKey> {
-        let key = self.key(decode::<SealedChange>(change).ok()?.key);
-        key.decrypt(change).is_ok().then_some(key)
+        let SealedChange { key, ciphertext } = decode(change).ok()?;
+        let key = self.key(key);
+        key.cipher().decrypt(&[], &ciphertext).is_ok().then_some(key)
     }
 
     /// From the governors' part of a change, which has a copy for each one that it gives the secret to.
