@@ -6,7 +6,9 @@ use client::{Holdings, PageToken, ReadAt};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::{Offset, Problem};
+use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom, seq::IteratorRandom};
+use rustc_hash::FxHashMap;
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::context::{Context, Line};
@@ -23,6 +25,10 @@ const READ_PATIENCE: Duration = Duration::from_secs(3);
 const FURTHEST_BACK_US: u64 = 2_000_000;
 const PAGE_CONTRACTS: u32 = 50;
 const MAX_PAGES: usize = 3;
+/// In a wide market, a currency's register is longer than this. Reading that several times a second would cost
+/// the nodes more than the trades do, so such a listing is repeated only after a rest for each of its balances.
+const LONG_LISTING: usize = 5_000;
+const REST_PER_BALANCE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy)]
 pub struct Query {
@@ -37,17 +43,26 @@ pub async fn throughout(context: &Context, recent: &Recent) {
     let mut ticks = interval(READ_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let ticks = stream::poll_fn(|task| ticks.poll_tick(task).map(Some));
+    let rests = &Mutex::new(FxHashMap::default());
     let read = |_| async move {
         let Some((query, line)) = draw(context, recent) else { return };
+        let listing = (query.party, query.as_issuer, query.instrument);
+        let is_resting = rests.lock().get(&listing).is_some_and(|until| Instant::now() < *until);
         // Availability is not among the guarantees, so a read that fails is just left out.
         let read = timeout(READ_PATIENCE, async {
-            if query.instrument.is_some() && rand::random_bool(0.3) {
-                contracts(context, line, query).await
-            } else {
-                balances(context, line, query)
-                    .await
-                    .map(|read| context.scribe.note(Note::Read(read.into())))
+            if is_resting || (query.instrument.is_some() && rand::random_bool(0.3)) {
+                return contracts(context, line, query).await;
             }
+            let read = balances(context, line, query).await?;
+            if let Found::Balances(found) = &read.found
+                && found.len() > LONG_LISTING
+            {
+                rests
+                    .lock()
+                    .insert(listing, Instant::now() + REST_PER_BALANCE * found.len() as u32);
+            }
+            context.scribe.note(Note::Read(read.into()));
+            Ok(())
         });
         if let Ok(Err(problem)) = read.await {
             context.note_error(&problem);
