@@ -6,7 +6,7 @@ import time
 import contests
 from governing import govern
 from trading import FILLING_LEGS, together
-from world import BROKER, HOSTED, ISSUER, MAY_BE_DOWN, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import BROKER, HOSTED, ISSUER, MAJORITY, MAY_BE_DOWN, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # The documents give no times. These are this check's own, and generous, for a busy machine.
 FAILOVER_S = 20
@@ -297,8 +297,12 @@ def leader_gets_an_old_disk(f):
 
 @episode
 def disks_of_a_sequencer_and_a_cash_replica_damaged(f):
-    f.kill(f.rng.choice(SEQUENCERS), f.rng.choice(REPLICAS["central"]), disk="damaged")
+    """The operator then deletes the files that the sequencer has set aside, as the runbook says."""
+    f.kill(sequencer := f.rng.choice(SEQUENCERS), f.rng.choice(REPLICAS["central"]), disk="damaged")
     f.goes_on()
+    f.recover()
+    for file in f.cluster.home(sequencer).glob("data/**/*.aside-*"):
+        file.unlink()
 
 
 @episode
@@ -469,9 +473,10 @@ def sequencers_cut_from_each_other(f):
 
 @episode
 def sequencer_restarts_while_another_is_down(f):
-    leader, follower, *rest = f.roles()
-    f.kill(leader, follower, *rest[: MAY_BE_DOWN - 1])
-    f.start(follower)
+    """Those that are down and those that restart are together a majority."""
+    struck = f.roles()[:MAJORITY]
+    f.kill(*struck)
+    f.start(*struck[MAY_BE_DOWN:])
     f.halts()
 
 
