@@ -90,3 +90,8 @@ What to try next, in this order:
 1. Export each level and the delay behind it.
 2. Let a twin that lags send its callers to the other, and leave attempts to it.
 3. Let a level fall as soon as its queue has gone. In an episode, over half of each second's trades are refused for about 6 s.
+
+## With a primary twin
+
+The quicker twin now sends all attempts, a twin that lags raises no level, and the leader exports each level with its delay. The question is whether the slower twin really was the limit,
+and which delay raises a level next as the rate rises. One machine cannot say, since there all nodes starve together. The layout is the same.
