@@ -580,7 +580,7 @@ fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_any_reader_
     }
 }
 
-/// Bug 941. The members give their signs before the log stops, or just after, and then again at the end.
+/// The members give their signs before the log stops, or just after, and then again at the end.
 #[test]
 fn an_overload_is_marked_however_long_the_log_then_stands_still_but_not_for_all_of_that_time() {
     for signs in [0..3, 4..12] {

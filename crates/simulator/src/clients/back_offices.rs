@@ -211,12 +211,8 @@ impl Clients {
             (&env.consortium.names, env.witness.log.head().offset.plus(within));
         let (intention, key) = (Intention::draw(env, &trade, false), names.key(&trade));
         let term = Term::SettleBy(settle_by);
-        let mut tasks = Vec::from_iter(trade.sides().into_iter().map(|party| {
-            let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
-            let (legs, sides) =
-                (own.map(|leg| to_ledger(env, leg)).collect(), intention.named_by(party));
-            let side = Instruction { party: names.party(party), key: key.clone(), legs, sides };
-            (party, Task::Instruct(side, term))
+        let mut tasks = Vec::from_iter(trade.sides().into_iter().filter_map(|party| {
+            Some((party, Task::Instruct(intention.instruction(env, &trade, party, false)?, term)))
         }));
         let coordination = Coordination { key: key.clone(), sides: intention.coordinated };
         tasks.push((trade.submitter, Task::Coordinate(coordination, term)));
@@ -251,22 +247,9 @@ impl Clients {
         };
         let mut tasks = Vec::new();
         for party in trade.sides() {
-            let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
-            let mut legs = Vec::from_iter(own.cloned());
-            if env.dice.chance(4) {
-                is_forbidden = true;
-                match legs.iter_mut().find(|leg| leg.from != party) {
-                    Some(expected) => expected.amount += 1,
-                    None => continue,
-                }
-            }
-            let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
-            let side = Instruction {
-                party: names.party(party),
-                key: key.clone(),
-                legs,
-                sides: intention.named_by(party),
-            };
+            let is_wrong = env.dice.chance(4);
+            is_forbidden |= is_wrong;
+            let Some(side) = intention.instruction(env, &trade, party, is_wrong) else { continue };
             tasks.push((party, Task::Instruct(side, term(env))));
         }
         let sides = intention.coordinated;

@@ -11,6 +11,7 @@ use participant::SubmitCommand;
 use rand::seq::SliceRandom;
 use workload::trace::{InstrumentId, PartyId, Trade};
 
+use super::orders::to_ledger;
 use super::{Event, is_running, pick_node};
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, narrate};
@@ -71,6 +72,27 @@ impl Intention {
 
     pub fn named_by(&self, side: PartyId) -> Option<Sides> {
         self.named.get(&side).cloned()
+    }
+
+    /// A side that is wrong expects too much, or gives no instruction if it expects nothing.
+    pub fn instruction(
+        &self,
+        env: &Environment,
+        trade: &Trade,
+        side: PartyId,
+        is_wrong: bool,
+    ) -> Option<Instruction> {
+        let own = trade.legs.iter().filter(|leg| leg.from == side || leg.to == side);
+        let (mut legs, names) = (Vec::from_iter(own.cloned()), &env.consortium.names);
+        if is_wrong {
+            legs.iter_mut().find(|leg| leg.from != side)?.amount += 1;
+        }
+        Some(Instruction {
+            party: names.party(side),
+            key: names.key(trade),
+            legs: legs.iter().map(|leg| to_ledger(env, leg)).collect(),
+            sides: self.named_by(side),
+        })
     }
 }
 

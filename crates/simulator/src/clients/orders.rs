@@ -83,7 +83,7 @@ impl Clients {
         may_go_wrong: bool,
     ) -> TradeIndex {
         let index = TradeIndex(self.deals.len() as u32);
-        let (names, key) = (&env.consortium.names, env.consortium.names.key(&trade));
+        let key = env.consortium.names.key(&trade);
         self.by_key.insert(key.clone(), index);
         // The longest outlasts the sequencer's window for tags, so that its node must send again.
         let lifetimes =
@@ -102,21 +102,10 @@ impl Clients {
             let intention = Intention::draw(env, &trade, may_go_wrong);
             deal.is_forbidden |= intention.has_slip;
             for party in trade.sides() {
-                let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
-                let mut legs: Vec<_> = own.cloned().collect();
-                if may_go_wrong && env.dice.chance(4) {
-                    deal.is_forbidden = true;
-                    match legs.iter_mut().find(|leg| leg.from != party) {
-                        Some(expected) => expected.amount += 1,
-                        None => continue,
-                    }
-                }
-                let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
-                let side = Instruction {
-                    party: names.party(party),
-                    key: key.clone(),
-                    legs,
-                    sides: intention.named_by(party),
+                let is_wrong = may_go_wrong && env.dice.chance(4);
+                deal.is_forbidden |= is_wrong;
+                let Some(side) = intention.instruction(env, &trade, party, is_wrong) else {
+                    continue;
                 };
                 orders.push((0, party, Kind::Instruction(side)));
             }
