@@ -53,4 +53,4 @@ We ran the pages' commands in a folder outside the checkout, on one machine and 
 ## What we got wrong
 
 The first draft came to 37,400 words, and had dropped facts that users need, such as the codes that a library gives after a doubtful try, and which proposals conflict. Comparing the names in
-backticks before and after found further ones. It cannot find a lost rule that has no name, so some corner cases are now only in the code and in the entries of their bugs.
+backticks before and after found further ones. It cannot find a lost rule that has no name, so [a second reading](reviews/review-the-shorter-manual.md) compared the pages, and gave those a home.

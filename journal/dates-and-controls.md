@@ -40,3 +40,7 @@ and three small payments took the cash that was meant for a margin call. The fix
 
 The simulator's seeds from 72,000,000,000 found one bug, in 14 of the first 1,000: [an amendment said that it had not gone out](bugs/1200-amendment-denies-its-send.md).
 The short form of the outside check held I40 to I43 on 654 cases through 19 episodes of faults.
+
+## Amendments that cross
+
+A call lifts a hold at most once. If another call has put it on again meanwhile, the answer shows that. A call that two other amendments overtake may get `ID_CONFLICT`. A coordinator can amend its coordination too. The sides are not told, unless it is one of them.

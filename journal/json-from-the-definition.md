@@ -57,3 +57,9 @@ field has one. It does not, and a misspelt `expires_at` was answered with "not a
 
 HTTP statuses were first a table of codes. Within minutes `UNKNOWN_INSTRUCTION` had fallen through it to 422. They now follow from
 the gRPC status (`53cf1d8`).
+
+## Lesser rules
+
+A number is read exactly: `70.00` and `7e1` are 70, and one that is not whole is an error. A field that is given twice is an error, also if one of the two is in camel case, as in `trade_id` and `tradeId`.
+
+Over HTTP, a retry can help after 429, 500 and 503, and after no other status.

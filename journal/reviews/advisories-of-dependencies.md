@@ -1,7 +1,7 @@
 # Advisories of dependencies
 
 **`Cargo.lock` has not had a full audit.** `cargo audit` could not fetch its database where this was written, so run it before you deploy.
-Instead, on 4 January 2027, 29 of the 500 or so crates were looked up by hand in a stored copy of RustSec's database, whose newest
+Instead, on 4 January 2027, 29 of the 500 or so crates were looked up one by one in a stored copy of RustSec's database, whose newest
 entry that we met was of 21 October 2026. They are those that parse bytes from the network or do cryptography, and some of theirs. jemalloc's
 own C was not checked.
 

@@ -51,7 +51,7 @@ a single request, 377 MB, and we take that to be protobuf's decoding of the legs
 every trade. A rotation leaves `token.key` alone, since changing it signs out every application, and [governance.md](../../docs/operate/governance.md) says so. An instruction
 for a pruned trade gets `ID_CONFLICT`, with a message that says to ask for the outcome first, which is the safe answer.
 
-`cargo audit` installed, but could not fetch its database, so the advisories were looked up by hand for 29 crates.
+`cargo audit` installed, but could not fetch its database, so the advisories were looked up one by one for 29 crates.
 
 ## What is bounded now, and what is not
 
