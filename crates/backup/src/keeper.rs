@@ -23,7 +23,7 @@ pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
 /// A replica without a backup soon tries again, though never in a tight loop.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const CATALOGS_AT_ONCE: usize = 16;
-/// For a moment, a leader that has been deposed may name too early an end of the archive.
+/// A twin may know of a later end of the archive, so the leader must name the same one again.
 const TURNS_BEFORE_THE_ALARM: u32 = 2;
 
 /// What the shell must do after one turn.
@@ -61,7 +61,9 @@ pub struct Keeper {
     abandoned: Vec<Abandoned>,
     archived_through: Timestamp,
     pruned_through: Timestamp,
-    /// In how many turns in a row no backup within the archive has covered what is pruned.
+    /// The log's time when a leader last named those two, and whether a turn has yet to judge by that.
+    leaders_word: (Timestamp, bool),
+    /// By how many of those words in a row no backup within the archive has covered what is pruned.
     exposed_turns: u32,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
@@ -83,16 +85,25 @@ impl Keeper {
             abandoned: Vec::new(),
             archived_through: Timestamp::ZERO,
             pruned_through: Timestamp::ZERO,
+            leaders_word: Default::default(),
             exposed_turns: 0,
             ceiling: None,
             has_failed: false,
         }
     }
 
-    /// Before each turn: how far the sequencers' archive reaches, and how far it has pruned the member's envelopes.
+    /// Before each turn: how far the sequencers' archive reaches, and how far it has pruned the member's envelopes, as of `log_time`.
     /// It is only for a node that has caught up, since any other may not know that one of its backups has been
     /// abandoned, and would name that as its anchor.
-    pub fn follow_log(&mut self, archived_through: Timestamp, pruned_through: Timestamp) {
+    pub fn follow_log(
+        &mut self,
+        archived_through: Timestamp,
+        pruned_through: Timestamp,
+        log_time: Timestamp,
+    ) {
+        if log_time > self.leaders_word.0 {
+            self.leaders_word = (log_time, true);
+        }
         (self.archived_through, self.pruned_through) = (archived_through, pruned_through);
     }
 
@@ -219,7 +230,9 @@ impl Keeper {
             anchors.advance(backup_store, self.archived_through, tip, &scrubbed).await?;
             let is_covered =
                 anchors.cover(backup_store, self.pruned_through..=self.archived_through).await?;
-            self.exposed_turns = if is_covered { 0 } else { self.exposed_turns.saturating_add(1) };
+            let news = std::mem::take(&mut self.leaders_word.1).into();
+            self.exposed_turns =
+                if is_covered { 0 } else { self.exposed_turns.saturating_add(news) };
         }
         self.writer.exemptions.pinned = anchors.pinned();
         self.writer.exemptions.anchor = anchors.present();

@@ -206,7 +206,8 @@ async fn back_up(
     loop {
         if shared.is_serving() {
             keeper.note_caught_up();
-            keeper.follow_log(serving.link.archived_through(), serving.link.pruned_through());
+            let link = &serving.link;
+            keeper.follow_log(link.archived_through(), link.pruned_through(), link.log_time());
         }
         // It is read before the flush, so that the backup is at least as late as it is.
         let Context { keyring, abandoned, .. } = Context::clone(&serving.state.context());

@@ -26,6 +26,8 @@ struct Replica {
     archived_through: Timestamp,
     /// The sequencer prunes the log as far as any anchor that it has been promised.
     pruned_through: Timestamp,
+    log_time: Timestamp,
+    hears_a_leader: bool,
     /// As it was last promised.
     anchor: u64,
     /// What the sequencer was last told.
@@ -43,6 +45,8 @@ impl Replica {
             now: Duration::ZERO,
             archived_through: Timestamp::MAX,
             pruned_through: Timestamp::ZERO,
+            log_time: Timestamp::ZERO,
+            hears_a_leader: true,
             anchor: 0,
             told: 0,
             ceiling: Timestamp::MAX,
@@ -60,8 +64,9 @@ impl Replica {
             self.node.read(entries);
         }
         self.now += Duration::from_secs(1);
+        self.log_time.0 += u64::from(self.hears_a_leader);
         loop {
-            self.keeper.follow_log(self.archived_through, self.pruned_through);
+            self.keeper.follow_log(self.archived_through, self.pruned_through, self.log_time);
             let turn = self.keeper.take_turn(
                 self.now,
                 Ok(&self.node.backup_store),
@@ -1130,6 +1135,21 @@ fn a_twins_backup_covers_what_was_pruned_for_it_until_its_catalog_goes() {
     assert!(replica.keeper.exposure().is_some());
     replica.archived_through = Timestamp(9);
     replica.work(0).unwrap();
+    assert_eq!(replica.keeper.exposure(), None);
+}
+
+/// The twin has heard that the archive reaches its later backup, and deletes the earlier.
+#[test]
+fn a_replica_that_has_lost_its_leader_raises_no_alarm_by_the_last_end_that_it_heard_of() {
+    let (objects, mut replica, mut twin) = twins();
+    twin.work(6).unwrap();
+    let earlier = objects.ending_in("backup").remove(0);
+    (replica.pruned_through, replica.archived_through) = (Timestamp(5), Timestamp(7));
+    replica.work(3).unwrap();
+    replica.hears_a_leader = false;
+    twin.work(3).unwrap();
+    objects.remove(&earlier);
+    (0..5).for_each(|_| _ = replica.work(0).unwrap());
     assert_eq!(replica.keeper.exposure(), None);
 }
 

@@ -460,8 +460,12 @@ impl ParticipantNode {
                 }
                 if reading.core.has_caught_up() {
                     keeper.note_caught_up();
-                    keeper
-                        .follow_log(reading.link.archived_through(), reading.link.pruned_through());
+                    let link = &reading.link;
+                    keeper.follow_log(
+                        link.archived_through(),
+                        link.pruned_through(),
+                        link.log_time(),
+                    );
                 }
                 let (store, now) = (reading.store.clone(), env.now());
                 let Context { keyring, abandoned, .. } = reading.core.context();
