@@ -25,6 +25,15 @@ const PADDED_BYTES: usize = 768;
 /// An uncompressed point of P-384, with which a certificate's public key info ends.
 const POINT_BYTES: usize = 97;
 
+/// A knock as it arrived, which is empty if the caller made none.
+pub struct Knock(Vec<u8>);
+
+impl Knock {
+    pub(crate) fn among<'a>(protocols: impl Iterator<Item = &'a [u8]>) -> Self {
+        Self(Vec::from_iter(protocols.filter_map(|it| it.strip_prefix(PREFIX))).concat())
+    }
+}
+
 /// One node's means to knock, and to hear those who knock at its own port.
 pub(crate) struct Knocker {
     proof: Vec<u8>,
@@ -53,13 +62,12 @@ impl Knocker {
     }
 
     /// Returns the certificate, if the authority issued it and its key made the knock.
-    pub(crate) fn check<'a>(
+    pub(crate) fn check(
         &self,
-        protocols: impl Iterator<Item = &'a [u8]>,
+        knock: &Knock,
         verifier: &dyn ClientCertVerifier,
     ) -> Option<CertificateDer<'static>> {
-        let knock = Vec::from_iter(protocols.filter_map(|it| it.strip_prefix(PREFIX))).concat();
-        let (encapsulated, ciphertext) = knock.split_at_checked(POINT_BYTES)?;
+        let (encapsulated, ciphertext) = knock.0.split_at_checked(POINT_BYTES)?;
         let encapsulated = EncapsulatedSecret(encapsulated.to_vec());
         let proof = HPKE.open(&encapsulated, PURPOSE, &[], ciphertext, &self.secret).ok()?;
         let (certificate, signature): (&[u8], &[u8]) = postcard::from_bytes(&proof).ok()?;

@@ -11,6 +11,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 
 use crate::Identity;
+pub use crate::knock::Knock;
 use crate::knock::Knocker;
 pub use crate::pins::Connection;
 use crate::pins::{Pins, read_authority};
@@ -36,6 +38,8 @@ use base::version::{Mismatch, Version};
 use base::{Fingerprint, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
+/// A replica offers this protocol too, and nobody chooses it.
+const FROM_A_REPLICA: &[u8] = b"replica";
 
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +67,31 @@ pub struct Tls {
 
 /// A connection whose caller has sent its first message.
 pub struct Hello {
-    /// The pin of the certificate that it has knocked with. It proves nothing, since a knock can be copied.
-    pub knock: Option<Fingerprint>,
     handshake: StartHandshake<TcpStream>,
+}
+
+impl Hello {
+    fn protocols(&self) -> impl Iterator<Item = &[u8]> {
+        self.handshake.client_hello().alpn().into_iter().flatten()
+    }
+
+    /// For [`Tls::check_knock`].
+    pub fn knock(&self) -> Knock {
+        Knock::among(self.protocols())
+    }
+
+    /// Anybody can claim that.
+    pub fn claims_to_be_a_replica(&self) -> bool {
+        self.protocols().any(|it| it == FROM_A_REPLICA)
+    }
+
+    /// It asks the kernel, since the runtime may not have looked yet.
+    pub fn has_hung_up(&self) -> bool {
+        match socket2::SockRef::from(&self.handshake.io).peek(&mut [MaybeUninit::uninit()]) {
+            Ok(count) => count == 0,
+            Err(error) => error.kind() == io::ErrorKind::ConnectionReset,
+        }
+    }
 }
 
 impl Tls {
@@ -129,7 +155,11 @@ impl Tls {
         let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
         let knock = self.knocker.as_ref().zip(self.sequencers.certificate_of(peer));
         let knock = knock.and_then(|(knocker, replica)| knocker.make(&replica));
-        let protocols = [self.server.alpn_protocols.clone(), knock.unwrap_or_default()].concat();
+        let mut protocols =
+            [self.server.alpn_protocols.clone(), knock.unwrap_or_default()].concat();
+        if let Identity::Sequencer(_) = self.identity {
+            protocols.push(FROM_A_REPLICA.into());
+        }
         let stream = self.connector.with_alpn(protocols).connect(name, socket).await?;
         self.agree(peer, stream.into()).await
     }
@@ -142,10 +172,13 @@ impl Tls {
     /// The first half of [`accept`](Self::accept), which needs no round trip.
     pub async fn hear(&self, socket: TcpStream) -> io::Result<Hello> {
         socket.set_nodelay(true)?;
-        let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        let knock = self.knocker.as_ref().zip(handshake.client_hello().alpn());
-        let certificate = knock.and_then(|(knocker, it)| knocker.check(it, &*self.verifier));
-        Ok(Hello { knock: certificate.as_ref().and_then(pin_in), handshake })
+        Ok(Hello { handshake: LazyConfigAcceptor::new(Acceptor::default(), socket).await? })
+    }
+
+    /// The pin of the certificate that made it. That proves nothing, since a knock can be copied.
+    /// It costs about as much as the whole handshake.
+    pub fn check_knock(&self, knock: &Knock) -> Option<Fingerprint> {
+        pin_in(&self.knocker.as_ref()?.check(knock, &*self.verifier)?)
     }
 
     /// The second half.
@@ -282,8 +315,7 @@ mod tests {
         let knocks = [(&member, &member), (&member, &stranger), (&stranger, &stranger)];
         let heard = knocks.map(|((certificate, _), (_, key))| {
             let protocols = Knocker::new(certificate, key).unwrap().make(&pinned).unwrap();
-            let protocols = protocols.iter().map(Vec::as_slice);
-            server.knocker.as_ref().unwrap().check(protocols, &*server.verifier).is_some()
+            server.check_knock(&Knock::among(protocols.iter().map(Vec::as_slice))).is_some()
         });
         assert_eq!(heard, [true, false, false]);
     }
@@ -342,7 +374,7 @@ mod tests {
         for caller in [&short, &short, &long] {
             let hear = async {
                 let hello = replica.hear(listener.accept().await.unwrap().0).await.unwrap();
-                assert!(hello.knock.is_some());
+                assert!(replica.check_knock(&hello.knock()).is_some());
                 Vec::from_iter(hello.handshake.client_hello().alpn().unwrap().map(<[u8]>::to_vec))
             };
             offers.push(tokio::join!(hear, caller.connect(&address, replica.identity())).0);

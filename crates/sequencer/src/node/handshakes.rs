@@ -4,22 +4,32 @@
 //! waited instead, a few thousand idle sockets would keep every member and replica out. It is the oldest from the
 //! address that has most, so that a flood from a few addresses displaces only itself.
 //!
-//! A caller whose first message has a node's knock moves to a second set of places, which are shared
+//! A caller that is displaced, and whose first message has a node's knock, moves to a second set of places, which are shared
 //! out by certificate. No stranger reaches those, from however many addresses.
+//!
+//! After a restart every member calls at once, and none can be served until the replicas have met. So replicas
+//! wait for their answers in a queue of their own, and nobody is answered who has hung up meanwhile.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
 use base::Fingerprint;
 use shell::Identity;
-use shell::tls::{Connection, Tls};
+use shell::tls::{Connection, Hello, Tls};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+
+/// From each queue. The other threads of the pool stay free for the archive and the replicas' connections.
+const ANSWERS_AT_ONCE: usize = 2;
 
 pub struct Handshakes {
+    /// The members' queue, and the replicas'.
+    queues: Arc<[Semaphore; 2]>,
     strangers: Places<IpAddr>,
     nodes: Arc<Mutex<Places<Fingerprint>>>,
 }
@@ -35,7 +45,12 @@ struct Turn(oneshot::Receiver<()>);
 
 impl Handshakes {
     pub fn new(capacity: usize) -> Self {
-        Self { strangers: Places::new(capacity), nodes: Arc::new(Places::new(capacity).into()) }
+        let queues = Arc::new([ANSWERS_AT_ONCE; 2].map(Semaphore::new));
+        Self {
+            queues,
+            strangers: Places::new(capacity),
+            nodes: Arc::new(Places::new(capacity).into()),
+        }
     }
 
     pub fn accept(
@@ -44,22 +59,47 @@ impl Handshakes {
         socket: TcpStream,
         from: IpAddr,
     ) -> impl Future<Output = io::Result<(Identity, Connection)>> + use<> {
-        let (mut turn, nodes) = (self.begin(from), self.nodes.clone());
+        let (mut turn, nodes, queues) = (self.begin(from), self.nodes.clone(), self.queues.clone());
         async move {
-            let hello = turn.run(tls.hear(socket)).await?;
-            if let Some(certificate) = hello.knock {
-                turn = nodes.lock().expect("nothing panics under the lock").begin(certificate);
-            } else if turn.0.try_recv() == Err(oneshot::error::TryRecvError::Closed) {
-                // The answer is the dear half, and would hold up those who still have places.
-                return Err(displaced());
+            let hello = turn.run(tls.hear(socket)).await.ok_or_else(displaced)??;
+            let (knock, queue) =
+                (hello.knock(), &queues[usize::from(hello.claims_to_be_a_replica())]);
+            let mut answer = pin!(answer_in_turn(&tls, hello, queue));
+            // The answer is the dear half, and would hold up those who still have places.
+            if turn.0.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+                && let Some(answered) = turn.run(&mut answer).await
+            {
+                return answered;
             }
-            turn.run(tls.answer(hello)).await
+            let certificate = tls.check_knock(&knock).ok_or_else(displaced)?;
+            turn = nodes.lock().expect("nothing panics under the lock").begin(certificate);
+            turn.run(answer).await.ok_or_else(displaced)?
         }
     }
 
     fn begin(&mut self, from: IpAddr) -> Turn {
         self.strangers.begin(shell::network_of(from))
     }
+}
+
+async fn answer_in_turn(
+    tls: &Tls,
+    hello: Hello,
+    queue: &Semaphore,
+) -> io::Result<(Identity, Connection)> {
+    let permit = queue.acquire().await;
+    if hello.has_hung_up() {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    // The first poll does the work. The permit must not wait for the caller's reply, which may never come.
+    let mut answer = pin!(tls.answer(hello));
+    if let Poll::Ready(answered) = futures::poll!(&mut answer) {
+        return answered;
+    }
+    // Whatever else waits for this thread comes before the next answer.
+    tokio::task::yield_now().await;
+    drop(permit);
+    answer.await
 }
 
 impl<Source: Copy + Ord> Places<Source> {
@@ -87,11 +127,11 @@ impl<Source: Copy + Ord> Places<Source> {
 }
 
 impl Turn {
-    async fn run<T>(&mut self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    async fn run<T>(&mut self, handshake: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
-            done = handshake => done,
-            _ = &mut self.0 => Err(displaced()),
+            done = handshake => Some(done),
+            _ = &mut self.0 => None,
         }
     }
 }
@@ -104,6 +144,8 @@ fn displaced() -> io::Error {
 mod tests {
     use std::future::{pending, ready};
 
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
 
     #[tokio::test]
@@ -111,9 +153,52 @@ mod tests {
         let mut handshakes = Handshakes::new(2);
         let [mut oldest, mut idle, mut member] =
             [(); 3].map(|()| handshakes.begin([10, 0, 0, 1].into()));
-        assert!(member.run(ready(Ok(()))).await.is_ok());
-        assert!(oldest.run(pending::<io::Result<()>>()).await.is_err());
+        assert!(member.run(ready(())).await.is_some());
+        assert!(oldest.run(pending::<()>()).await.is_none());
         assert_eq!(idle.0.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    }
+
+    /// One thread does all, as at a replica that is short of processors.
+    #[tokio::test]
+    async fn a_replica_overtakes_the_members_that_wait_and_none_is_answered_that_has_hung_up() {
+        const MEMBERS: usize = 200;
+        let (authority, own) = (shell::Authority::generate().unwrap(), Identity::Sequencer(0));
+        let [server, member, peer] = [own, Identity::Member(7), Identity::Sequencer(1)].map(|it| {
+            Tls::load(&authority.issue_files(it, tempfile::tempdir().unwrap().path()).unwrap())
+                .unwrap()
+        });
+        let port = shell::listen("127.0.0.1:0").unwrap();
+        let address = port.local_addr().unwrap().to_string();
+        let first_message = async |tls: &Tls| {
+            let read = async {
+                let (mut socket, mut message) = (port.accept().await.unwrap().0, vec![0; 5]);
+                socket.read_exact(&mut message).await.unwrap();
+                message.resize(5 + usize::from(u16::from_be_bytes([message[3], message[4]])), 0);
+                socket.read_exact(&mut message[5..]).await.unwrap();
+                message
+            };
+            tokio::join!(read, tls.connect(&address, own)).0
+        };
+        let messages = [first_message(&member).await, first_message(&peer).await];
+
+        // The first caller hangs up, and the last is the replica.
+        let (mut handshakes, mut callers, mut waiting) = (Handshakes::new(256), vec![], vec![]);
+        for number in 0..=MEMBERS {
+            let mut caller = TcpStream::connect(&address).await.unwrap();
+            caller.write_all(&messages[number / MEMBERS]).await.unwrap();
+            if number == 0 {
+                caller.shutdown().await.unwrap();
+            }
+            let (socket, from) = port.accept().await.unwrap();
+            socket.readable().await.unwrap();
+            waiting.push(handshakes.accept(server.clone(), socket, from.ip()));
+            callers.push(caller);
+        }
+        let _tasks = tokio::task::JoinSet::from_iter(waiting);
+        assert_eq!(callers[MEMBERS].peek(&mut [0]).await.unwrap(), 1);
+        let answered = callers.iter().filter(|it| it.try_read(&mut [0]).is_ok()).count();
+        assert!(answered < MEMBERS / 2, "{answered} were answered before the replica");
+        assert_eq!(callers[0].peek(&mut [0]).await.unwrap(), 0);
     }
 
     fn survives_a_flood(source: impl Fn(u8) -> IpAddr) -> bool {
