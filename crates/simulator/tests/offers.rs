@@ -266,6 +266,25 @@ fn a_match_binds_and_shows_while_an_issuer_is_silent() {
     assert_eq!(states(&stage), [Pending; 2]);
 }
 
+/// The extension is made while the first allegement is on its way, and its node is then away beyond the old deadline.
+#[test]
+fn an_offer_whose_extension_came_too_late_for_its_counterparty_is_told_of_the_expiry() {
+    let mut stage = market("10 BOND", "95 EUR");
+    let settle_by = stage.now().plus(Duration::from_secs(3));
+    make(&mut stage, [Offer { settle_by, ..offer("p", PURCHASE) }]);
+    stage.delay("b");
+    make(&mut stage, [held(offer("s", SALE))]);
+    let extension = Amendment { settle_by: Some(Offset::MAX), ..Amendment::default() };
+    stage.amend_offer("b", "p", extension).unwrap();
+    stage.pause("b");
+    stage.let_through("b");
+    pass(&mut stage, 4000);
+    stage.wake("b");
+    pass(&mut stage, 2000);
+    assert_eq!(stage.offer("b", "p").settle_by, Offset::MAX);
+    assert_eq!(states(&stage), [Expired; 2]);
+}
+
 #[test]
 fn offers_wait_for_their_date_and_for_both_holds_and_outlive_a_deadline_that_both_extend() {
     let mut stage = market("10 BOND", "95 EUR");

@@ -145,8 +145,8 @@ impl Step<'_> {
             return Ok(life);
         }
         let match_state = MatchState::own_part(&self.db, case, life)?;
-        let may_come = |it: &&Party| **it != case.0 && !match_state.life.lapsed.contains(it);
-        let named = match_state.named().into_iter().filter(may_come).cloned().collect();
+        // Even a party whose time has run out here may come, with an extension that it made in time.
+        let named = match_state.named().into_iter().filter(|it| **it != case.0).cloned().collect();
         UNANSWERED.insert(&mut self.db, case, &named);
         Ok(match_state.life)
     }
