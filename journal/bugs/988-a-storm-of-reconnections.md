@@ -25,6 +25,25 @@ because a leader that audits its log gives members only a second to object.
 
 **Which tests show it.** `a_member_sits_out_the_election_that_follows_an_outage_of_all_replicas` and `members_spread_out_once_slow_connections_keep_ending_but_not_quick_ones`, in `stream/src/route.rs`.
 
-**The storm can still feed itself where processors are short.** With six sequencers and 500 participants on four cores of a busy machine, the first commit came 11.8 s after a restart. After a second restart, leaders kept changing for three minutes, until the run was ended.
+**The storm could still feed itself where processors are short.** With six sequencers and 500 participants on four cores of a busy machine, the first commit came 11.8 s after a restart. After a second restart, leaders kept changing for three minutes, until the run was ended.
 The sequencers spent four fifths of their time in the threads that do handshakes, mostly on P-384, and sessions are never resumed. That was before the fix of [bug 1332](1332-a-refill-made-the-leader-give-way.md), which covers some of those changes of leader.
 With that fix and 125 participants on those cores, which is still twice as crowded as 500 on a whole machine, every node was ready after 1.4, 1.5, 1.7 and 2.5 s. A run with 500 there gave no figure within its 210 s.
+
+**What caused that.** In the logs of such restarts, the replicas met each other after 2.4, 4.5 or 8.4 s. Their own handshakes waited behind those of all the members, and were given up after 2 s.
+Each handshake was done in full even if its caller had long hung up. And three of a replica's six operations on P-384 were for the knock, which matters only in a flood.
+
+| option | verdict |
+| --- | --- |
+| resume sessions (argued) | A restart forgets the tickets, and each connection should prove its certificate afresh. |
+| do handshakes at a low priority (argued) | The replicas' own would still queue behind the rest, and a failover on a busy machine would starve. |
+| answer the newest caller first (argued) | A flood would then starve members that have a place. |
+| a queue for replicas, no answer after a hang-up, and a knock checked only on displacement (built) | Chosen. A stranger can claim to be a replica, and then shares that queue, which is no worse than before. |
+
+These runs had 500 participants on three cores, and all six sequencers on a fourth, of a busy machine. Only the sequencers' build alternated. The three changes were not timed apart.
+
+| sequencers | first leader, s | first commit, s | every node ready, s | their processor time, s |
+| --- | --- | --- | --- | --- |
+| before | 4.0, 3.3, 4.4 | 37.9, 15.6, 27.3 | 40.8, 19.0, 30.8 | 39, 17, 29 |
+| after | 2.5, 2.4, 2.5 | 9.0, 9.0, 5.3 | 18.6, 12.0, 14.6 | 17, 10, 13 |
+
+`a_replica_overtakes_the_members_that_wait_and_none_is_answered_that_has_hung_up`, in `sequencer/src/node/handshakes.rs`, fails without either of its two rules.
