@@ -47,3 +47,6 @@ These runs had 500 participants on three cores, and all six sequencers on a four
 | after | 2.5, 2.4, 2.5 | 9.0, 9.0, 5.3 | 18.6, 12.0, 14.6 | 17, 10, 13 |
 
 `a_replica_overtakes_the_members_that_wait_and_none_is_answered_that_has_hung_up`, in `sequencer/src/node/handshakes.rs`, fails without either of its two rules.
+
+With all nodes sharing eight cores of that busy machine, one member's first commit came after 2.5, 3.0, 3.9 and 4.5 s, and every node was ready after 4.5 to 8.0 s. With twelve cores that others used more, it came after 2.8, 6.4 and 9.3 s.
+The leader was ready within 3.4 s in all seven. In the first four, it stayed, and the members used nearly three times the sequencers' processor time.
