@@ -212,7 +212,15 @@ impl Book {
         entry: BookEntry,
         change: impl FnOnce(&mut BookPage),
     ) -> Result<(), StoreError> {
-        let mut page = BOOK_PAGES.get(db, &(self.0, ROOT))?.unwrap_or_default();
+        let Some(mut page) = BOOK_PAGES.get(db, &(self.0, ROOT))? else {
+            let mut root = BookPage::default();
+            change(&mut root);
+            // Most books are emptied before the next flush, and a row that is known to be new then leaves no tombstone.
+            if !root.slots.is_empty() {
+                BOOK_PAGES.insert(db, &(self.0, ROOT), &root);
+            }
+            return Ok(());
+        };
         let (mut path, mut last_page) = (Vec::new(), page.last_page);
         while let Some((index, number)) = page.branch(entry) {
             path.push((std::mem::replace(&mut page, self.page(db, number)?), index, number));
