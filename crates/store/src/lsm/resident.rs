@@ -10,10 +10,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use super::block::filter_hash;
 use super::files::Files;
 use super::run::Run;
-use super::table::TableCursor;
+use super::table::{Table, TableCursor};
 use crate::overlay::tag;
 
-const BUILT_AFTER_MISSES: u32 = 4096;
+/// A filter is built after at least and at most this many misses.
+const BUILT_AFTER_MISSES: (u64, u64) = (16, 4096);
+/// With cold caches, a miss takes about as long as reading this much of a table.
+const BYTES_PER_MISS: u64 = 2048;
 const MAX_KEYS: usize = 1 << 15;
 const KEYS_PER_WORD: usize = 4;
 
@@ -52,16 +55,24 @@ impl Run {
     /// All of its tables must be on the disk. One reader builds the filter, and no other waits for that.
     pub(super) fn note_miss(&self, key: &[u8], files: &Files) {
         let Filter { misses, words } = &self.filters.0[usize::from(tag(key))];
-        if words.get().is_none() && misses.fetch_add(1, Relaxed) == BUILT_AFTER_MISSES {
+        if words.get().is_some() {
+            return;
+        }
+        let (count, (least, most)) = (u64::from(misses.fetch_add(1, Relaxed)), BUILT_AFTER_MISSES);
+        let cost = || self.tables_with(tag(key)).map(Table::bytes).sum::<u64>() / BYTES_PER_MISS;
+        if count.is_power_of_two() && count == cost().clamp(least, most).next_power_of_two() {
             words.get_or_init(|| self.build_filter(tag(key), files));
         }
     }
 
+    fn tables_with(&self, wanted: u8) -> impl Iterator<Item = &Table> {
+        let tags = |it: &Table| tag(&it.first_key)..=tag(&it.last_key);
+        self.tables.iter().filter(move |it| tags(it).contains(&wanted))
+    }
+
     fn build_filter(&self, wanted: u8, files: &Files) -> Option<Box<[u64]>> {
         let mut hashes = Vec::new();
-        let has_some =
-            |it: &&super::Table| (tag(&it.first_key)..=tag(&it.last_key)).contains(&wanted);
-        for table in self.tables.iter().filter(has_some) {
+        for table in self.tables_with(wanted) {
             let first =
                 if tag(&table.first_key) == wanted { &table.first_key[..] } else { &[wanted] };
             let mut cursor = TableCursor::seek(files, table, first, false).ok()?;
