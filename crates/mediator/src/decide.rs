@@ -28,9 +28,9 @@ const LOOKBACK: Duration = Duration::from_secs(5);
 const BLAME_WITHIN: Duration = Duration::from_millis(250);
 /// Bounds the previews that are kept while the committed stream is held up.
 const MAX_LOOKAHEAD: Duration = Duration::from_secs(1);
-/// Each is about a quarter of a millisecond of work, which is worth waking a thread for.
-const DELIVERIES_PER_THREAD: usize = 96;
-const VERDICTS_PER_THREAD: usize = 24;
+/// Each is about a millisecond of work. A thread that is woken for less spends much of its time looking for more.
+const DELIVERIES_PER_THREAD: usize = 384;
+const VERDICTS_PER_THREAD: usize = 96;
 
 /// What the calling thread does at every tick for which it waits for the others.
 type Meanwhile<'a> = Option<&'a mut dyn FnMut()>;

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
+use std::thread::available_parallelism;
 
 use base::NodeError;
 use commit::{Lost, MissingKey};
@@ -19,6 +20,8 @@ use crate::metrics::Vitals;
 
 /// A few milliseconds of work. Larger batches would hold back the first verdicts in them.
 const MAX_MERGED_DELIVERIES: usize = 4096;
+/// So many threads sign over 200,000 verdicts a second. Each further one would only spin while it looks for work.
+const MAX_POOL_THREADS: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +39,9 @@ pub async fn run(
     health: watch::Sender<Health>,
     shutdown: CancellationToken,
 ) -> Result<(), NodeError> {
+    let threads = available_parallelism().map_or(1, |it| it.get().min(MAX_POOL_THREADS));
+    // It fails if the process has its pool already.
+    let _ = rayon::ThreadPoolBuilder::new().num_threads(threads).build_global();
     let mut lost = Vec::new();
     loop {
         let mut node = Node::start(&config, &lost)?;
