@@ -16,8 +16,9 @@ use crate::client::Shared;
 
 /// Drawn afresh each time, or a node that stalls at regular intervals could always be probed between them.
 const PROBE_AFTER_MS: std::ops::Range<u64> = 10..70;
-/// What a probe counts for if it fails, or has not been answered by then.
-const SLOWEST: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// What a probe counts for if it fails or times out. It is much worse than a replica that is merely busy.
+const SLOWEST: Duration = Duration::from_secs(1);
 const SAMPLES: usize = 16;
 /// A replica is left if it is slower than twice the next, and by this much more.
 const MARGIN: Duration = Duration::from_millis(10);
@@ -83,7 +84,7 @@ pub(crate) async fn keep_selecting(shared: Weak<Shared>, replica_count: usize) {
 /// The time that the replica takes to answer, plus how far it is behind the log.
 async fn probe(client: &Client, replica: usize) -> Duration {
     let began = Instant::now();
-    let lag = timeout(SLOWEST, client.lag_of(replica)).await.ok().flatten();
+    let lag = timeout(PROBE_TIMEOUT, client.lag_of(replica)).await.ok().flatten();
     lag.map_or(SLOWEST, |lag| (began.elapsed() + lag).min(SLOWEST))
 }
 
