@@ -57,7 +57,7 @@ const LOOKS_PER_BATCH: usize = 1024;
 const SENDS_PER_BATCH: usize = 64;
 /// Other threads are given looks in sets of this many, and so many sets at once.
 const LOOKS_PER_SET: usize = 16;
-const MAX_SETS_OUT: usize = 32;
+const MAX_SETS_OUT: usize = 128;
 /// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many
 /// refusals. So do the looks at what the rescan has found, of which the first few go ahead of all others.
 const PERIOD: Duration = Duration::from_millis(50);
