@@ -23,6 +23,8 @@ const DUE_BYTES: usize = 24 << 20;
 const MAX_BYTES: usize = 64 << 20;
 /// The same holds for the layers that are due to be merged, each of which makes lookups longer.
 const MAX_LAYERS_DUE: usize = 256;
+/// A flush of this much takes so long that layers are merged meanwhile, at this interval.
+const LONG_FLUSH: (usize, Duration) = (8 << 20, Duration::from_millis(10));
 
 pub struct Flusher {
     due: Notify,
@@ -48,7 +50,7 @@ impl Flusher {
                 state.merge_layers();
                 continue;
             }
-            if let Err(error) = state.flush() {
+            if let Err(error) = flush_and_merge(state) {
                 return error;
             }
             self.has_flushed.notify_one();
@@ -93,4 +95,18 @@ impl Flusher {
         }
         Ok(())
     }
+}
+
+fn flush_and_merge(state: &State) -> Result<(), StoreError> {
+    if state.unflushed_bytes() < LONG_FLUSH.0 {
+        return state.flush();
+    }
+    std::thread::scope(|threads| {
+        let flush = threads.spawn(|| state.flush());
+        while !flush.is_finished() {
+            state.merge_layers();
+            std::thread::sleep(LONG_FLUSH.1);
+        }
+        flush.join().expect("a panic ends the process")
+    })
 }

@@ -21,8 +21,10 @@ const FAN_IN: usize = 6;
 pub struct StagedStore {
     disk: Arc<dyn Store>,
     current: Mutex<Snapshot>,
-    /// It is locked for the whole of a flush, or of a merge of layers.
+    /// It is locked for the whole of a flush.
     flushing: Mutex<()>,
+    /// It is locked for the whole of a merge of layers, and while a flush chooses its own.
+    merging: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -30,6 +32,22 @@ struct Snapshot {
     /// The oldest comes first. The list is shared, so that readers on many threads do not contend for each layer's count.
     overlays: Arc<Vec<Arc<Overlay>>>,
     flushed: Arc<Flushed>,
+    /// A flush has taken so many of the oldest overlays, which are therefore not merged.
+    in_flush: usize,
+}
+
+impl Snapshot {
+    fn layers_due(&self) -> usize {
+        let (mut newer_changes, mut alike) = (0, 0);
+        for (number, layer) in (1..).zip(self.overlays[self.in_flush..].iter().rev()) {
+            // A change is copied only into a layer that had three times as many, and so only a few times.
+            if 2 * layer.count() <= newer_changes {
+                alike = number;
+            }
+            newer_changes += layer.count();
+        }
+        if alike >= FAN_IN { alike } else { 0 }
+    }
 }
 
 type DiskSnapshot<'a> = Box<dyn Read + Send + Sync + 'a>;
@@ -52,8 +70,14 @@ impl Flushed {
 impl StagedStore {
     /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
     pub fn new(disk: Arc<dyn Store>) -> Self {
-        let current = Snapshot { overlays: Arc::default(), flushed: Flushed::of(&disk) };
-        Self { disk, current: current.into(), flushing: Mutex::default() }
+        let current =
+            Snapshot { overlays: Arc::default(), flushed: Flushed::of(&disk), in_flush: 0 };
+        Self {
+            disk,
+            current: current.into(),
+            flushing: Mutex::default(),
+            merging: Mutex::default(),
+        }
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
@@ -66,6 +90,7 @@ impl StagedStore {
         Box::new(Snapshot {
             overlays: Arc::default(),
             flushed: lock(&self.current).flushed.clone(),
+            in_flush: 0,
         })
     }
 
@@ -85,25 +110,20 @@ impl StagedStore {
 
     /// How many of the newest layers are due to be merged.
     pub fn layers_due(&self) -> usize {
-        let (mut newer_changes, mut alike) = (0, 0);
-        for (number, layer) in (1..).zip(lock(&self.current).overlays.iter().rev()) {
-            // A change is copied only into a layer that had three times as many, and so only a few times.
-            if 2 * layer.count() <= newer_changes {
-                alike = number;
-            }
-            newer_changes += layer.count();
-        }
-        if alike >= FAN_IN { alike } else { 0 }
+        lock(&self.current).layers_due()
     }
 
-    /// Keeps lookups short. Staging and reading go on meanwhile.
+    /// Keeps lookups short. Staging, reading and flushing go on meanwhile.
     pub fn merge_layers(&self) {
-        let _flushing = lock(&self.flushing);
-        let (count, layers) = (self.layers_due(), lock(&self.current).overlays.clone());
-        let due = layers.len().saturating_sub(count)..layers.len();
+        let _merging = lock(&self.merging);
+        let before = lock(&self.current).clone();
+        let (kept, due) = before.overlays.split_at(before.overlays.len() - before.layers_due());
         if due.len() > 1 {
-            let merged = Overlay::merged(layers[due.clone()].iter().map(Arc::as_ref));
-            Arc::make_mut(&mut lock(&self.current).overlays).splice(due, [merged.into()]);
+            let merged = Overlay::merged(due.iter().map(Arc::as_ref));
+            let mut current = lock(&self.current);
+            // A flush may have ended meanwhile, but none has begun.
+            let first = kept.len() - before.in_flush + current.in_flush;
+            Arc::make_mut(&mut current.overlays).splice(first..first + due.len(), [merged.into()]);
         }
     }
 
@@ -116,7 +136,11 @@ impl StagedStore {
     /// that, under keys that are never staged. Staging and reading go on meanwhile.
     pub fn flush(&self, amend: impl FnOnce(&[Change], &mut Changes)) -> Result<(), StoreError> {
         let _flushing = lock(&self.flushing);
-        let due = lock(&self.current).overlays.clone();
+        let due = {
+            let (_merging, mut current) = (lock(&self.merging), lock(&self.current));
+            current.in_flush = current.overlays.len();
+            current.overlays.clone()
+        };
         if due.is_empty() {
             return Ok(());
         }
@@ -126,10 +150,14 @@ impl StagedStore {
         changes.extend(added.iter().map(|(key, value)| (&key[..], value.as_deref())));
         // All but the last few are in order already, which this sort notices.
         changes.sort_by_key(|(key, _)| *key);
-        self.disk.write_sorted(&changes)?;
+        self.disk.write_sorted(&changes).inspect_err(|_| {
+            let _merging = lock(&self.merging);
+            lock(&self.current).in_flush = 0;
+        })?;
         let mut flushed = Flushed::of(&self.disk);
         let mut current = lock(&self.current);
         Arc::make_mut(&mut current.overlays).drain(..due.len());
+        current.in_flush = 0;
         // So that the old one is released outside the lock.
         std::mem::swap(&mut current.flushed, &mut flushed);
         Ok(())
@@ -181,5 +209,50 @@ mod tests {
             assert!(lock(&store.current).overlays.len() < 20);
         }
         assert!(store.weight() < 3000 * 150, "{}", store.weight());
+    }
+
+    /// Each number gets a row in a layer of its own, and one row has the latest.
+    fn stage(store: &StagedStore, numbers: Range<u32>) {
+        for number in numbers {
+            let (before, mut db) = (store.snapshot(), Transaction::new(store.snapshot()));
+            let latest = before.get(b"latest").unwrap().map(|it| it.to_vec());
+            assert_eq!(latest, number.checked_sub(1).map(|it| it.to_be_bytes().into()));
+            db.put(&number.to_be_bytes(), b"");
+            db.put(b"latest", &number.to_be_bytes());
+            store.stage(db.into_changes());
+        }
+    }
+
+    #[test]
+    fn the_layers_that_are_staged_during_a_flush_are_merged_before_it_ends() {
+        let store = StagedStore::new(Arc::new(MemoryStore::default()));
+        stage(&store, 0..10);
+        let flushed = store.flush(|_, _| {
+            stage(&store, 10..30);
+            store.merge_layers();
+            assert_eq!(lock(&store.current).overlays.len(), 11);
+        });
+        flushed.unwrap();
+        let count = |db: &dyn Read| db.scan(vec![0]..vec![1]).count();
+        assert_eq!([count(&*store.flushed()), count(&*store.snapshot())], [10, 30]);
+    }
+
+    #[test]
+    fn no_change_is_lost_or_overtaken_when_flushes_and_merges_race() {
+        let store = StagedStore::new(Arc::new(MemoryStore::default()));
+        let (is_staging, chores) = (Mutex::new(()), [true, false]);
+        std::thread::scope(|threads| {
+            let (_staging, is_staging, store) = (lock(&is_staging), &is_staging, &store);
+            for flushes in chores {
+                threads.spawn(move || {
+                    while matches!(is_staging.try_lock(), Err(std::sync::TryLockError::WouldBlock))
+                    {
+                        if flushes { store.flush(|_, _| {}).unwrap() } else { store.merge_layers() }
+                    }
+                });
+            }
+            stage(store, 0..10_000);
+        });
+        assert_eq!(store.snapshot().scan(vec![0]..vec![1]).count(), 10_000);
     }
 }

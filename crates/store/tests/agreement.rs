@@ -123,7 +123,11 @@ proptest! {
                 Step::Stage(changes) => stage(changes),
                 Step::Flush(meanwhile) => {
                     let expected = see(&*model.snapshot());
-                    staged.flush(|_, _| stage(meanwhile)).unwrap();
+                    let go_on = || {
+                        stage(meanwhile);
+                        staged.merge_layers();
+                    };
+                    staged.flush(|_, _| go_on()).unwrap();
                     prop_assert_eq!(see(&*disk.snapshot()), expected);
                 }
                 Step::StageLayers(layers) => layers.iter().for_each(|changes| {
