@@ -96,6 +96,8 @@ pub struct Scheduler {
     stood_by_at: Offset,
     /// When each set of looks that is still out was handed out.
     sets_out: VecDeque<Offset>,
+    /// Other threads are taking looks and have room for more, so any that fall due can wait for the next batch.
+    has_help: bool,
     reports: Channel<Vec<Result<Report, StoreError>>>,
 }
 
@@ -147,6 +149,7 @@ impl Default for Scheduler {
             reporter: Reporter::default(),
             stood_by_at: Offset::ZERO,
             sets_out: VecDeque::new(),
+            has_help: false,
             reports: channel(),
         }
     }
@@ -266,6 +269,7 @@ impl Scheduler {
                 reports: Reports(Vec::new(), self.reports.0.clone()),
             });
         }
+        self.has_help = !sets.is_empty() && self.sets_out.len() < MAX_SETS_OUT;
         Ok(sets)
     }
 
@@ -304,6 +308,9 @@ impl Scheduler {
                 Surroundings { db, snapshot: &snapshot, congestion, promised, is_ledger_slow };
             self.netting.follow_up(&surroundings, rng, &mut send)?;
             self.wants_rescan |= self.netting.book.take_wants_rescan();
+        }
+        if std::mem::take(&mut self.has_help) {
+            return Ok(());
         }
         self.begin_period_if_due(db, now)?;
         for _ in 0..LOOKS_PER_BATCH {
@@ -351,11 +358,14 @@ impl Scheduler {
         &mut self,
         db: &dyn Read,
         snapshot: &LedgerSnapshot,
-        Report { look, finding, waitlisted, may_net }: Report,
+        Report { look, finding, waitlisted, may_net, has_sent_attempt }: Report,
         send: &mut impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<usize, StoreError> {
         let Look { case, is_found, held_back_since, .. } = look;
         let since = held_back_since.unwrap_or(snapshot.offset());
+        if has_sent_attempt {
+            self.waitlists.on_attempt(&case);
+        }
         if may_net {
             self.netting.book.recover(db, snapshot.context(), &case, snapshot.offset())?;
         }

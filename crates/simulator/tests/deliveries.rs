@@ -165,3 +165,16 @@ fn all_deliveries_that_have_waited_for_an_overtaken_one_follow_it_at_once() {
     stage.fund("c", "210 BOND");
     assert_eq!(stage.balance("b", "BOND", "b"), 310);
 }
+
+#[test]
+fn the_funds_of_a_slow_attempt_are_not_offered_to_another_delivery() {
+    let mut stage = Stage::default();
+    stage.fund("b", "100 EUR");
+    ["c/t1", "c/t2"].into_iter().for_each(|it| deliver(&mut stage, it, 5, Priority::Unspecified));
+    stage.pause("mint");
+    stage.fund("c", "5 BOND");
+    pass(&mut stage, 6);
+    stage.wake("mint");
+    let attempts = |name| stage.instruction("c", name).unwrap().attempts.len();
+    assert_eq!(["c/t1", "c/t2"].map(attempts), [1, 0]);
+}

@@ -44,6 +44,7 @@ pub struct Report {
     pub waitlisted: Option<Box<InstructionRecord>>,
     /// It allows netting, and the node may have lost its entry in the book.
     pub may_net: bool,
+    pub has_sent_attempt: bool,
 }
 
 pub enum Finding {
@@ -128,9 +129,13 @@ impl Look {
         self,
         scene: &Scene,
         rng: &mut impl CryptoRng,
-        send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), AdmissionError>,
     ) -> Result<Report, StoreError> {
-        let now = scene.snapshot.offset();
+        let (now, mut has_sent_attempt) = (scene.snapshot.offset(), false);
+        let send = |submission, work| {
+            send(submission, work)
+                .inspect(|()| has_sent_attempt = matches!(work, Work::Promised(_)))
+        };
         let open = MatchState::read(scene.db, &self.case)?.filter(|it| it.life.fate(now).is_none());
         let finding = match open.as_ref().map(|it| self.act(it, scene, rng, send)) {
             None => Finding::Nothing,
@@ -144,7 +149,13 @@ impl Look {
                 && !self.has_turn
                 && !it.needs_expired_party(scene.snapshot.context())
         });
-        Ok(Report { look: self, finding, may_net, waitlisted: waitlisted.map(|it| it.life.into()) })
+        Ok(Report {
+            look: self,
+            finding,
+            may_net,
+            has_sent_attempt,
+            waitlisted: waitlisted.map(|it| it.life.into()),
+        })
     }
 
     /// A new instruction does not jump the queue, and makes no attempt for which its funds have already gone.

@@ -32,7 +32,7 @@ use crate::state::schema::{
 /// A [`Delay`] within this long widens the window, and a longer one narrows it. The second is for dated
 /// instructions and those that allow netting, which fall due in great numbers and can give way to all others.
 const PROMPT: (Duration, Duration) = (Duration::from_millis(120), Duration::from_millis(80));
-/// After this long a turn holds up no other, since its counterparty may never be ready.
+/// After this long a turn holds up no other, since its counterparty may never be ready. Only an attempt keeps its funds.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A release that comes back later than this says nothing about the ledger's load.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
@@ -182,8 +182,11 @@ struct Turn {
     /// It is dated, or allows netting.
     gives_way: bool,
     began_at: Offset,
-    /// `None` once it has run out of patience.
+    /// `None` once it has run out of patience with no attempt.
     promise: Option<Shortfall>,
+    has_attempt: bool,
+    /// It has run out of patience, and takes no room in the window.
+    is_overdue: bool,
     /// It has been released for a date and no attempt has begun, so the other sides are probably in their own waitlists.
     awaits_other_turns: bool,
 }
@@ -200,7 +203,7 @@ pub struct Waitlists {
     /// They take turns in rotation.
     stirred: VecDeque<Resource>,
     turns: BTreeMap<InstructionKey, Turn>,
-    /// How many of those still have a promise.
+    /// How many of those are not overdue.
     turns_out: u32,
     window: f64,
     /// About how many attempts that needed no turn have ended in the last [`PATIENCE`], since the last dated turn.
@@ -361,20 +364,29 @@ impl Waitlists {
             is_dated,
             gives_way: is_dated,
             awaits_other_turns: false,
+            has_attempt: false,
+            is_overdue: false,
         };
-        let earlier = self.turns.insert(case.clone(), turn);
-        self.take_back(earlier.and_then(|it| it.promise), |same| same);
+        if let Some(earlier) = self.turns.insert(case.clone(), turn) {
+            self.turns_out -= u32::from(!earlier.is_overdue);
+            self.take_back(earlier.promise, |same| same);
+        }
     }
 
     pub fn on_attempt(&mut self, case: &InstructionKey) {
-        self.turns.get_mut(case).into_iter().for_each(|turn| turn.awaits_other_turns = false);
+        if let Some(turn) = self.turns.get_mut(case) {
+            (turn.has_attempt, turn.awaits_other_turns) = (true, false);
+        }
     }
 
     pub fn on_outcome(&mut self, case: &InstructionKey, requested_at: Offset, now: Offset) {
         self.delay.on_outcome(requested_at, now);
         self.least_window += f64::from(!self.turns.contains_key(case));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
-            self.resize(STEP_IF_DECIDED, turn.gives_way, now);
+            if !turn.is_overdue {
+                self.turns_out -= 1;
+                self.resize(STEP_IF_DECIDED, turn.gives_way, now);
+            }
             self.take_back(turn.promise, |_| 1);
         }
     }
@@ -512,19 +524,22 @@ impl Waitlists {
         let elapsed = now.since(self.review_at) + PATIENCE / 5;
         self.least_window *= 1.0 - elapsed.div_duration_f64(PATIENCE).min(1.0);
         self.review_at = now.plus(PATIENCE / 5);
-        let mut overdue = Vec::new();
+        let (mut overdue, mut lapsed) = (Vec::new(), Vec::new());
         self.turns.retain(|_, turn| {
             let age = now.since(turn.began_at);
-            if age >= PATIENCE && turn.promise.is_some() {
-                overdue.push(Turn { promise: turn.promise.take(), ..*turn });
+            if age >= PATIENCE && !std::mem::replace(&mut turn.is_overdue, true) {
+                overdue.push(Turn { promise: None, ..*turn });
             }
+            let kept_for = if turn.has_attempt { FORGET_AFTER } else { PATIENCE };
+            lapsed.extend(turn.promise.take_if(|_| age >= kept_for));
             age < FORGET_AFTER
         });
         for turn in overdue {
             let step = if turn.awaits_other_turns { STEP_IF_AHEAD } else { STEP_IF_OVERDUE };
             self.resize(step, turn.gives_way, now);
-            self.take_back(turn.promise, |it| it.saturating_mul(2));
+            self.turns_out -= 1;
         }
+        lapsed.into_iter().for_each(|it| self.take_back(Some(it), |it| it.saturating_mul(2)));
     }
 
     fn take_back(&mut self, promise: Option<Shortfall>, overbooking: impl FnOnce(u128) -> u128) {
@@ -533,7 +548,6 @@ impl Waitlists {
         (list.promised, list.overbooking) = (list.promised - need, overbooking(list.overbooking));
         list.turns_out -= 1;
         list.publish(&resource, &self.earmarks);
-        self.turns_out -= 1;
         self.stir(&resource);
     }
 }
