@@ -2,8 +2,12 @@
 //!
 //! A few calls answer in one piece. To encode a million names, and to free them, takes some hundred milliseconds.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
 use http_body_util::{BodyStream, StreamBody};
+use ledger::{Code, Problem};
+use prost::Message;
 use tokio::task::spawn_blocking;
 use tonic::Status;
 use tonic::body::Body;
@@ -11,10 +15,21 @@ use tonic::codegen::http::Response;
 
 /// An answer of this size takes a few milliseconds.
 pub const LARGE_BYTES: usize = 1 << 20;
+/// No answer that is made in less time takes long to measure.
+const SLOW: Duration = Duration::from_millis(100);
 
 /// A response with this extension has one message, which is large.
 #[derive(Clone, Copy)]
 pub struct Large;
+
+/// Returns the answer with its length, for which each of its entries must be visited.
+pub async fn measured<M: Message + 'static>(answer: M, took: Duration) -> Result<(usize, M), Problem> {
+    let measure = || (answer.encoded_len(), answer);
+    if took < SLOW {
+        return Ok(measure());
+    }
+    spawn_blocking(measure).await.map_err(|_| Code::Unavailable.into())
+}
 
 /// The message is encoded and dropped by whichever thread polls the body.
 pub fn encode_elsewhere(response: Response<Body>) -> Response<Body> {

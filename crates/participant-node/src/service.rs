@@ -29,7 +29,7 @@ use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::exchange;
-use crate::large_answers::{LARGE_BYTES, Large};
+use crate::large_answers::{LARGE_BYTES, Large, measured};
 use crate::metrics::refused;
 use crate::places::{Places, Purpose};
 use crate::shared::Shared;
@@ -181,8 +181,9 @@ impl Service {
     ) -> Reply<M> {
         let paced = |shared, caller: Caller, body| async move {
             caller.pace().await?;
+            let began = std::time::Instant::now();
             let answer: M = handle(shared, caller.clone(), body).await?.into();
-            let bytes = answer.encoded_len();
+            let (bytes, answer) = measured(answer, began.elapsed()).await?;
             match (caller.admit_read(bytes).await, bytes >= LARGE_BYTES) {
                 (Err(problem), true) => {
                     tokio::task::spawn_blocking(|| drop(answer));

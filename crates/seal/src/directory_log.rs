@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use ledger::{Instrument, Isin, Party};
 use rustc_hash::FxHashSet;
-use smol_str::{SmolStr, StrExt};
 
 use crate::{Change, Delta, Details, Directory, Subject};
 
@@ -22,13 +21,14 @@ pub(crate) struct DirectoryLog {
 #[derive(Default)]
 struct Concerns<'a> {
     parties: FxHashSet<&'a Party>,
-    /// In capitals, since names that differ only in case clash.
-    instruments: FxHashSet<SmolStr>,
+    /// Names that differ only in case clash, and have one hash. A collision only makes the excerpt larger.
+    instruments: FxHashSet<u64>,
     isins: FxHashSet<&'a Isin>,
 }
 
-fn capitals(name: &Instrument) -> SmolStr {
-    name.as_str().to_ascii_uppercase_smolstr()
+fn folded_hash(name: &Instrument) -> u64 {
+    let capitals = name.as_str().bytes().map(|it| u64::from(it.to_ascii_uppercase()));
+    capitals.fold(0, |hash, byte| hash.wrapping_mul(129).wrapping_add(byte))
 }
 
 impl<'a> Concerns<'a> {
@@ -42,15 +42,15 @@ impl<'a> Concerns<'a> {
             }
             Change::AddInstrument { instrument, listing } => {
                 this.parties.insert(&listing.issuer);
-                this.instruments.insert(capitals(instrument));
+                this.instruments.insert(folded_hash(instrument));
             }
             Change::Suspend { subject: Subject::Instrument(instrument), .. } => {
-                this.instruments.insert(capitals(instrument));
+                this.instruments.insert(folded_hash(instrument));
             }
             Change::Add(rows) => {
                 this.parties.extend(rows.parties.iter().map(|it| &it.name));
                 this.parties.extend(rows.instruments.iter().map(|it| &it.issuer));
-                this.instruments.extend(rows.instruments.iter().map(|it| capitals(&it.name)));
+                this.instruments.extend(rows.instruments.iter().map(|it| folded_hash(&it.name)));
                 this.isins.extend(rows.instruments.iter().filter_map(|it| it.isin.as_ref()));
             }
             _ => {}
@@ -59,7 +59,7 @@ impl<'a> Concerns<'a> {
     }
 
     fn has(&self, instrument: &Instrument) -> bool {
-        !self.instruments.is_empty() && self.instruments.contains(&capitals(instrument))
+        !self.instruments.is_empty() && self.instruments.contains(&folded_hash(instrument))
     }
 }
 
