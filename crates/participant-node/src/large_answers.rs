@@ -23,7 +23,10 @@ const SLOW: Duration = Duration::from_millis(100);
 pub struct Large;
 
 /// Returns the answer with its length, for which each of its entries must be visited.
-pub async fn measured<M: Message + 'static>(answer: M, took: Duration) -> Result<(usize, M), Problem> {
+pub async fn measured<M: Message + 'static>(
+    answer: M,
+    took: Duration,
+) -> Result<(usize, M), Problem> {
     let measure = || (answer.encoded_len(), answer);
     if took < SLOW {
         return Ok(measure());

@@ -58,6 +58,13 @@ pub(crate) struct OpenChange {
     pub(crate) holders: Option<Vec<Nominee>>,
 }
 
+impl OpenChange {
+    pub(crate) fn from_plaintext(plaintext: &[u8]) -> Result<Self, Malformed> {
+        let (version, bytes) = Version::split(plaintext);
+        v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)
+    }
+}
+
 /// Which key the directory is under, and who can derive it.
 #[derive(Clone, Default)]
 pub(crate) struct KeyInUse {
@@ -104,11 +111,11 @@ impl DirectorySecret {
         offers.iter().find_map(|it| cipher.decrypt(&context, it).ok()?.try_into().ok()).map(Self)
     }
 
-    /// The key of that change to the directory, if it derives from this secret.
-    pub(crate) fn key_of(&self, change: &[u8]) -> Option<DirectoryKey> {
+    /// The key of that change to the directory and its plaintext, if the key derives from this secret.
+    pub(crate) fn key_of(&self, change: &[u8]) -> Option<(DirectoryKey, Vec<u8>)> {
         let SealedChange { key, ciphertext } = decode(change).ok()?;
         let key = self.key(key);
-        key.cipher().decrypt(&[], &ciphertext).is_ok().then_some(key)
+        key.cipher().decrypt(&[], &ciphertext).ok().map(|plaintext| (key, plaintext))
     }
 
     /// From the governors' part of a change, which has a copy for each one that it gives the secret to.
@@ -149,8 +156,7 @@ impl DirectoryKey {
 
     pub(crate) fn decrypt(&self, change: &[u8]) -> Result<OpenChange, Malformed> {
         let plaintext = self.cipher().decrypt(&[], &decode::<SealedChange>(change)?.ciphertext)?;
-        let (version, bytes) = Version::split(&plaintext);
-        v4::OpenChange::decode(version.unwrap_or(Version::OLDEST), bytes).ok_or(Malformed)
+        OpenChange::from_plaintext(&plaintext)
     }
 
     /// Opens the changes that are under this key or an earlier one. Both lists have the oldest first.

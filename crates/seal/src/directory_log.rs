@@ -5,61 +5,59 @@
 
 use std::sync::Arc;
 
-use ledger::{Instrument, Isin, Party};
+use ledger::{Isin, Party};
 use rustc_hash::FxHashSet;
 
-use crate::{Change, Delta, Details, Directory, Subject};
+use crate::skimmed_change::{NameHash, SkimmedChange};
+use crate::{Change, Delta, Directory, NewInstrument, Subject};
 
 #[derive(Clone, Default)]
 pub(crate) struct DirectoryLog {
-    deltas: Vec<Arc<Delta>>,
+    changes: Vec<Arc<LoggedChange>>,
     /// The names from before format 5. A change of that time counts only if it contradicts none of them.
     unnumbered: Directory,
 }
 
-/// The entries of the directory on which the draft of a change can depend.
+enum LoggedChange {
+    Decoded(Box<Delta>),
+    Skimmed(SkimmedChange),
+}
+
+/// The names and ISINs on which the draft of a change can depend. A collision only makes the excerpt larger.
 #[derive(Default)]
-struct Concerns<'a> {
-    parties: FxHashSet<&'a Party>,
-    /// Names that differ only in case clash, and have one hash. A collision only makes the excerpt larger.
-    instruments: FxHashSet<u64>,
-    isins: FxHashSet<&'a Isin>,
-}
+struct Concerns(FxHashSet<NameHash>);
 
-fn folded_hash(name: &Instrument) -> u64 {
-    let capitals = name.as_str().bytes().map(|it| u64::from(it.to_ascii_uppercase()));
-    capitals.fold(0, |hash, byte| hash.wrapping_mul(129).wrapping_add(byte))
-}
-
-impl<'a> Concerns<'a> {
-    fn of(change: &'a Change) -> Self {
+impl Concerns {
+    fn of(change: &Change) -> Self {
         let mut this = Self::default();
         match change {
-            Change::Admit { parties, .. } => this.parties.extend(parties),
+            Change::Admit { parties, .. } => this.add(parties.iter().map(Party::as_str)),
             Change::AddParty { party, .. }
-            | Change::Suspend { subject: Subject::Party(party), .. } => {
-                this.parties.extend([party])
-            }
+            | Change::Suspend { subject: Subject::Party(party), .. } => this.add([party.as_str()]),
             Change::AddInstrument { instrument, listing } => {
-                this.parties.insert(&listing.issuer);
-                this.instruments.insert(folded_hash(instrument));
+                this.add([instrument.as_str(), listing.issuer.as_str()]);
             }
             Change::Suspend { subject: Subject::Instrument(instrument), .. } => {
-                this.instruments.insert(folded_hash(instrument));
+                this.add([instrument.as_str()]);
             }
             Change::Add(rows) => {
-                this.parties.extend(rows.parties.iter().map(|it| &it.name));
-                this.parties.extend(rows.instruments.iter().map(|it| &it.issuer));
-                this.instruments.extend(rows.instruments.iter().map(|it| folded_hash(&it.name)));
-                this.isins.extend(rows.instruments.iter().filter_map(|it| it.isin.as_ref()));
+                this.add(rows.parties.iter().map(|it| it.name.as_str()));
+                for NewInstrument { name, issuer, isin, .. } in &rows.instruments {
+                    this.add([name.as_str(), issuer.as_str()]);
+                    this.add(isin.as_ref().map(Isin::as_str));
+                }
             }
             _ => {}
         }
         this
     }
 
-    fn has(&self, instrument: &Instrument) -> bool {
-        !self.instruments.is_empty() && self.instruments.contains(&folded_hash(instrument))
+    fn add<'a>(&mut self, names: impl IntoIterator<Item = &'a str>) {
+        self.0.extend(names.into_iter().map(NameHash::of));
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.0.contains(&NameHash::of(name))
     }
 }
 
@@ -67,52 +65,47 @@ impl DirectoryLog {
     pub fn push(&mut self, delta: Delta) {
         // What the nodes pass over, a governor does too.
         if !delta.is_unnumbered || self.unnumbered.amend(delta.clone()).is_ok() {
-            self.deltas.push(delta.into());
+            self.changes.push(LoggedChange::Decoded(delta.into()).into());
         }
     }
 
+    pub fn push_skimmed(&mut self, change: SkimmedChange) {
+        self.changes.push(LoggedChange::Skimmed(change).into());
+    }
+
     pub fn whole(&self) -> Directory {
-        self.add_up(|_, delta| delta.clone())
+        add_up(self.changes.iter().map(|change| match &**change {
+            LoggedChange::Decoded(delta) => Delta::clone(delta),
+            LoggedChange::Skimmed(change) => change.delta(),
+        }))
     }
 
     /// It has every entry that `change` concerns. Its numbers mean nothing.
     pub fn excerpt_for(&self, change: &Change) -> Directory {
-        let concerns = Concerns::of(change);
-        self.add_up(|so_far, delta| {
-            let parties = delta.parties.iter().filter(|(it, _)| concerns.parties.contains(it));
-            let bics = delta.details.bics.iter().filter(|(it, _)| concerns.parties.contains(it));
-            // One that has had an ISIN of this change is followed from then on, since it may give that up.
-            let details = delta.details.instruments.iter().filter(|(name, it)| {
-                concerns.has(name)
-                    || it.isin.as_ref().is_some_and(|isin| concerns.isins.contains(isin))
-                    || so_far.details.instruments.contains_key(name)
+        let mut concerns = Concerns::of(change);
+        add_up(self.changes.iter().filter_map(|change| {
+            let mut delta = match &**change {
+                LoggedChange::Decoded(delta) => Delta::clone(delta),
+                LoggedChange::Skimmed(change) => {
+                    change.names.iter().any(|it| concerns.0.contains(it)).then(|| change.delta())?
+                }
+            };
+            delta.parties.retain(|(name, _)| concerns.has(name.as_str()));
+            delta.instruments.retain(|(name, _)| concerns.has(name.as_str()));
+            delta.details.bics.retain(|name, _| concerns.has(name.as_str()));
+            delta.details.instruments.retain(|name, it| {
+                concerns.has(name.as_str())
+                    || it.isin.iter().any(|isin| concerns.has(isin.as_str()))
             });
-            Delta {
-                parties: parties.cloned().collect(),
-                instruments: delta
-                    .instruments
-                    .iter()
-                    .filter(|it| concerns.has(&it.0))
-                    .cloned()
-                    .collect(),
-                details: Details {
-                    bics: bics.map(|(name, it)| (name.clone(), it.clone())).collect(),
-                    instruments: details.map(|(name, it)| (name.clone(), it.clone())).collect(),
-                    ..Details::default()
-                },
-                suspended_parties: delta.suspended_parties.clone(),
-                suspended_instruments: delta.suspended_instruments.clone(),
-                calendar: delta.calendar.clone(),
-                is_unnumbered: false,
-            }
-        })
+            // One that has had an ISIN of this change is followed from then on, since it may give that up.
+            concerns.add(delta.details.instruments.keys().map(|it| it.as_str()));
+            Some(Delta { is_unnumbered: false, ..delta })
+        }))
     }
+}
 
-    fn add_up(&self, select: impl Fn(&Directory, &Delta) -> Delta) -> Directory {
-        let mut directory = Directory::default();
-        for delta in &self.deltas {
-            directory.amend(select(&directory, delta)).expect("only those that count are kept");
-        }
-        directory
-    }
+fn add_up(deltas: impl Iterator<Item = Delta>) -> Directory {
+    let mut directory = Directory::default();
+    deltas.for_each(|it| directory.amend(it).expect("only those that count are kept"));
+    directory
 }

@@ -16,6 +16,7 @@ use stream::{Amendment, Approval, Batch, Council, MemberId, Start, Submission, T
 
 use crate::directory_key::{DirectorySecret, KeyInUse, OpenChange};
 use crate::directory_log::DirectoryLog;
+use crate::skimmed_change::SkimmedChange;
 use crate::{Change, Publication, Registry};
 
 /// A send that has not come back after this long has been lost, and is made again.
@@ -158,10 +159,16 @@ impl Governor {
         let secrets =
             self.secret.clone().into_iter().chain(DirectorySecret::open(part, &self.keys));
         let mut opening = secrets.filter_map(|secret| Some((secret.key_of(&change)?, secret)));
-        let Some((key, secret)) = opening.next() else { return };
+        let Some(((key, plaintext), secret)) = opening.next() else { return };
         let in_use = &mut self.key_in_use;
         (self.secret, in_use.name, in_use.is_spent) = (Some(secret), key.name, false);
-        for OpenChange { delta, holders, .. } in key.open_whole(&std::mem::take(&mut self.sealed)) {
+        let changes = std::mem::take(&mut self.sealed);
+        if changes.len() == 1
+            && let Some(skimmed) = SkimmedChange::of(plaintext)
+        {
+            return self.directory.push_skimmed(skimmed);
+        }
+        for OpenChange { delta, holders, .. } in key.open_whole(&changes) {
             self.directory.push(delta);
             if let Some(holders) = holders {
                 in_use.holders = holders;

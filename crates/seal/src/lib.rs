@@ -28,6 +28,7 @@ mod registry;
 mod sealed;
 mod section;
 mod sides;
+mod skimmed_change;
 mod view;
 mod warrant;
 

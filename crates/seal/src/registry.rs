@@ -14,7 +14,7 @@ use ledger::{
     Bic, Calendar, Code, Instrument, InstrumentDetails, InstrumentKind, Leg, NameWidths, Party,
     Problem,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::{Extent, Number, Section, Source};
@@ -47,18 +47,10 @@ pub struct Directory {
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Details {
     pub bics: BTreeMap<Party, Bic>,
-    #[serde(deserialize_with = "in_bulk")]
     pub instruments: BTreeMap<Instrument, InstrumentDetails>,
     /// The parties that issue something. No change has this: a node works it out for its answers.
     #[serde(skip)]
     pub issuers: BTreeSet<Party>,
-}
-
-/// Our encoding has a map as a list of pairs. Building it from that list takes no search for each entry.
-fn in_bulk<'de, D: Deserializer<'de>>(
-    input: D,
-) -> Result<BTreeMap<Instrument, InstrumentDetails>, D::Error> {
-    Vec::deserialize(input).map(BTreeMap::from_iter)
 }
 
 impl PartialEq for Details {
