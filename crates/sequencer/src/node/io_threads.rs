@@ -87,6 +87,28 @@ async fn forward(
             let passed_us = origin.elapsed().as_micros() as u64 % period_us;
             // It blocks the thread on purpose, since a runtime that waits is woken by every packet.
             std::thread::sleep(Duration::from_micros(period_us - passed_us));
+            // The delivery threads may have filled the queue meanwhile, and the sockets must be read first.
+            tokio::task::yield_now().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Bug 1430. Another thread adds an input each time that the last has been forwarded.
+    #[tokio::test]
+    async fn the_intake_thread_never_sleeps_twice_without_a_turn_for_its_sockets() {
+        let ((inputs, arrived), (to_loop, mut forwarded)) = (mpsc::channel(8), mpsc::channel(8));
+        inputs.try_send(FromMember::Disconnected(ConnectionId(0))).ok().unwrap();
+        let other = std::thread::spawn(move || {
+            let all = std::iter::from_fn(|| forwarded.blocking_recv()).take(5);
+            Vec::from_iter(all.map(|input| inputs.try_send(input).is_ok())).len()
+        });
+        forward(arrived, to_loop, Arc::new(50_000.into())).now_or_never();
+        assert_eq!(other.join().unwrap(), 1);
     }
 }
