@@ -33,6 +33,8 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 /// `h2` hangs up once small requests that are not yet read, at 256 bytes each, fill half of this.
 /// Its default allows only 2,000 of them. This allows one for every call that may be in progress.
 const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * COMMON_PLACES as u32;
+/// One stream carries all of a bank's trades, and a busy client is slow to see that the window has opened.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 
 /// For health and reflection, which ask for no token.
 const MAX_OPEN_REQUEST_BYTES: usize = 4 << 10;
@@ -83,6 +85,7 @@ pub async fn serve(
         .accept_http1(true)
         .http2_max_header_list_size(api::MAX_HEADER_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .max_concurrent_streams(COMMON_PLACES as u32)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))

@@ -132,7 +132,7 @@ struct RecipientLimiter {
     /// `None` while it stands open.
     per_s: Option<f64>,
     is_swamped: bool,
-    /// The reader has a level, which stops whole trades. A pace would stop only the busiest sender's side of a
+    /// The reader or the ledger has a level, which stops whole trades. A pace would stop only the busiest sender's side of a
     /// trade, and so waste the other sides.
     has_level: bool,
     /// How many it has let through, and how many it has stopped, that its pace has yet to cover.
@@ -257,7 +257,8 @@ impl AdmissionControl {
     pub fn set_levels(&mut self, now: Duration, status: &Status) {
         self.shedder.set_levels(now, status);
         for (reader, limiter) in &mut self.limiters {
-            limiter.has_level = status.levels.iter().any(|level| level.member == *reader);
+            limiter.has_level =
+                status.levels.iter().any(|it| it.member == *reader || it.is_for_all());
         }
         self.deferral.set_paused(now, &status.paused);
     }

@@ -62,6 +62,8 @@ struct Market {
     speeds: BTreeMap<u16, u64>,
     /// If there is one, it coordinates every trade.
     counterparty: Option<u16>,
+    /// If it is given, trades that cannot wait have a settle-by time this long after they are due.
+    settle_within: Option<Duration>,
     trades: Vec<Trade>,
     /// By sender, what its outbox has not taken yet.
     unsent: BTreeMap<u16, VecDeque<Submission>>,
@@ -84,6 +86,7 @@ impl Market {
             left_over: 0,
             speeds,
             counterparty: None,
+            settle_within: None,
             trades,
             unsent,
             deferred,
@@ -93,6 +96,7 @@ impl Market {
 
     /// The banks are drawn by Zipf's law.
     fn offer(&mut self, count: u64, span_ms: Range<u64>, can_wait: bool) {
+        let began = self.world.true_time().minus(Duration::from_millis(self.now_ms));
         let rng = &mut self.world.rng;
         for trade in (self.trades.len()..).take(count as usize) {
             let mut bank =
@@ -114,7 +118,10 @@ impl Market {
             let key = DedupKey((trade as u128).to_le_bytes());
             let work = match can_wait {
                 true => Work::Waiting { rank: rng.random(), settle_by: Timestamp::MAX },
-                false => Work::Preparing,
+                false => self.settle_within.map_or(Work::Preparing, |within| Work::Waiting {
+                    rank: rng.random(),
+                    settle_by: began.plus(Duration::from_millis(due_ms) + within),
+                }),
             };
             self.calls.entry(due_ms).or_default().extend([0, 1].map(|side| {
                 let request = AdmissionRequest::new(members.map(MemberId).into(), key, key, work);
@@ -343,4 +350,54 @@ fn a_node_that_reads_promptly_but_cannot_make_its_attempts_gets_a_level_of_its_o
     market.run_until(2000);
     let refusals = |needs| market.worst(|it| it.members.contains(&BANKS.start) == needs).1;
     assert!(refusals(true) > 0 && refusals(false) == 0);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Hiccup {
+    Frozen(u16),
+    Slow(u16),
+    Log,
+}
+
+impl Market {
+    fn set_hiccup(&mut self, hiccup: Hiccup, is_on: bool) {
+        match hiccup {
+            Hiccup::Frozen(id) => self.world.members[usize::from(id - MEDIATOR)].is_frozen = is_on,
+            Hiccup::Slow(id) => _ = self.speeds.insert(id, if is_on { 500 } else { 4 * 5000 }),
+            Hiccup::Log => self.world.machines.iter_mut().for_each(|it| it.is_frozen = is_on),
+        }
+    }
+}
+
+#[test]
+fn a_hiccup_below_capacity_delays_trades_and_refuses_none() {
+    use Hiccup::{Frozen, Log, Slow};
+    for hiccup in [Frozen(BANKS.start), Slow(BANKS.start), Log] {
+        let (counterparty, settle_within) = (Some(BANKS.start), Some(Duration::from_secs(3)));
+        let mut market = Market { counterparty, settle_within, ..Market::new(1_000_000) };
+        market.speeds.insert(BANKS.start, 4 * 5000);
+        market.offer(3000 * 8, 0..8000, false);
+        for (until_ms, is_on) in [(2000, false), (3000, true), (9000, false)] {
+            market.set_hiccup(hiccup, is_on);
+            market.run_until(until_ms);
+        }
+        let (all, later) = (market.worst(|_| true), market.worst(|it| it.due_ms >= 6000));
+        println!("{hiccup:?}: all {all:?}, later {later:?}");
+        assert!(matches!((all, later), ((..3000, 0), (..250, 0))));
+    }
+}
+
+#[test]
+fn a_sudden_overload_is_under_control_in_two_seconds_and_its_level_goes_within_one_of_its_end() {
+    let ends = [2, 4].map(|times| {
+        let mut market = Market::new(2000);
+        market.offer(1000 * 12, 0..12_000, false);
+        market.offer((times * 2000 - 1000) * 6, 2000..8000, false);
+        market.run_until(13_000);
+        let share = |span: Range<u64>| market.prompt_share(|it| span.contains(&it.due_ms));
+        let by_half = Vec::from_iter((4..24).map(|it| share(it * 500..it * 500 + 500)));
+        println!("{times} times, by half seconds: {by_half:.2?}");
+        (times as f64 * share(4000..6000), share(9000..12_000))
+    });
+    assert!(ends.iter().all(|(goodput, after)| *goodput >= 0.8 && *after >= 0.99), "{ends:?}");
 }

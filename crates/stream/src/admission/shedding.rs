@@ -18,6 +18,9 @@ use crate::{DedupKey, LASTING_OVERLOAD, MemberId, Timestamp};
 /// The sides of a trade that straddles a change may differ. Their clocks differ by a heartbeat, so
 /// that is one trade in a hundred.
 const ROTATE_EVERY: Duration = Duration::from_secs(8);
+/// A high level of the ledger counts as old from its start, so the calls that it stops are refused and not held. Those would
+/// take all of their clients' places, and the calls that it admits would wait behind them.
+const AGE_AT_THE_HIGHEST_LEVEL: Duration = Duration::from_secs(4);
 /// Twice this many refusals are remembered at most. One that is forgotten passes for a first try.
 const REFUSALS_PER_GENERATION: usize = 200_000;
 
@@ -27,9 +30,9 @@ pub(crate) struct Shedder {
     key: [u8; blake3::KEY_LEN],
     /// By the member that was overloaded, the first and the last refusal of its latest overload.
     overloads: BTreeMap<MemberId, Range<Duration>>,
-    /// The trades that have been refused, each with the member whose level did it. The newer
+    /// The trades that have been refused, each with the member whose level did it, and the highest level that it has met. The newer
     /// generation comes first. They are never iterated.
-    refused: [HashMap<DedupKey, MemberId>; 2],
+    refused: [HashMap<DedupKey, Level>; 2],
 }
 
 impl Shedder {
@@ -64,8 +67,12 @@ impl Shedder {
         })
     }
 
+    fn has_lasted(&self, member: MemberId) -> bool {
+        self.overloads.get(&member).is_some_and(|it| it.end >= it.start + LASTING_OVERLOAD)
+    }
+
     /// A retry is late already, so it gets only the room that first tries leave. Otherwise the backlog
-    /// of an overload would begin the next.
+    /// of an overload would begin the next. A hiccup leaves little, which must not wait behind work that can.
     ///
     /// A coordinator does not know the issuers that its trade needs. But it is usually a side too, and
     /// the level that refused its instruction then counts for its coordination.
@@ -75,19 +82,24 @@ impl Shedder {
         call: &AdmissionRequest,
         has_room: impl FnOnce() -> bool,
     ) -> Result<(), AdmissionError> {
-        let refused_for = self.refused.iter().find_map(|it| it.get(&call.trade)).copied();
+        let earlier = self.refused.iter().find_map(|it| it.get(&call.trade)).copied();
+        let refused_for = earlier.map(|it| it.member);
         let level = self.level(|it| refused_for == Some(it) || call.recipients.contains(&it));
         let rank = || blake3::keyed_hash(&self.key, &call.trade.0).as_bytes()[0];
         let Level { member, shed } = match (level, refused_for) {
             (Some(level), Some(_)) => level,
             (Some(level), None) if rank() < level.shed => level,
-            (None, Some(member)) if !has_room() => Level { member, shed: 0 },
+            (None, Some(member)) if self.has_lasted(member) && !has_room() => {
+                Level { member, shed: 0 }
+            }
             _ => return Ok(()),
         };
         if self.refused[0].len() == REFUSALS_PER_GENERATION {
             self.refused[1] = std::mem::take(&mut self.refused[0]);
         }
-        self.refused[0].insert(call.trade, member);
+        // A level falls long before its backlog has gone, and all of that must not then be asked back at once.
+        let shed = shed.max(earlier.map_or(0, |it| it.shed));
+        self.refused[0].insert(call.trade, Level { member, shed });
         let overload = self.overloads.get(&member).filter(|it| now < it.end + CALM_AFTER);
         let began = overload.map_or(now, |it| it.start);
         self.overloads.insert(member, began..now);
@@ -95,8 +107,12 @@ impl Shedder {
         let to_clear = LONGEST_AFTER_OVERLOAD * (8 + u32::from(shed)).min(128) / 128;
         let lasted = now.saturating_sub(began);
         // Where all are short of processors, early retries would soon be most of the work.
-        let ageing =
-            if member == MemberId::SEQUENCER && lasted >= LASTING_OVERLOAD { 3 } else { 1 };
-        Err(AdmissionError::Overloaded(longest_retry(ageing * lasted, to_clear)))
+        let at_first = AGE_AT_THE_HIGHEST_LEVEL * u32::from(shed) / 256;
+        let age = match member {
+            MemberId::SEQUENCER if lasted >= LASTING_OVERLOAD => 3 * lasted,
+            MemberId::SEQUENCER => lasted.max(at_first),
+            _ => lasted,
+        };
+        Err(AdmissionError::Overloaded(longest_retry(age, to_clear)))
     }
 }

@@ -1,4 +1,4 @@
-//! Admission levels, each steered by a delay with a proportional-integral controller, as in PIE.
+//! Admission levels, and the delays by which their [controllers](Controller) steer them.
 //!
 //! A member's delay is all the queueing that a trade meets at its node: in front of its API, in its
 //! scheduler, in its outbox, and in its stream. The ledger's is that of the median member, and that of the log's commits.
@@ -13,22 +13,8 @@ use std::time::Duration;
 use stream::MemberId;
 use stream::wire::{Level, OwnWaits, SHORT_LINE};
 
-/// A trade passes a node two or three times, so a ledger that keeps its p99 under 250 ms never gets here.
-const SHED_FROM: Duration = Duration::from_millis(180);
-/// Long enough that batches are large and nobody is idle, and short enough to be final within a second.
-const AIM: Duration = Duration::from_millis(80);
-/// On the logarithm of the share that is admitted: for each second of excess delay, and for each second
-/// that this has lasted.
-const GAINS: (f64, f64) = (2.5, 4.0);
-/// How fast that logarithm rises once the queue has gone: at first, and after a further second.
-const RECOVERY: (f64, f64) = (0.5, 2.5);
-/// At this logarithm, one first try in twenty is admitted.
-const LEAST: f64 = -3.0;
-/// A reader that suddenly reads at less than this share of its usual speed has stalled, and is left to its
-/// pace, which lets a backlog in sooner afterwards.
-const STALLED_BELOW: f64 = 1.0 / 3.0;
-const LONGEST_STALL: Duration = Duration::from_secs(3);
-const CATCH_UP_WITHIN: Duration = Duration::from_millis(400);
+use super::controller::{AIM, Controller, LONGEST_DELAY};
+
 /// Where processors are shared, the busiest members queue longest. So a member's delay counts only beyond
 /// this many times the ledger's, or they would bear all of an overload that all have caused.
 const TIMES_THE_COMMON: u32 = 2;
@@ -38,8 +24,6 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 const OWN_WAIT_LASTS: Duration = Duration::from_millis(100);
 /// A member's least lag is taken for its distance, up to this.
 const FURTHEST: Duration = Duration::from_millis(150);
-/// Members choose their figures, and a longer delay calls for nothing more.
-const LONGEST_DELAY: Duration = Duration::from_secs(1);
 
 /// What a member's report shows of its stream.
 #[derive(Clone, Copy, Default)]
@@ -65,36 +49,6 @@ pub struct Pressure {
     pub own_waits: OwnWaits,
 }
 
-#[derive(Default)]
-struct Controller {
-    delay: Duration,
-    shed: u8,
-    /// `None` while nothing is shed.
-    integral: Option<f64>,
-    idle_for: Duration,
-}
-
-impl Controller {
-    fn steer(&mut self, member: MemberId, delay: Duration, elapsed: Duration) -> Option<Level> {
-        let is_draining = delay < self.delay && delay > SHED_FROM;
-        self.delay = (self.delay + delay.min(LONGEST_DELAY)) / 2;
-        self.idle_for = if self.delay < AIM / 2 { self.idle_for + elapsed } else { Duration::ZERO };
-        let excess_s = self.delay.as_secs_f64() - AIM.as_secs_f64();
-        // The integral must not wind up while the queue of a sudden overload is worked off.
-        let slope = match self.idle_for.as_secs_f64().min(1.0) {
-            0.0 if is_draining => 0.0,
-            0.0 => -GAINS.1 * excess_s.min(2.0 * SHED_FROM.as_secs_f64()),
-            idle_s => RECOVERY.0 + (RECOVERY.1 - RECOVERY.0) * idle_s,
-        };
-        self.integral = (self.integral.or((self.delay >= SHED_FROM).then_some(0.0)))
-            .map(|it| (it + slope * elapsed.as_secs_f64()).clamp(LEAST, 0.0))
-            .filter(|it| *it < 0.0 || excess_s > 0.0);
-        let admitted = self.integral.map(|it| (it - GAINS.0 * excess_s).clamp(LEAST, 0.0).exp());
-        self.shed = (256.0 * (1.0 - admitted.unwrap_or(1.0))) as u8;
-        admitted.map(|_| Level { member, shed: self.shed })
-    }
-}
-
 /// A delay, less the least that it has been.
 #[derive(Default)]
 struct Excess {
@@ -113,19 +67,16 @@ struct Member {
     reading: Reading,
     lag: Excess,
     reported_at: Duration,
-    excused_until: Duration,
-    /// When it last kept up, and how fast it had been reading by then.
-    kept_up_at: Duration,
-    usual_per_s: f64,
-    /// How long its calls and its sends are queueing, and when it said so.
-    own_waits: (OwnWaits, Duration),
+    /// How long its calls and its sends are queueing, and when it said so, in its last two reports.
+    own_waits: [(OwnWaits, Duration); 2],
     controller: Controller,
 }
 
 impl Member {
     fn own_waits(&self) -> OwnWaits {
-        let (waits, said_at) = self.own_waits;
-        if self.reported_at < said_at + OWN_WAIT_LASTS { waits } else { OwnWaits::default() }
+        let recent =
+            self.own_waits.iter().filter(|(_, at)| self.reported_at < *at + OWN_WAIT_LASTS);
+        recent.map(|(waits, _)| *waits).max_by_key(|it| it.at_node).unwrap_or_default()
     }
 
     fn own_wait(&self) -> Duration {
@@ -149,11 +100,7 @@ impl Member {
 
     fn delay(&self) -> Duration {
         let Reading { unread, counted, .. } = self.reading;
-        let share = if unread < SHORT_LINE || self.reported_at < self.excused_until {
-            0.0
-        } else {
-            counted as f64 / unread as f64
-        };
+        let share = if unread < SHORT_LINE { 0.0 } else { counted as f64 / unread as f64 };
         self.wait_in_stream().mul_f64(share) + self.own_wait()
     }
 }
@@ -163,34 +110,28 @@ pub struct Levels {
     members: BTreeMap<MemberId, Member>,
     commit: Excess,
     ledger: Controller,
-    steered_at: Duration,
 }
 
 impl Levels {
     pub fn note_reading(&mut self, now: Duration, member: MemberId, reading: Reading) {
-        let back = || Member { excused_until: now + CATCH_UP_WITHIN, ..Member::default() };
-        let member = self.members.entry(member).or_insert_with(back);
+        let member = self.members.entry(member).or_default();
         member.lag.note(reading.lag.min(LONGEST_DELAY));
-        if member.lag.latest < AIM / 2 {
-            member.kept_up_at = now;
-            member.usual_per_s += (reading.per_s - member.usual_per_s) / 8.0;
-        } else if reading.per_s < STALLED_BELOW * member.usual_per_s
-            && now < member.kept_up_at + LONGEST_STALL
-            && member.controller.integral.is_none()
-        {
-            member.excused_until = now + CATCH_UP_WITHIN;
-        }
         (member.reading, member.reported_at) = (reading, now);
     }
 
-    /// See [`Request::Queueing`](stream::wire::Request::Queueing).
+    /// See [`Request::Queueing`](stream::wire::Request::Queueing). Of two replicas' waits, the longer counts.
     pub fn note_own_wait(&mut self, now: Duration, member: MemberId, waits: OwnWaits) {
-        self.members.entry(member).and_modify(|it| it.own_waits = (waits, now));
+        self.members.entry(member).and_modify(|it| it.own_waits = [(waits, now), it.own_waits[0]]);
     }
 
-    /// The members whose own new work is queueing.
+    /// The members whose own new work is queueing. The mediator, which every trade needs, stands for the ledger.
     pub fn queueing(&self) -> impl Iterator<Item = MemberId> {
-        self.members.iter().filter(|(_, it)| it.own_wait() > AIM).map(|(member, _)| *member)
+        let ledger = (self.ledger.delay > AIM * 3 / 4).then_some(MemberId::MEDIATOR);
+        self.members
+            .iter()
+            .filter(|(_, it)| it.own_wait() > AIM)
+            .map(|(member, _)| *member)
+            .chain(ledger)
     }
 
     /// How long work queues in the ledger as a whole.
@@ -234,12 +175,14 @@ impl Levels {
 
     /// Returns the levels that stand from now on, in ascending order.
     pub fn steer(&mut self, now: Duration) -> Vec<Level> {
-        let elapsed = (now - std::mem::replace(&mut self.steered_at, now)).min(SHED_FROM);
         self.members.retain(|_, it| now < it.reported_at + STALE_AFTER);
         let common = self.ledgers_delay();
-        let ledger = self.ledger.steer(MemberId::SEQUENCER, common, elapsed);
-        let levels = self.members.iter_mut().filter_map(|(id, it)| {
-            it.controller.steer(*id, it.delay().saturating_sub(TIMES_THE_COMMON * common), elapsed)
+        let per_s = self.members.values().map(|it| it.reading.per_s).sum();
+        let ledger = self.ledger.steer(now, common, per_s);
+        let ledger = ledger.map(|shed| Level { member: MemberId::SEQUENCER, shed });
+        let levels = self.members.iter_mut().filter_map(|(&member, it)| {
+            let delay = it.delay().saturating_sub(TIMES_THE_COMMON * common);
+            Some(Level { member, shed: it.controller.steer(now, delay, it.reading.per_s)? })
         });
         levels.chain(ledger).collect()
     }
@@ -263,7 +206,7 @@ mod tests {
     /// Whether the ledger gets a level once twenty members are 300 ms behind, each with such a line.
     fn sheds_for_all(unread: usize, counted: usize) -> bool {
         let mut levels = Levels::default();
-        (0..60).any(|step| {
+        (0..120).any(|step| {
             let (now, lag) = (step * AIM / 2, step.min(1) * Duration::from_millis(300));
             let reading = Reading { lag, to_read: lag, unread, counted, per_s: 1000.0 };
             (2..22).for_each(|member| levels.note_reading(now, MemberId(member), reading));

@@ -17,7 +17,7 @@ const NEAR_THE_HIGHEST: f64 = 0.5;
 /// About 11,000 trades a second. Below it there is no gap. The log is heavy from then until it is no longer busy.
 const HEAVY_BYTES_PER_S: f64 = 24e6;
 /// A shorter delay is one slow sync, and no sign that processors are short.
-const SHORT_DELAY: Duration = Duration::from_millis(15);
+const SHORT_DELAY: Duration = Duration::from_millis(10);
 const LONGEST_GAP_FOR_QUEUES: Duration = Duration::from_millis(12);
 const SMOOTH_OVER: Duration = Duration::from_millis(200);
 const LASTING_OVER: Duration = Duration::from_secs(5);
@@ -65,7 +65,7 @@ impl Batching {
     /// Where the typical member has a queue, processors are short whatever the flow. A gap that is
     /// small beside that `delay` then saves a trade more time than it costs.
     pub fn set_delay(&mut self, delay: Duration) {
-        let wanted = (delay.saturating_sub(SHORT_DELAY) / 4).min(LONGEST_GAP_FOR_QUEUES);
+        let wanted = (delay.saturating_sub(SHORT_DELAY) / 2).min(LONGEST_GAP_FOR_QUEUES);
         self.gap_for_queues = wanted.max(self.gap_for_queues * 15 / 16);
     }
 

@@ -1,0 +1,103 @@
+//! The proportional-integral controller that turns one delay into an admission level, as in PIE.
+//!
+//! A delay alone cannot tell an overload from a stall, nor say how much room there is once the queue has gone.
+//! So the controller also keeps the bottleneck's best recent speed, as BBR does, and has one rule for both:
+//! **a bottleneck that runs well below that speed is not overloaded.** A queue that forms then is a stall's, and
+//! gets time to drain before a level begins. A level that stands then falls, by as much as there is room.
+
+use std::time::Duration;
+
+/// A trade passes a node two or three times, so a ledger that keeps its p99 under 250 ms never gets here.
+const SHED_FROM: Duration = Duration::from_millis(180);
+/// Long enough that batches are large and nobody is idle, and short enough to be final within a second.
+pub const AIM: Duration = Duration::from_millis(80);
+/// Members choose their figures, and a longer delay calls for nothing more.
+pub const LONGEST_DELAY: Duration = Duration::from_secs(1);
+/// The gains act on the logarithm of the share that is admitted. This one is for each second of excess delay.
+const PROPORTIONAL: f64 = 3.5;
+/// This one is for each second that such an excess has lasted.
+const INTEGRAL: f64 = 8.0;
+/// This one is for each second, on the logarithm of how many times as fast the bottleneck could go.
+const TOWARDS_BEST: f64 = 3.0;
+/// Once the queue has gone, it rises at least this fast, since the bottleneck may have become faster than ever.
+const PROBE: f64 = 0.5;
+/// At this logarithm, one first try in twenty is admitted.
+const LEAST: f64 = -3.0;
+/// The best speed is a peak, so only this share of it can be kept up.
+const SUSTAINABLE: f64 = 0.8;
+/// A bottleneck has stalled while it runs at less than this share of its best speed.
+const STALLED_BELOW: f64 = 0.3;
+const SPEED_OVER: Duration = Duration::from_millis(400);
+const BEST_FADES_OVER: Duration = Duration::from_millis(4000);
+/// At five sixths of capacity, the queue of a stall takes this many times its length to drain.
+const TIMES_TO_DRAIN: u32 = 5;
+/// A queue that has stood for this long is an overload, whatever began it.
+const LONGEST_EXCUSE: Duration = Duration::from_millis(5000);
+/// A controller is new after an election, or after its member's silence. Either leaves a queue.
+const FIRST_EXCUSE: Duration = Duration::from_millis(2000);
+/// The leader steers only while the log moves, so a longer gap is a stall of the log.
+const LONGEST_STEP: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Controller {
+    pub delay: Duration,
+    /// How many first tries in 256 are refused.
+    pub shed: u8,
+    /// `None` while nothing is shed.
+    integral: Option<f64>,
+    per_s: f64,
+    best_per_s: f64,
+    steered_at: Option<Duration>,
+    /// When there was last no queue.
+    idle_at: Duration,
+    excused_until: Duration,
+}
+
+impl Controller {
+    /// `per_s` is how fast the bottleneck has just been going. Returns the level, if there is one.
+    pub fn steer(&mut self, now: Duration, delay: Duration, per_s: f64) -> Option<u8> {
+        let Some(steered_at) = self.steered_at.replace(now) else {
+            (self.idle_at, self.excused_until) = (now, now + FIRST_EXCUSE);
+            return None;
+        };
+        let (gap, elapsed) = (now - steered_at, (now - steered_at).min(LONGEST_STEP));
+        let is_draining = delay < self.delay && delay > SHED_FROM;
+        self.delay = (self.delay + delay.min(LONGEST_DELAY)) / 2;
+        self.per_s += (per_s - self.per_s) * elapsed.div_duration_f64(SPEED_OVER + elapsed);
+        self.best_per_s *= 1.0 - elapsed.div_duration_f64(BEST_FADES_OVER);
+        self.best_per_s = self.best_per_s.max(self.per_s);
+        let is_idle = self.delay < AIM / 2;
+        if is_idle {
+            self.idle_at = now;
+        }
+        if self.integral.is_none() {
+            self.note_stall(now, gap, delay, per_s);
+            if self.delay < SHED_FROM || now < self.excused_until {
+                return None;
+            }
+        }
+
+        let excess_s = self.delay.as_secs_f64() - AIM.as_secs_f64();
+        let slope = match (is_idle, is_draining) {
+            (true, _) => PROBE,
+            // The integral must not wind up while the queue of a sudden overload is worked off.
+            (_, true) => 0.0,
+            _ => -INTEGRAL * excess_s.min(2.0 * SHED_FROM.as_secs_f64()),
+        };
+        let room = (SUSTAINABLE * self.best_per_s / self.per_s.max(per_s).max(1.0)).max(1.0).ln();
+        let slope = slope + TOWARDS_BEST * if self.delay < SHED_FROM { room } else { 0.0 };
+        let integral = self.integral.unwrap_or(0.0) + slope * elapsed.as_secs_f64();
+        self.integral = (integral < 0.0 || excess_s > 0.0).then_some(integral.clamp(LEAST, 0.0));
+        let admitted =
+            self.integral.map(|it| (it - PROPORTIONAL * excess_s).clamp(LEAST, 0.0).exp());
+        self.shed = (256.0 * (1.0 - admitted.unwrap_or(1.0))) as u8;
+        admitted.map(|_| self.shed)
+    }
+
+    fn note_stall(&mut self, now: Duration, gap: Duration, delay: Duration, per_s: f64) {
+        let has_stalled = delay >= SHED_FROM && per_s < STALLED_BELOW * self.best_per_s;
+        let stall = has_stalled.then_some(delay).max((gap > LONGEST_STEP).then_some(gap));
+        let drained_at = now + TIMES_TO_DRAIN * stall.unwrap_or_default();
+        self.excused_until = self.excused_until.max(drained_at).min(self.idle_at + LONGEST_EXCUSE);
+    }
+}
