@@ -137,9 +137,13 @@ impl Step<'_> {
         case: &InstructionKey,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let coordinator = (case.1.submitter.clone(), case.1.clone());
+        // An overloaded node has many of these, from the trades whose coordinations it has refused.
+        if INSTRUCTION_RECORDS.get(&self.db, &coordinator)?.is_none_or(|it| it.state.is_final()) {
+            return self.forget_contribution(case);
+        }
         let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
         self.forget_contribution(case)?;
-        let coordinator = (case.1.submitter.clone(), case.1.clone());
         // One that was recalled may end before its instruction does, whose allegement then still stands.
         // So does one from before an extension.
         let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
