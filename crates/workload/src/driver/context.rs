@@ -24,6 +24,8 @@ use crate::trace::{PartyId, Trace, TradeIndex, World};
 /// which counts against the ledger. A few nodes that are frozen cannot take all the turns.
 const MAX_CALLS: usize = 40_000;
 const MAX_CALLS_PER_HOST: usize = 8_000;
+/// One frozen replica holds up no calls. A counterparty across sites needs this many for 20,000 trades a second.
+const MAX_CALLS_WITH_TWINS: usize = 24_000;
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
 /// For a call before or after the timed part, when no fault is to be waited out.
@@ -69,7 +71,8 @@ impl Host {
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
             persist(|| any.client.prepare_to_seal()).await.map_err(failed)?;
-            Ok(Self { any, replicas, calls: turns(MAX_CALLS_PER_HOST) })
+            let calls = if replicas.len() > 1 { MAX_CALLS_WITH_TWINS } else { MAX_CALLS_PER_HOST };
+            Ok(Self { any, replicas, calls: turns(calls) })
         });
         futures::future::try_join_all(hosts).await
     }
