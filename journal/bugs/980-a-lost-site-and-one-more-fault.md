@@ -9,3 +9,6 @@ With one of five dead, the others could not be patched in turn (984).
 `govern add-sequencers` is the remedy.
 
 [Marking the lost replicas out](../marking-replicas-out.md) cured them for a site whose processes had ended, though not for a silent one. It was taken back, since it [cost safety](1380-a-roster-outlived-its-release.md).
+
+**A late first message can pass for a step of a clock.** That halted one of 300 new runs of `a_majority_goes_on_whenever_the_others_die`, with `FIRST_SURVIVAL=146171`. A replica of five restarted, and got a message that had waited a third of a second for its earlier run.
+Its sender stayed cut off until two others had died, and its next message looked like a step. That is bug 981, and no rule can tell it from a real step. On real connections no message reaches a later run, but a first one can be as late.
