@@ -499,3 +499,28 @@ fn two_real_disks_beside_a_retired_replica_halt_the_log_and_keep_their_last_comm
     world.resume_log();
     assert!(world.whole_log().contains(&"paid".to_owned()));
 }
+
+/// The first append is repeated after a snapshot, while the replica is still behind its mark.
+#[test]
+fn an_empty_disk_is_not_turned_away_for_a_late_append_from_before_its_snapshot() {
+    let retention = Retention { local_bytes: 6 << 20, backlog_bytes: 64 << 20, ..SMALL };
+    let mut world = World::new(3, retention, 0);
+    let leader = world.leader();
+    let member = world.join_from_the_beginning(2, 0);
+    world.store_is_away = true;
+    (0..80).for_each(|number| world.say(member, &format!("{number:1024}").repeat(100)));
+    world.run_ms(500);
+    let wiped = (leader + 1) % 3;
+    world.restart(wiped, |disk, _| *disk = FakeDisk::default());
+    world.machines[leader].repeats_after_ms = Some(4000);
+    world.machines[wiped].bulk_bytes_per_ms = Some(1000);
+    let is_under_way =
+        |it: &mut World| it.machines[wiped].bulk_ends_at > it.now + Duration::from_millis(100);
+    world.until("the first append has left", is_under_way);
+    let machine = &mut world.machines[leader];
+    (machine.repeats_after_ms, machine.max_message_bytes) = (None, Some(50_000));
+    world.store_is_away = false;
+    world.until("a snapshot has left", |world| world.machines[leader].snapshots_sent > 0);
+    world.machines[leader].max_message_bytes = None;
+    world.all_ready();
+}

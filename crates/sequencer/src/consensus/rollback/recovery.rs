@@ -344,7 +344,8 @@ impl Consensus {
         }
         let has = |id: LogId| self.node.raft.raft_log.match_term(id.index, id.term);
         match call {
-            Call::Append { after, entries, .. } if has(*after) => {
+            // Every log has the empty id, but cannot compare the entries that follow it and precede its base.
+            Call::Append { after, entries, .. } if after.index >= log.base.index && has(*after) => {
                 let new = &entries[entries.iter().take_while(|it| has(it.id)).count()..];
                 let Some(next) = new.iter().find_map(Entry::stamp) else { return false };
                 next.position.run != log.stamp_at(new[0].id.index - 1).position.run
