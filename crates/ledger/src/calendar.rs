@@ -80,6 +80,12 @@ impl Calendar {
         [day.opens_at, day.cash_cut_off, day.closes_at].into_iter().find(|it| after < *it)
     }
 
+    /// The first time after that offset at which those hours end.
+    pub fn next_end(&self, hours: Hours, after: Offset) -> Option<Offset> {
+        let day = self.day_ending_after(hours, after).filter(|_| hours != Hours::Always)?;
+        Some(day.end(hours))
+    }
+
     fn day_ending_after(&self, hours: Hours, at: Offset) -> Option<&BusinessDay> {
         self.0.get(self.0.partition_point(|day| day.end(hours) <= at))
     }

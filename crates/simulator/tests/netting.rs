@@ -314,6 +314,21 @@ fn new_cash_is_saved_for_a_ring_and_then_spent_even_if_the_agent_is_silent() {
     }
 }
 
+#[test]
+fn cash_is_not_saved_across_the_days_cut_off() {
+    let mut stage = market("registrar");
+    stage.pause("registrar");
+    let began = stage.now();
+    stage.set_calendar(&[[1, 20, 600].map(|it| began.plus(it * SECOND))]).unwrap();
+    let dated = |_: &str| Controls { settle_from: Some(began.plus(SECOND)), ..netting() };
+    agree_with(&mut stage, ("a/away", "a pays c 1000 EUR"), dated);
+    agree(&mut stage, &[("a/never", "a pays c 9000 EUR"), ("b/never", "b pays a 9000 EUR")]);
+    pass(&mut stage, 18 * SECOND);
+    stage.fund("a", "901 EUR");
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "a/away"), Settled);
+}
+
 /// `a` is funded with 1,000 EUR and owes more. It then receives something every two seconds.
 #[test]
 fn cash_is_saved_while_a_gridlock_clears_but_not_beyond_35_s_or_near_the_deadline() {

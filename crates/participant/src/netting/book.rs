@@ -254,8 +254,8 @@ impl Book {
         self.serials.contains_key(case)
     }
 
-    /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its deadline is near.
-    pub fn placing(&self, case: &InstructionKey) -> Placing {
+    /// A payment is *preferred* if it is [useful](Self::is_useful), and otherwise once its deadline or the day's cut-off is near.
+    pub fn placing(&self, case: &InstructionKey, context: &Context, now: Offset) -> Placing {
         let entry = self.serial(case).map(|it| self.entry(it));
         match entry.and_then(|it| Some((it, &it.moves[it.lack?]))) {
             None => Placing::Usual,
@@ -265,7 +265,9 @@ impl Book {
                 Placing::Ordered { preferred_from: Offset::ZERO }
             }
             Some((entry, _)) => {
-                Placing::Ordered { preferred_from: entry.settle_by.minus(PRESSING) }
+                let cut_off = context.calendar().next_end(entry.rank.window.hours, now);
+                let last_chance = entry.settle_by.min(cut_off.unwrap_or(Offset::MAX));
+                Placing::Ordered { preferred_from: last_chance.minus(PRESSING) }
             }
         }
     }

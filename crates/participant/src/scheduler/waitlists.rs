@@ -135,12 +135,13 @@ impl List {
                 Next::Unfinished => return Ok(Some(Next::Unfinished)),
                 waiting => break waiting,
             };
-            let preferred_from = match book.placing(&(party.clone(), place.key.clone())) {
-                Placing::Usual => break Next::Ready(place),
-                _ if *bypasses == 0 => return Ok(Some(Next::Unfinished)),
-                Placing::Ordered { preferred_from } => Some(preferred_from),
-                Placing::Idle => None,
-            };
+            let preferred_from =
+                match book.placing(&(party.clone(), place.key.clone()), context, now) {
+                    Placing::Usual => break Next::Ready(place),
+                    _ if *bypasses == 0 => return Ok(Some(Next::Unfinished)),
+                    Placing::Ordered { preferred_from } => Some(preferred_from),
+                    Placing::Idle => None,
+                };
             *bypasses -= 1;
             self.waiting.serve(&place);
             if let Some(preferred_from) = preferred_from {
