@@ -26,11 +26,11 @@ const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// the node to report before the leader takes it for silent, 400 ms after its last report.
 const STUCK_AFTER: Duration = Duration::from_millis(275);
 /// One thread does for both while they keep it busy for no more than one part in so many.
-const BUSY_ONE_PART_IN: u32 = 3;
+const BUSY_ONE_PART_IN: u32 = 2;
 /// They may exceed that share by this much, for a burst.
 const MAX_EXCESS: Duration = Duration::from_millis(50);
 /// What they must then stay below it by, before they share again. That takes six seconds at least.
-const PENALTY: Duration = Duration::from_secs(2);
+const PENALTY: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
@@ -128,7 +128,7 @@ impl<L: Loop> Placed<L> {
     }
 }
 
-/// How busy the two threads are. Time in which they had work and did not run counts by half. They may
+/// How busy the two threads are. Time in which they had work and did not run counts by three quarters. They may
 /// have waited for the disk, where a second thread helps, or for a processor, where it does harm.
 struct Load {
     runtimes: [Handle; 2],
@@ -149,7 +149,7 @@ impl Load {
         if elapsed >= JUDGE_EVERY {
             let (busy, running) = (busy_time(&self.runtimes), cpu_time(ClockId::ProcessCPUTime));
             let (was_busy, ran) = (busy - self.busy, running.saturating_sub(self.running));
-            self.excess.add((was_busy + ran.min(was_busy)) / 2, elapsed);
+            self.excess.add((3 * was_busy + ran.min(was_busy)) / 4, elapsed);
             (self.measured_at, self.busy, self.running) = (now, busy, running);
         }
         elapsed >= JUDGE_EVERY
