@@ -680,6 +680,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1512: [the Debian package took a user's keys along](bugs/1512-the-package-took-a-users-keys.md)
 - 1513: [the ISO 20022 example could not use an installed binary](bugs/1513-the-example-could-not-use-an-installed-binary.md)
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
+- 1451: [a veto of a leap wore off](bugs/1451-a-veto-of-a-leap-wore-off.md), from [a second reading of time, doubts and handshakes](reviews/review-time-doubts-and-handshakes.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)

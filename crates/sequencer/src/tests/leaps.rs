@@ -62,3 +62,12 @@ fn a_short_suspension_is_made_up_unless_most_of_all_participants_have_missed_it(
         assert_eq!(lead_s(&mut world, member), 25, "{errors_s:?}");
     }
 }
+
+/// The participants' clocks are soon further from the log than half of what is left of the gap.
+#[test]
+fn a_veto_lasts_while_the_log_is_steered_away_from_the_participants_clocks() {
+    let (mut world, member) = with_clocks(&[0; 3]);
+    set_clocks(&mut world, &[3; 3]);
+    world.run_ms(115_000);
+    assert_eq!(lead_s(&mut world, member), 1);
+}

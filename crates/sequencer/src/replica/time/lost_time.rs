@@ -73,10 +73,10 @@ impl Replica {
         });
         let has_waited = now.monotonic >= since + WAIT_FOR_OTHERS;
         let (witnesses, policy) = (&self.clock_witnesses, &self.history.policy);
-        if ahead == usize::from(seat.replica_count) && gap <= FAR_APART {
+        // After a veto the log is steered away from the members' clocks, so they soon cease to show its time.
+        if ahead == usize::from(seat.replica_count) && gap <= FAR_APART && !lost.is_refuted {
             match witnesses.do_most_show(now.monotonic, counted, gap / 2, policy) {
                 Some(false) => {}
-                None if lost.is_refuted => return true,
                 None if has_waited => {}
                 None => return false,
                 Some(true) => {
