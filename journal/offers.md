@@ -47,7 +47,7 @@ So offers take 4% to 36% more CPU, and the gap is no wider with a million open. 
 in the first nine runs of 100,000, and 701 µs in the tenth, which is not explained. The node held 600 MB of memory and 354 MB of disk. A million offers to deliver, or a million that are matched and wait, have not been tried.
 
 The profile is flat. By the code, the extra work is the offer's own record and its stream of changes at both nodes, and the seven books of an alleged offer, which are wasted if it matches within milliseconds.
-In these runs each offer was also a gRPC call of its own, whereas instructions shared the `Exchange` stream. Offers have since joined that stream, and have not been timed on it. Filing the near misses' books later is the next thing to try.
+In these runs each offer was also a gRPC call of its own, whereas instructions shared the `Exchange` stream. Offers have since joined that stream, where [the gap is 0 to 10%](direct-calls-and-cold-code.md#offers). Filing the near misses' books later is the next thing to try.
 
 When one side makes 40,000 offers before the other begins, a trade takes 2,904 bytes if that is the receiver, and 3,055 if it is the deliverer. Instructions were not timed in that order.
 
