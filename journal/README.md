@@ -674,6 +674,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1220: [sequencers write the whole registry](bugs/1220-sequencers-write-the-whole-registry.md)
 - 1260: [an edited import issued twice](bugs/1260-an-edited-import-issued-twice.md), from [a second reading of width](reviews/review-width.md)
 - [a second reading of admission levels and of the API's threads](reviews/review-admission-and-api.md)
+- [a second reading of the levels' controller and of late marks](reviews/review-levels-and-marks.md)
 - 1390: [a repeat was rejected while its instruction stood](bugs/1390-a-repeat-was-rejected-while-its-instruction-stood.md), from [a second reading of the ISO 20022 gateway](reviews/review-iso-20022-gateway.md)
 - 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md)
 - 1510: [the example kept a backlog of 1 GiB](bugs/1510-the-example-kept-a-small-backlog.md)

@@ -203,10 +203,10 @@ impl Levels {
 mod tests {
     use super::*;
 
-    /// Whether the ledger gets a level once twenty members are 300 ms behind, each with such a line.
-    fn sheds_for_all(unread: usize, counted: usize) -> bool {
+    /// At which step the ledger gets a level, once twenty members are 300 ms behind, each with such a line.
+    fn sheds_for_all(unread: usize, counted: usize) -> Option<u32> {
         let mut levels = Levels::default();
-        (0..120).any(|step| {
+        (0..120).find(|&step| {
             let (now, lag) = (step * AIM / 2, step.min(1) * Duration::from_millis(300));
             let reading = Reading { lag, to_read: lag, unread, counted, per_s: 1000.0 };
             (2..22).for_each(|member| levels.note_reading(now, MemberId(member), reading));
@@ -217,7 +217,10 @@ mod tests {
     #[test]
     fn one_senders_flood_sheds_nobodys_trades_but_the_same_lines_from_many_do() {
         let (alone, among_honest_work) = (sheds_for_all(512, 0), sheds_for_all(512, 12));
-        assert_eq!((alone, among_honest_work), (false, false));
-        assert!(sheds_for_all(512, 400) && sheds_for_all(12, 6));
+        assert_eq!((alone, among_honest_work), (None, None));
+        assert!(matches!(
+            (sheds_for_all(512, 400), sheds_for_all(12, 6)),
+            (Some(..60), Some(..60))
+        ));
     }
 }
