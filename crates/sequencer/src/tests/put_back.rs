@@ -524,3 +524,25 @@ fn an_empty_disk_is_not_turned_away_for_a_late_append_from_before_its_snapshot()
     world.machines[leader].max_message_bytes = None;
     world.all_ready();
 }
+
+/// The old disks have elected a leader, which has yet to commit. The real disks end later in the same epoch, and are no second branch.
+#[test]
+fn half_of_an_even_count_put_back_after_an_election_among_old_disks_halt_loudly_and_keep_their_commit()
+ {
+    let (mut world, member) = running(4, Retention::default());
+    admit(&mut world, member, Policy::default());
+    let old = copy_disks(&world);
+    world.say(member, "paid");
+    let real = copy_disks(&world);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &old, 0..4);
+    world.machines.iter_mut().for_each(|it| it.late_ms = 10);
+    let leads = |world: &World| (0..4).find(|it| world.is_waiting_for(*it, "the leader to check"));
+    world.until("one is elected", |world| leads(world).is_some());
+    let leader = leads(&world).unwrap();
+    roll_back(&mut world, &real, [1, 2].map(|turn| (leader + turn) % 4).into_iter());
+    (world.members[member].is_frozen, world.store_is_away) = (false, false);
+    stays_halted(&mut world);
+    world.resume_log();
+    assert!(world.whole_log().contains(&"paid".to_owned()));
+}

@@ -221,9 +221,9 @@ impl Survey {
     /// or is in doubt and could find no majority without overwriting a log that ends later.
     pub fn loss_among_old_disks(&self, committed: LogId) -> Option<Loss> {
         let floor = self.0.iter().max_by_key(|it| it.synced)?;
-        // With an even count, the prefix rule settles which of two branches of one epoch goes on.
-        let is_branch =
-            |it: &Report| self.0.len().is_multiple_of(2) && it.end.epoch == floor.end.epoch;
+        // With an even count, the prefix rule settles which of two branches of one epoch goes on, until one has been elected.
+        let may_settle = self.0.len().is_multiple_of(2) && floor.synced == floor.stamped;
+        let is_branch = |it: &Report| may_settle && it.end.epoch == floor.end.epoch;
         let is_willing = |it: &Report| {
             it.end.offset <= floor.end.offset
                 || it.synced.term < floor.settled_term
