@@ -15,3 +15,6 @@ It is narrower in two, which can only fail a sound run: a cold start of most rep
 
 **That reading missed a third.** In seed 301, a fault put the same copy back a second time. The replica ended again, as its own tests demand of every start, and the rule allowed it only once.
 It now allows an end whenever that entry is on the disk. The operator empties the disk each time, so a replica that went on ending would still fail the run.
+
+**One of those two narrow points did fail a sound run.** In seed 159001463128, three of four replicas restarted, and began a new run without a wiped leader's last three entries. A copy of its disk later brought them back, and the replica ended.
+The product begins a run whenever most replicas have started, so the rule now counts that as a cold start too. Its other conditions are unchanged.

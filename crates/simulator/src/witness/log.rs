@@ -368,9 +368,9 @@ impl TrueLog {
             && self.strays.remove(&replica)
     }
 
-    /// A start is cold if no replica has been ready since its own.
+    /// A start is cold if most replicas have not been ready since their own.
     fn note_cold_start(&mut self) {
-        if self.starting.len() == self.disks.len() {
+        if 2 * self.starting.len() > self.disks.len() {
             let taken = self.once_synced.iter().filter(|it| !self.is_on_disk(it));
             self.missed_a_cold_start.extend(Vec::from_iter(taken.copied()));
         }
@@ -721,7 +721,7 @@ mod tests {
     #[test]
     fn a_tail_that_comes_back_may_end_a_replica_only_if_it_missed_a_cold_start() {
         use sequencer::Disk;
-        for (started, may_end) in [(2, false), (3, true)] {
+        for (started, may_end) in [(1, false), (2, true), (3, true)] {
             let mut log = forked();
             log.once_synced.insert((0, key(at(30, 1))));
             (0..started).for_each(|replica| log.started(replica));
