@@ -46,4 +46,5 @@ a hold and a cancellation come in any order. It takes the commit of one request 
 | every confirmer | that the trade's coordinator has *warranted* it to this node, after the last batch that had it | hold an id that it has guessed, with legs of its own |
 | every confirmer | that each parcel was released for a batch, and after the last batch that had its trade; and that no other undecided request has the id | use a release twice, or settle a trade twice |
 | every confirmer | that the node of each receiver has *consented* to its legs with a tag | try credits of its own, and learn from the issuer's vote how short a party is |
+| the sequencer, and then the mediator | that the mediator is a recipient, and that every vote comes within a quarter of the decision timeout | [make gross trades fail](bugs/1520-an-undecided-batch-held-up-gross-trades.md) behind batches that it leaves undecided |
 | the mediator | that the agent sent it, and that each voter has seen all of its legs, headers and side leaves | hide a trade from a node |

@@ -25,6 +25,7 @@ Restores and reconciliation were not tried beyond the tests that already existed
 
 A hostile agent that shows each batch only to the issuer's node can hold a trade there for one decision timeout after each release. The side rests for 32 s at most, counted from the release.
 So with a decision timeout near that, where the default is 2 s, or with many of one party's instructions in turn, it could keep a trade or some funds held most of the time. This was argued and not tried. Governance can name another agent.
+It was later staged, and fixed as [1520](../bugs/1520-an-undecided-batch-held-up-gross-trades.md).
 
 ## The changed checks
 

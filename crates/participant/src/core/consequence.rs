@@ -27,6 +27,8 @@ pub enum Consequence {
     Attempted(InstructionKey),
     Decided {
         case: InstructionKey,
+        /// If it allows netting, this is when it was filed.
+        netting_since: Option<Offset>,
         requested_at: Offset,
         now: Offset,
     },
@@ -109,8 +111,8 @@ impl Step<'_> {
                 scheduler.waitlists.on_release(case, lack, *rank, *now)
             }
             Consequence::Attempted(case) => scheduler.waitlists.on_attempt(case),
-            Consequence::Decided { case, requested_at, now } => {
-                scheduler.waitlists.on_outcome(case, *requested_at, *now)
+            Consequence::Decided { case, netting_since, requested_at, now } => {
+                scheduler.waitlists.on_outcome(case, *netting_since, *requested_at, *now)
             }
         }
     }

@@ -380,9 +380,17 @@ impl Waitlists {
         }
     }
 
-    pub fn on_outcome(&mut self, case: &InstructionKey, requested_at: Offset, now: Offset) {
+    /// The deliveries of a gridlock are no new instructions. If they counted, a wave would widen its own window.
+    pub fn on_outcome(
+        &mut self,
+        case: &InstructionKey,
+        netting_since: Option<Offset>,
+        requested_at: Offset,
+        now: Offset,
+    ) {
         self.delay.on_outcome(requested_at, now);
-        self.least_window += f64::from(!self.turns.contains_key(case));
+        let is_new = netting_since.is_none_or(|filed_at| now.since(filed_at) < FORGET_AFTER);
+        self.least_window += f64::from(is_new && !self.turns.contains_key(case));
         if let Some(turn) = self.turns.remove(case).filter(|it| it.promise.is_some()) {
             if !turn.is_overdue {
                 self.turns_out -= 1;
@@ -566,7 +574,9 @@ mod tests {
         let key = TradeKey { submitter: "a".parse().unwrap(), id: "t".parse().unwrap() };
         let (case, now) = ((key.submitter.clone(), key), Offset::ZERO.plus(FORGET_AFTER));
         lists.turns_out = 400;
-        (0..500).for_each(|_| lists.on_outcome(&case, Offset::ZERO, now));
+        (0..500).for_each(|_| lists.on_outcome(&case, Some(Offset::ZERO), Offset::ZERO, now));
+        assert!(!lists.has_room(), "those have waited in a gridlock");
+        (0..500).for_each(|_| lists.on_outcome(&case, None, Offset::ZERO, now));
         assert!(lists.has_room());
         lists.review(now.plus(PATIENCE));
         assert!(!lists.has_room());

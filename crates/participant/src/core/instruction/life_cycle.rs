@@ -443,7 +443,13 @@ impl Step<'_> {
             };
             *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
-            self.in_order(Consequence::Decided { case: case.clone(), requested_at, now });
+            let netting_since = life.allows_netting().then_some(life.filed_at);
+            self.in_order(Consequence::Decided {
+                case: case.clone(),
+                netting_since,
+                requested_at,
+                now,
+            });
             let state = match outcome {
                 Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
