@@ -168,28 +168,31 @@ impl Desks {
         }
     }
 
-    /// Two or three desks each sell the next what none of them holds, all at one price.
+    /// Two or three desks each sell the next one quantity at one price. Either none of them holds the
+    /// instrument, or they allow parts of it, which then race with the batch.
     fn plan_ring(&mut self, env: &mut Environment) {
         let mut desks = Desk::all(env.scenario);
         let ring = Vec::from_iter(
             (0..env.dice.between(2, 3)).map(|_| desks.swap_remove(env.dice.below(desks.len()))),
         );
         let quantity = amount(20 + self.record.next_quantity());
-        let cash = env.dice.chance(70).then(|| (name(CURRENCY), amount(1_000_000)));
+        let (instrument, price, min_partial) =
+            env.dice.pick(&[(UNISSUED, 1_000_000, None), (SECURITY, 100, Some(amount(2)))]);
+        let cash = env.dice.chance(70).then(|| (name(CURRENCY), amount(price)));
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
         for (&seller, &buyer) in ring.iter().zip(ring.iter().cycle().skip(1)) {
             let terms = OfferTerms {
                 party: seller.party(),
                 direction: OfferDirection::Deliver,
                 counterparty: buyer.party(),
-                instrument: name(UNISSUED),
+                instrument: name(instrument),
                 quantity,
                 cash: cash.clone(),
             };
             for (desk, terms) in [(buyer, terms.mirrored()), (seller, terms)] {
                 let reference = name(&format!("ring/{}", self.scripts.len()));
                 let mut offer = Offer::new(reference, terms, now.plus(FOR_THE_DAY));
-                offer.controls.netting = env.dice.chance(95);
+                (offer.controls.netting, offer.min_partial) = (env.dice.chance(95), min_partial);
                 let tasks = match env.dice.chance(20) {
                     true => second_thoughts(env, offer, now),
                     false => [(Task::Make(offer), Duration::ZERO)].into(),
