@@ -133,6 +133,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [The participant's pipeline](the-participants-pipeline.md) | Other threads open and prefetch ahead of a busy core, and assemble after it, while the core still decides on encoded rows. | partly replaced by [speculation](speculation-in-the-participant.md) |
 | [Speculation in the participant](speculation-in-the-participant.md) | Helpers run the rules of single trades on drafts, and the core validates and adopts those in order. | current |
 | [Twins that cost no capacity](twins-that-cost-no-capacity.md) | The quicker twin sends the attempts, the other stands by, and one that lags has no trade refused. | current |
+| [The full width](the-full-width.md) | A million instruments cost a trade little once cold rows are cheap to find. A governor skims the directory, and sequencers store it in pieces. | current |
 | [A directory by the row](a-directory-by-the-row.md) | The directory is stored by the row, changed by the difference, and looked up by the name. | current |
 
 ### Pauses and overload
@@ -618,6 +619,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1400: [a forged credit measured a balance](bugs/1400-forged-credits-measured-a-balance.md), from [a second reading of netting](reviews/review-netting-safety.md)
 - 1401: [a batch hid the hundredth attempt](bugs/1401-a-batch-hid-the-hundredth-attempt.md)
 - 1402: [a batch was not shown in flight](bugs/1402-a-batch-was-not-shown-in-flight.md)
+- 1481: [cash was saved across the day's cut-off](bugs/1481-cash-was-saved-across-the-cut-off.md), from [a second reading of netting's cutoffs](reviews/review-netting-cutoffs.md)
 - 1520: [undecided batches made gross trades fail](bugs/1520-an-undecided-batch-held-up-gross-trades.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
@@ -683,6 +685,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1451: [a veto of a leap wore off](bugs/1451-a-veto-of-a-leap-wore-off.md), from [a second reading of time, doubts and handshakes](reviews/review-time-doubts-and-handshakes.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
+- 1511: [consent could not be repeated after the import](bugs/1511-consent-could-not-be-repeated.md)
 - 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)

@@ -45,7 +45,7 @@ The first table is for three participants and a million instruments, while four 
 | `--parties 100000 --instruments 1000000` | 4.56 ms | 309 ms | 2,107 ms | 185 to 266 MiB |
 
 Every guarantee held in both. The wide run's waits are ten times as long, and I did not find out why. Look-ups by cold clients, merges left over from three minutes of setting up, and the driver's own work on the same cores are all candidates.
-Longer queues also make larger batches, so the ratio of 1.11 in CPU may flatter it.
+Longer queues also make larger batches, so the ratio of 1.11 in CPU may flatter it. [The full width](the-full-width.md) has the cause, and later figures.
 
 ## What went wrong on the way
 
@@ -58,5 +58,5 @@ Longer queues also make larger batches, so the ratio of 1.11 in CPU may flatter 
 ## What is left
 
 - A ledger of format 4 keeps its one row until `govern upgrade`. The upgrade then writes all rows in one batch, and so does a newcomer as it is admitted. Neither was timed at a million names.
-- Sequencers keep every change in memory and [write all of them](bugs/1220-sequencers-write-the-whole-registry.md) after each, and a mediator and a governor read them all at each start.
+- Sequencers keep every change in memory, and a mediator and a governor read them all at each start.
 - `GetPublicKeys` and `GetReconciliation` still answer in one piece.
