@@ -35,6 +35,8 @@ const RECENT_SENDS: usize = 32;
 /// Beyond this, sends are held back, which counts against the ledger as the driver being late.
 const MAX_OPEN_SENDS: usize = 200_000;
 const HOLD_BACK: Duration = Duration::from_millis(1);
+/// A burst is begun so many sends at a time, so that the trades which fall due next do not queue behind all of it.
+const SENDS_PER_TURN: usize = 64;
 
 /// Zero on the trace's clock.
 #[derive(Clone, Copy)]
@@ -203,8 +205,11 @@ impl Pacer {
             let Some((first, token)) = batch.next() else { continue };
             let (shared, others) = (self.shared.clone(), Vec::from_iter(batch));
             self.runtime.spawn(async move {
-                for (due, token) in others {
+                for (number, (due, token)) in (1..).zip(others) {
                     tokio::spawn(send(shared.clone(), start, due, token));
+                    if number % SENDS_PER_TURN == 0 {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 send(shared, start, first, token).await;
             });
