@@ -148,6 +148,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Reporting overload in time](reporting-overload-in-time.md) | An overload is reported in the log from its first moment, and a saturated API counts as one. | partly replaced by the fix of [bug 209](bugs/209-expiry-said-under-overload.md) |
 | [Starved machines](starved-machines.md) | Each sender has a congestion window at each reader, and a member may go unheard for twice its longest recent gap, up to 1 s. | current |
 | [Admission levels](admission-levels.md) | The leader steers a share of trades that all nodes refuse by one keyed hash, and work with time to spare waits instead. | current |
+| [A stall is no overload](a-stall-is-no-overload.md) | A level begins and falls by how the bottleneck's speed compares with its recent best. | current |
 
 ### Governance, keys and hostile members
 
@@ -677,11 +678,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1260: [an edited import issued twice](bugs/1260-an-edited-import-issued-twice.md), from [a second reading of width](reviews/review-width.md)
 - [a second reading of admission levels and of the API's threads](reviews/review-admission-and-api.md)
 - [a second reading of the levels' controller and of late marks](reviews/review-levels-and-marks.md)
+- [a second reading of primaries, standbys and the precedence of deliveries](reviews/review-twins.md)
 - 1390: [a repeat was rejected while its instruction stood](bugs/1390-a-repeat-was-rejected-while-its-instruction-stood.md), from [a second reading of the ISO 20022 gateway](reviews/review-iso-20022-gateway.md)
 - 1391: [a moved opening parts two offers](bugs/1391-a-moved-opening-parts-two-offers.md)
 - 1510: [the example kept a backlog of 1 GiB](bugs/1510-the-example-kept-a-small-backlog.md)
 - 1512: [the Debian package took a user's keys along](bugs/1512-the-package-took-a-users-keys.md)
 - 1513: [the ISO 20022 example could not use an installed binary](bugs/1513-the-example-could-not-use-an-installed-binary.md)
+- 1430: [the sequencer's intake thread slept on unread sockets](bugs/1430-the-intake-thread-slept-on-unread-sockets.md)
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1451: [a veto of a leap wore off](bugs/1451-a-veto-of-a-leap-wore-off.md), from [a second reading of time, doubts and handshakes](reviews/review-time-doubts-and-handshakes.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)

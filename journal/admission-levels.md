@@ -1,5 +1,7 @@
 # Admission levels, and work that can wait
 
+> The rule on stalled readers has been [replaced](a-stall-is-no-overload.md).
+
 **The leader steers a share of trades to refuse, for the ledger and for each overloaded member, and nodes refuse by a keyed hash. Work with time to spare is paused instead.
 In a model of the cores, goodput is 99% of capacity at twice and four times the load. On four real cores about 90% of what commits under overload is on time. The targets of 90% and 80% of capacity are not shown, and a full machine still dips for seconds.**
 It was built at `cbd565aa`, for bugs [990](bugs/990-goodput-collapses-beyond-capacity.md) and [991](bugs/991-a-burst-starves-other-trades.md).

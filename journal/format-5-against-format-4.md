@@ -63,3 +63,4 @@ On a host that was quiet, `--rate 32000 --seconds 20` ran alternately at `cb8dc3
 
 It lost every pair, so it is gone. What that costs an overloaded counterparty, for which it was built, is not measured. **The rest of the fall from 16,500 to 19,900 is unexplained.**
 The suspects are the held calls (`83867855`), the other rules for a counterparty (`9ddc13a4`), and the further threads on a full machine (`acf0d6dc`, `9051deaa`).
+It was later traced to `acf0d6dc`: [bug 1430](bugs/1430-the-intake-thread-slept-on-unread-sockets.md).

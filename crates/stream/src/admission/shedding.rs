@@ -18,9 +18,11 @@ use crate::{DedupKey, LASTING_OVERLOAD, MemberId, Timestamp};
 /// The sides of a trade that straddles a change may differ. Their clocks differ by a heartbeat, so
 /// that is one trade in a hundred.
 const ROTATE_EVERY: Duration = Duration::from_secs(8);
-/// A high level of the ledger counts as old from its start, so the calls that it stops are refused and not held. Those would
+/// A high level counts as old from its start, so the calls that it stops are refused and not held. Those would
 /// take all of their clients' places, and the calls that it admits would wait behind them.
 const AGE_AT_THE_HIGHEST_LEVEL: Duration = Duration::from_secs(4);
+/// That holds for any level of the ledger, and for a member's from this one.
+const HIGH_LEVEL: u8 = 128;
 /// Twice this many refusals are remembered at most. One that is forgotten passes for a first try.
 const REFUSALS_PER_GENERATION: usize = 200_000;
 
@@ -111,6 +113,7 @@ impl Shedder {
         let age = match member {
             MemberId::SEQUENCER if lasted >= LASTING_OVERLOAD => 3 * lasted,
             MemberId::SEQUENCER => lasted.max(at_first),
+            _ if shed >= HIGH_LEVEL => lasted + at_first,
             _ => lasted,
         };
         Err(AdmissionError::Overloaded(longest_retry(age, to_clear)))

@@ -17,10 +17,13 @@ pub const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const PROPORTIONAL: f64 = 3.5;
 /// This one is for each second that such an excess has lasted.
 const INTEGRAL: f64 = 8.0;
+/// Trades that are under way keep a queue up for a while, whatever is refused. So no larger excess adds to the integral.
+const LARGEST_EXCESS_S: f64 = 0.2;
 /// This one is for each second, on the logarithm of how many times as fast the bottleneck could go.
 const TOWARDS_BEST: f64 = 3.0;
-/// Once the queue has gone, it rises at least this fast, since the bottleneck may have become faster than ever.
-const PROBE: f64 = 0.5;
+/// The bottleneck may be faster than it has shown. So while the delay stays well below its aim, the logarithm
+/// also rises by itself, and this fast after a second. It starts gently, since the sides of a trade disagree while a level moves.
+const PROBE: f64 = 2.5;
 /// At this logarithm, one first try in twenty is admitted.
 const LEAST: f64 = -3.0;
 /// The best speed is a peak, so only this share of it can be kept up.
@@ -48,8 +51,9 @@ pub struct Controller {
     per_s: f64,
     best_per_s: f64,
     steered_at: Option<Duration>,
-    /// When there was last no queue.
+    /// When there was last no queue, and when there last was one.
     idle_at: Duration,
+    busy_at: Duration,
     excused_until: Duration,
 }
 
@@ -66,9 +70,9 @@ impl Controller {
         self.per_s += (per_s - self.per_s) * elapsed.div_duration_f64(SPEED_OVER + elapsed);
         self.best_per_s *= 1.0 - elapsed.div_duration_f64(BEST_FADES_OVER);
         self.best_per_s = self.best_per_s.max(self.per_s);
-        let is_idle = self.delay < AIM / 2;
-        if is_idle {
-            self.idle_at = now;
+        match self.delay < AIM * 3 / 4 {
+            true => self.idle_at = now,
+            false => self.busy_at = now,
         }
         if self.integral.is_none() {
             self.note_stall(now, gap, delay, per_s);
@@ -78,14 +82,14 @@ impl Controller {
         }
 
         let excess_s = self.delay.as_secs_f64() - AIM.as_secs_f64();
-        let slope = match (is_idle, is_draining) {
-            (true, _) => PROBE,
-            // The integral must not wind up while the queue of a sudden overload is worked off.
-            (_, true) => 0.0,
-            _ => -INTEGRAL * excess_s.min(2.0 * SHED_FROM.as_secs_f64()),
-        };
         let room = (SUSTAINABLE * self.best_per_s / self.per_s.max(per_s).max(1.0)).max(1.0).ln();
-        let slope = slope + TOWARDS_BEST * if self.delay < SHED_FROM { room } else { 0.0 };
+        let idle_s = (now - self.busy_at).as_secs_f64().min(1.0);
+        let slope = match self.delay < SHED_FROM {
+            true => TOWARDS_BEST * room + PROBE * idle_s.powi(3) - INTEGRAL * excess_s,
+            // The integral must not wind up while the queue of a sudden overload is worked off.
+            false if is_draining => 0.0,
+            false => -INTEGRAL * excess_s.min(LARGEST_EXCESS_S),
+        };
         let integral = self.integral.unwrap_or(0.0) + slope * elapsed.as_secs_f64();
         self.integral = (integral < 0.0 || excess_s > 0.0).then_some(integral.clamp(LEAST, 0.0));
         let admitted =

@@ -1,0 +1,62 @@
+# A stall is no overload
+
+**A level's controller now knows how fast its bottleneck has lately gone. A queue that forms well below that speed gets time to drain, and a level that stands well below it falls at once.**
+
+## The problem
+
+After a hiccup of a second, [over half of a counterparty's trades were refused for 6 s](three-sites-on-machines.md). A sudden overload took 4 s to control. Goodput at 32,000 a second [had halved](format-5-against-format-4.md).
+The last was mostly [a bug in the sequencer](bugs/1430-the-intake-thread-slept-on-unread-sockets.md), which may have caused some of those hiccups too.
+
+The old rule excused a stall only in a member's stream, and only for 0.4 s after it. The queue that the stall had left then raised the level, and every refused trade stayed out until that was gone.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Drop a level as soon as its queue has gone | Argued. Under a lasting overload that lets the whole flood in again |
+| Hold every call that a level stops until its deadline | Argued. Held calls take their clients' places, and admitted ones then wait behind them |
+| Set the level from the ratio of offered to served work | Argued. The leader counts envelopes and the nodes count calls, and a queue in front of the leader shows in neither |
+| **Keep the best recent speed, and compare** | Chosen. It replaces the rule on stalled readers, and serves the ledger as well as a member |
+
+A bottleneck has stalled if its delay reaches 180 ms while it runs at under 30% of its best speed of the last few seconds, or if the log stands still. No level then begins for five times that delay, and for at most 5 s.
+Paces still protect the reader meanwhile, and nodes hold the calls that those stop.
+
+Four smaller changes came from the levels' own metrics.
+
+- When a level fell to nothing, its whole backlog was told to retry within a second. A refused trade now keeps the spacing of the highest level that it has met.
+- A trade that a brief level had refused then waited for spare room, which a burst that can wait never leaves. That cost it 8 s. It now needs room only after an overload that has lasted.
+- A high level refuses its calls from the start, and does not hold them.
+- The ledger's own delay pauses work that can wait, and retries with it.
+
+## In the model
+
+`sequencer/src/tests/levels.rs` has the production cores. A counterparty runs at 60% of its capacity, and trades have 3 s.
+
+| for one second | refusals and the longest wait, before | after |
+| --- | --- | --- |
+| the counterparty all but stops | 19,976 and 4.1 s | 0 and 1.6 s |
+| it is frozen | 13 and 2.0 s | 0 and 1.6 s |
+| the log stands still | 0 and 1.9 s | 0 and 1.9 s |
+
+**We aimed to control a sudden overload within a second, and missed.** Goodput is back at capacity after 2 s at twice the load, and after 3 s at four times, where it took 2.5 and 3.5 s. The new test asserts what was reached, and not that aim.
+Over a second's work is in the log before a level can act, and the calls that paces have held come in behind it. Trusting the length of a line sooner gained nothing.
+Faster probing ends a level sooner, but the sides of a trade then disagree more often: for 12 trades in 100 with a linear ramp, against 7.
+
+The busiest bank still gets 0.67 of the mean share in the model, since there it has no more of a processor than any other, and so has a level of its own.
+
+## On real nodes
+
+These are single runs of `bench --rate 32000 --seconds 20 --contracts 2000000`, in a `quick` build on a quiet machine of 32 cores. All have one seed, whose load swings between 16,000 and 47,000 a second. The machine commits about 27,000 at most.
+Runs that should be alike differ by a third, so small differences mean nothing.
+
+| build | goodput | committed | on time for the busiest member, and for the 50th |
+| --- | --- | --- | --- |
+| before, while the host held its processors back | 1,552 | 13,549 | 1% and 7% |
+| the new controller alone | 3,038 | 17,196 | 5% and 11% |
+| with refusals in place of holds, the ledger's pause, and a larger window for each client's stream | 17,451 | 21,545 | 39% and 63% |
+| that, without the decider's thread | 12,566 | 20,612 | 24% and 44% |
+| that, with batches eight times as large | 11,291 | 20,955 | 19% and 46% |
+| that, without the intake thread's sleep | 18,797 | 22,816 | 47% and 63% |
+| that, without the sleep and the decider, and with gaps twice as long | 21,642 | 25,076 | 61% and 71% |
+
+Of the longer gaps we kept only those that follow the ledger's delay. The others follow the flow, and would slow a busy ledger that has processors to spare.
