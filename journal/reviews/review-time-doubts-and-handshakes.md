@@ -17,3 +17,9 @@ It covers the fixes of bugs 988, 1191, 1335, 1420 and 1460 to 1464, and the merg
 **Changed tests.** Those of handshakes, knocks, the backlog, sites, rotations and the keeper only follow new signatures or share a helper. Each asserts what it did before.
 
 **A wrong guess.** An earlier reading had argued that what was left of bug 1191 gave no wrong answer. A test then put the log 600 s ahead.
+
+## Later commits, by reading
+
+- **The simulator's wider rule for a cold start is sound.** It is less strict than before, but the replicas do begin a new run when a majority is unconfirmed. It still needs an entry that the log lacks, so it cannot excuse a lost commit.
+- **1465 holds.** Raft takes nothing from an append that begins before its snapshot.
+- **1466 holds.** It can only halt. After an ordinary loss of power, the majority that elected the greatest log is still willing to follow it.
