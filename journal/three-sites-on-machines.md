@@ -95,3 +95,20 @@ What to try next, in this order:
 
 The quicker twin now sends all attempts, a twin that lags raises no level, and the leader exports each level with its delay. The question is whether the slower twin really was the limit,
 and which delay raises a level next as the rate rises. One machine cannot say, since there all nodes starve together. The layout is the same.
+
+| build | load | seconds | goodput | refused as overloaded | what happened |
+| --- | --- | --- | --- | --- | --- |
+| `da628a81` | 8,000/s | 50 | 6,432 | 7.1% | It ran at 11,500 a second through one top of the swing. Twice it stuck at 6,000 for 6 to 10 s, with idle processors. |
+| with drafts of `28ca5c89` and `4f3cd556` | 8,000/s | 45 | 6,477 | 2.0% | It ran at 12,000 to 14,000 a second, and had one episode of 4 s. The leader's machine lost a fifth of its time to its host. |
+| the same | 16,000/s | 32 | 3,913 | 61% | The counterparty's level went to 95% twice. Commits fell below 3,000 a second for 3 to 6 s with empty queues, and the lead moved once. |
+
+Every guarantee held. No audit was made after these three.
+
+**The slower twin was only part of it.** While it stuck, no reader lagged, but the busiest members' submissions all waited 0.2 s. My guesses were that both twins were sending, and then lost packets. Both were wrong.
+The leader's intake thread slept up to 64 times without reading its sockets, which was found on one machine at the same time (`28ca5c89`).
+
+The third run led to a slower rise and a faster fall of levels (`77578dd3`). The driver's bound of 8,000 open calls for each participant may have added to it, and is now 24,000 for one with twins (`9c87a5af`).
+
+## The last runs
+
+The question is which rate the finished code holds for ten minutes through one counterparty, and whether the loss of a site still costs what it did. The layout is the same.
