@@ -61,7 +61,7 @@ def a_replays_figures_are_true():
     c = Cluster({"central-bank": 1})
     shutil.rmtree(c.dir)
     output = lambda file, *words: open(c.root + file, "w").write(subprocess.check_output([BINARY, *words], text=True, stderr=subprocess.DEVNULL))
-    output("/trace", "trace", "peak", "--scale", "0.04", "--contracts", "100000", "--seconds", "20"), output("/consortium.toml", "consortium", c.root + "/trace")
+    output("/trace", "trace", "peak", "--scale", "0.04", "--contracts", "100000", "--seconds", "20"), output("/consortium.toml", "consortium", "--sequencers", "3", c.root + "/trace")
     c.cli("init", c.root + "/consortium.toml")
     c.nodes = sorted(os.listdir(c.dir + "/nodes"))
     c.up()
