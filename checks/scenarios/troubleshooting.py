@@ -408,7 +408,7 @@ def another_version_is_put_right():
     harness.BINARY = BINARY
     c, cash, a = funded(SMALL)
     versions = [re.search(r"format version (\d+)", subprocess.check_output([it, "--version"], text=True))[1] for it in (old, BINARY)]
-    assert versions[0] != versions[1], versions
+    assert not 4 <= int(versions[0]) <= int(versions[1]), "OLD_BUILD must be of a format that this build does not read, such as 3"
     files = lambda folder: {path: open(path, "rb").read() for path in glob.glob(folder + "/**", recursive=True) if os.path.isfile(path) and "lock" not in path.lower()}
 
     def is_named(node, stops):
