@@ -81,6 +81,27 @@ def a_new_calendar_counts_at_once() -> str:
 
 
 @scenario
+def offers_match_though_their_opening_moves() -> str:
+    """D3"""
+    c, cash, a, _ = bank(replicas=2)
+    issue(cash, "bank-a", 100)
+
+    def offer(words: str, party: str, quantity: int) -> None:
+        terms = f"--reference o{quantity} --settle-from 2031-03-01 --settle-within 1h --as {party}"
+        c.cli("offer", *words.format(quantity).split(), *terms.split())
+
+    sides = [("deliver {} EUR --to bank-b", "bank-a"), ("receive {} EUR --from bank-a", "bank-b")]
+    for quantity, (first, second) in enumerate([sides, sides[::-1]], 1):
+        set_calendar(c, (ahead(300), ahead(900)))
+        offer(*first, quantity)
+        set_calendar(c, (ahead(200 * quantity), ahead(900)))
+        offer(*second, quantity)
+    set_calendar(c, (ahead(2), ahead(900)))
+    must(until(lambda: c.balance("bank-b") == 3, 30), a.call("offers", party="bank-a"))
+    return "offers for one date matched although its opening moved between them, and settled at its last opening"
+
+
+@scenario
 def holds_outlast_a_lost_log() -> str:
     """I46"""
     c, cash, a, b = bank("backup_interval_ms = 500", replicas=2)

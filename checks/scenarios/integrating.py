@@ -1,4 +1,4 @@
-"""Scenarios about the Java client, the ISO 20022 gateway over HTTPS, and a netting agent that is away."""
+"""Scenarios about the Java client, imports, the ISO 20022 gateway over HTTPS, and a netting agent that is away."""
 
 import http.client
 import json
@@ -148,6 +148,18 @@ def gateways_settle_in_parts_over_https() -> str:
             must(gateway.values(kind, path) == expected, gateway.party, kind, path, "is", gateway.values(kind, path))
     must("unwanted" not in buyer.values("sese.024", "AcctOwnrTxId"), "an instruction with a wrong token was taken")
     return "wrong tokens opened nothing, accepted messages outlasted kills, and confirmations and statements had both parts"
+
+
+@scenario
+def an_unquoted_amount_is_refused() -> str:
+    """G16"""
+    c, _, _, _ = bank()
+    file = Path(c.root, "positions.csv")
+    for amount, imported in [("12,34,567", 0), ("1,500", 0), ("1,5", 0), ("1,23456", 0), ("1234567", 1234567)]:
+        file.write_text(f"owner,instrument,amount,note,desk,source\nbank-a,EUR,{amount}\n")
+        said = c.cli("import", str(file), "--as", "central-bank", check=False)
+        must(c.balance("bank-a", at_least=ahead(0)) == imported, amount, "was imported as", c.balance("bank-a"), said)
+    return "no amount that runs into the next column was imported"
 
 
 @scenario
