@@ -74,6 +74,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [Dates and controls](dates-and-controls.md) | A party's own vote enforces its dates, holds and high priorities, as of the request's timestamp. | current |
 | [Batches](batches.md) | A netting batch is one request, and one that aborts leaves gross settlement as it found it. | current |
 | [Searching for batches](searching-for-batches.md) | The agent asks each host what it needs, in place of collecting releases. Scarce cash goes first where it may come back. | current |
+| [Where a wave strands value](where-a-wave-strands-value.md) | An account saves for as long as its gridlock is clearing. The first waves of a million, and what limits them. | current |
 | [The ISO 20022 gateway](the-iso-20022-gateway.md) | An ordinary client with a transactional outbox, whose reader drops no element unseen. | current |
 | [Offers](offers.md) | Only the receiver's node matches offers, and ordinary instructions settle them. | current |
 | [Trades that fall due together](trades-that-fall-due-together.md) | Waiting instructions take their turns at a pace that follows the ledger's own delay. | current |
@@ -689,7 +690,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1451: [a veto of a leap wore off](bugs/1451-a-veto-of-a-leap-wore-off.md), from [a second reading of time, doubts and handshakes](reviews/review-time-doubts-and-handshakes.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1511: [consent could not be repeated after the import](bugs/1511-consent-could-not-be-repeated.md)
-- 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md)
+- 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md), with [a second reading](reviews/review-a-wide-registry.md)
 - 1262: [a closed statement gained fails](bugs/1262-a-closed-statement-gained-fails.md)
 - 1263: [consent overloaded its own node](bugs/1263-consent-overloaded-its-own-node.md)
 - 1142: [the simulator forbade what the fix of 628 requires](bugs/1142-the-simulator-forbade-what-628-requires.md)

@@ -81,7 +81,7 @@ These ran on four cores of a busy machine, with 15 participants and 20 to 50 ord
 In the last, the search's own functions took 5 to 8% of a node's time. But it kept its full rate while gross settlement backed off. A node now halves its suggestions, up to three times,
 while the ledger's delay is over 160 ms, and such turns keep to the 80 ms of [dated ones](trades-that-fall-due-together.md). What those two changes gain by themselves was not measured.
 
-**At full size the bar is not met.** These are three runs of each build, alternately and with new seeds, on a quiet machine of 32 cores that all 155 nodes shared.
+**At full size the bar was not met.** [A later entry](where-a-wave-strands-value.md) has the cause, and the rules that replaced the order and the saving above. These are three runs of each build, alternately and with new seeds, on a quiet machine of 32 cores that all 155 nodes shared.
 The command was `bench --seconds 90 --contracts 2000000 --wave 35000:200000:55000`, in a `quick` build, with 4,000 ordinary trades a second. The checker found nothing.
 
 | | within 55 s | p99 of ordinary trades over the whole run | their p99.9 |

@@ -331,12 +331,12 @@ fn cash_is_not_saved_across_the_days_cut_off() {
 
 /// `a` is funded with 1,000 EUR and owes more. It then receives something every two seconds.
 #[test]
-fn cash_is_saved_while_a_gridlock_clears_but_not_beyond_35_s_or_near_the_deadline() {
-    for (time_left, saved_for) in [(HOUR / 2, 36 * SECOND), (34 * SECOND, 10 * SECOND)] {
+fn cash_is_saved_while_a_gridlock_clears_but_not_beyond_45_s_or_near_the_deadline() {
+    for (time_left, saved_for) in [(HOUR / 2, 46 * SECOND), (24 * SECOND, 10 * SECOND)] {
         let mut stage = market("registrar");
         stage.pause("registrar");
         agree(&mut stage, &[("a/away", "a pays c 1000 EUR"), ("a/never", "a pays c 9000 EUR")]);
-        let receipts = Vec::from_iter((0..20).map(|it| format!("b/{it}")));
+        let receipts = Vec::from_iter((0..25).map(|it| format!("b/{it}")));
         for name in &receipts {
             let controls = |who: &str| Controls { is_held: who == "b", ..netting() };
             agree_with(&mut stage, (name, "b pays a 1 EUR"), controls);

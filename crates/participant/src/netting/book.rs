@@ -24,7 +24,7 @@ const GROSS_FIRST: Duration = Duration::from_secs(1);
 /// That time doubles with each release, this many times at most.
 const MAX_DOUBLINGS: u32 = 5;
 /// This close to its deadline, any payment is preferred. Time is then scarcer than funds.
-const PRESSING: Duration = Duration::from_secs(25);
+const PRESSING: Duration = Duration::from_secs(15);
 
 /// The book numbers its entries, and never gives a number twice.
 pub type Serial = u64;

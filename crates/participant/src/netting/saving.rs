@@ -10,7 +10,7 @@ use ledger::Offset;
 /// An account saves for this long after it has been funded, and after each settlement that shows the gridlock to be clearing.
 const SAVING: Duration = Duration::from_secs(3);
 /// But it stops this long after it has been funded.
-const MAX_SAVING: Duration = Duration::from_secs(35);
+const MAX_SAVING: Duration = Duration::from_secs(45);
 /// The greatest balance is forgotten after this long, so that the next day's funding counts too.
 const MEMORY: Duration = Duration::from_secs(600);
 
