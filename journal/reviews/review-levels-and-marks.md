@@ -1,6 +1,6 @@
 # A second reading of the levels' controller and of late marks
 
-This reading covers `75306ac8`, `2cf7af86`, `28ca5c89` and `4f3cd556`. It was done by reading the code, and the metrics of two runs on separate machines. **It found no loss and no wrong answer.**
+This reading covers `75306ac8`, `2cf7af86`, `28ca5c89`, `4f3cd556` and `77578dd3`. It was done by reading the code, and the metrics of two runs on separate machines. **It found no loss and no wrong answer.**
 
 | suspicion | finding |
 | --- | --- |
@@ -10,7 +10,7 @@ This reading covers `75306ac8`, `2cf7af86`, `28ca5c89` and `4f3cd556`. It was do
 | Members' own figures overflow the controller. | Each delay is cut to a second before it is multiplied. |
 | The longer of two twins' waits counts. | It is the longer of the member's last two reports, which may both be one twin's. Twins read the same stream and report about as often, so we left it. |
 
-Two weaknesses cost goodput, and were open at this reading.
+Two weaknesses cost goodput. The first is open, and `77578dd3` has mended the second for levels of a half or more.
 
 - **A new leader sheds nothing for 2 s.** At 16,000 trades a second through a counterparty, the lead moved and the level fell to nothing. Paces still act in that time.
 - **A member's level holds calls for up to 1.5 s, where the ledger's refuses them.** Held calls take a client's places. A counterparty's admitted calls then wait behind them, while the other sides are sequenced.
