@@ -114,12 +114,13 @@ fn the_loop_leaves_a_thread_that_clients_keep_busy() {
 fn a_burst_is_borne_and_a_lasting_load_is_remembered() {
     let mut excess = Excess::default();
     // Each step is so many periods of 60 ms, and how much of each is busy.
-    let steps = [(100, 30), (1, 60), (10, 0), (2, 60), (99, 0), (1, 0), (60, 31), (500, 30)];
+    let steps =
+        [(100, 30), (1, 60), (1, 50), (10, 0), (2, 60), (99, 0), (1, 0), (60, 31), (500, 30)];
     let verdicts = steps.map(|(periods, busy_ms)| {
         for _ in 0..periods {
             excess.add(Duration::from_millis(busy_ms), Duration::from_millis(60));
         }
         excess.is_high
     });
-    assert_eq!(verdicts, [false, false, false, true, true, false, true, true]);
+    assert_eq!(verdicts, [false, false, false, false, true, true, false, true, true]);
 }
