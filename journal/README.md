@@ -688,6 +688,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1430: [the sequencer's intake thread slept on unread sockets](bugs/1430-the-intake-thread-slept-on-unread-sockets.md)
 - 1450: [a repeated release lifted a later hold](bugs/1450-a-repeated-release-lifted-a-later-hold.md)
 - 1451: [a veto of a leap wore off](bugs/1451-a-veto-of-a-leap-wore-off.md), from [a second reading of time, doubts and handshakes](reviews/review-time-doubts-and-handshakes.md)
+- 1452: [a funded instruction expired behind an overtaken one](bugs/1452-a-funded-instruction-expired-behind-an-overtaken-one.md), from [a second reading of where the last changes meet](reviews/review-where-the-last-changes-meet.md)
 - 1261: [an unquoted separator cut an amount short](bugs/1261-an-unquoted-separator-cut-an-amount.md)
 - 1511: [consent could not be repeated after the import](bugs/1511-consent-could-not-be-repeated.md)
 - 1480: [guesses at an amount's shape let others through](bugs/1480-guesses-at-an-amounts-shape.md), with [a second reading](reviews/review-a-wide-registry.md)

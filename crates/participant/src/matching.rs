@@ -12,7 +12,8 @@ use std::time::Duration;
 use base::FlatSet;
 use base::version::Feature;
 use ledger::{
-    Code, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term, TradeKey,
+    Code, Hours, Instruction, InstructionState, Leg, Obstacle, Offset, Outcome, Party, Term,
+    TradeKey,
 };
 use seal::{Contribution, Directory};
 use store::{Read, StoreError};
@@ -66,6 +67,8 @@ pub struct Assessment {
     /// The first thing that the party is short of, or else what it awaits its turn at.
     pub lack: Option<Shortfall>,
     pub rank: Rank,
+    /// See [`MatchState::halfway`].
+    pub halfway: Offset,
     /// What it keeps from instructions of lower priority.
     pub high_needs: Vec<Shortfall>,
     /// With the offset from which it is due.
@@ -87,6 +90,7 @@ impl Assessment {
             suspensions: Vec::new(),
             lack: None,
             rank: Rank::default(),
+            halfway: Offset::ZERO,
             high_needs: Vec::new(),
             next: None,
             is_last_side: false,
@@ -290,6 +294,7 @@ impl MatchState {
             suspensions,
             lack,
             rank,
+            halfway: self.halfway(rank.window.hours, context),
             high_needs,
             next,
             is_last_side,
@@ -394,6 +399,13 @@ impl MatchState {
     /// The earliest of the trade's times that the node has heard of.
     pub fn deadline(&self) -> Offset {
         self.heard.values().map(|it| it.term.end()).fold(self.life.term.end(), Offset::min)
+    }
+
+    /// By then half of its time has gone, from its filing to the trade's deadline or the end of its `hours`.
+    pub fn halfway(&self, hours: Hours, context: &Context) -> Offset {
+        let filed_at = self.life.filed_at;
+        let cut_off = context.calendar().next_end(hours, filed_at).unwrap_or(Offset::MAX);
+        filed_at.plus(self.deadline().min(cut_off).since(filed_at) / 2)
     }
 
     /// No attempt is released before this. A pause takes at most half of the time that is left.

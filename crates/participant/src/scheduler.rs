@@ -369,10 +369,8 @@ impl Scheduler {
         if may_net {
             self.netting.book.recover(db, snapshot.context(), &case, snapshot.offset())?;
         }
-        if let Some(life) = waitlisted
-            && let Some((resource, place)) = life.place(&case.1)
-        {
-            self.waitlists.join(resource, place, life.filed_at);
+        if let Some(it) = waitlisted {
+            self.waitlists.join(it.resource, it.place, it.first_half);
         }
         let is_refused = matches!(finding, Finding::RefusedUntil(_) | Finding::Overloaded(_));
         self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(is_refused);

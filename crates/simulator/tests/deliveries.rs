@@ -178,3 +178,26 @@ fn the_funds_of_a_slow_attempt_are_not_offered_to_another_delivery() {
     let attempts = |name| stage.instruction("c", name).unwrap().attempts.len();
     assert_eq!(["c/t1", "c/t2"].map(attempts), [1, 0]);
 }
+
+#[test]
+fn a_funded_delivery_does_not_run_out_of_time_behind_an_overtaken_one() {
+    let second = Some(Duration::from_secs(1));
+    // The balance covers the smaller amount at once, and the larger only after the receipt.
+    for amount in [20, 92] {
+        for (of_b, of_c) in [(MINUTE, second), (second, MINUTE)] {
+            let mut stage = Stage::default();
+            stage.fund("b", "100 EUR");
+            deliver(&mut stage, "c/large", 100, Priority::Unspecified);
+            deliver(&mut stage, "c/small", 10, Priority::Unspecified);
+            stage.fund("c", "100 BOND");
+            let urgent = trade("c/urgent", &format!("c pays b {amount} BOND, b pays c 1 EUR"));
+            stage.instruct_within(of_b, "b", urgent.clone()).unwrap();
+            stage.instruct_within(of_c, "c", urgent).unwrap();
+            stage.coordinate_within(of_c, "c/urgent", &["b", "c"]).unwrap();
+            stage.fund("c", "2 BOND");
+            assert_eq!(stage.balance("b", "BOND", "b"), 10);
+            pass(&mut stage, 20);
+            assert_eq!(stage.balance("b", "BOND", "b"), 10 + amount, "{of_b:?} {of_c:?}");
+        }
+    }
+}

@@ -2,6 +2,8 @@
 //!
 //! None of it gives an answer. So a helper can put it on a list, which the core works through in the log's order.
 
+use std::ops::Range;
+
 use ledger::{InstructionChange, Offset, Party};
 use store::StoreError;
 
@@ -15,8 +17,8 @@ pub enum Consequence {
     ClearTimer(Expiry),
     /// The case next has something to send at that offset, if at all.
     Due(InstructionKey, Option<Offset>),
-    /// The offset is when the instruction was filed.
-    JoinWaitlist(Resource, WaitKey, Offset),
+    /// The range is the first half of the instruction's time.
+    JoinWaitlist(Resource, WaitKey, Range<Offset>),
     LeaveWaitlist(Resource, WaitKey),
     Released {
         case: InstructionKey,
@@ -101,8 +103,8 @@ impl Step<'_> {
             Consequence::SetTimer(expiry) => self.expiries.insert(expiry.clone()),
             Consequence::ClearTimer(expiry) => self.expiries.remove(expiry),
             Consequence::Due(case, due) => scheduler.set(case, *due),
-            Consequence::JoinWaitlist(resource, place, filed_at) => {
-                scheduler.waitlists.join(resource.clone(), place.clone(), *filed_at)
+            Consequence::JoinWaitlist(resource, place, first_half) => {
+                scheduler.waitlists.join(resource.clone(), place.clone(), first_half.clone())
             }
             Consequence::LeaveWaitlist(resource, place) => {
                 scheduler.waitlists.leave(resource, place)

@@ -3,6 +3,7 @@
 //! Assembling an attempt costs more than deciding a trade. A look therefore changes nothing in the
 //! scheduler, so that a busy node can take many on other threads, and hear later what they found.
 
+use std::ops::Range;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::matching::{Assessment, FollowUp, MatchState, needs_under};
 use crate::scheduler::deferred::Wait;
 use crate::scheduler::line::{Refusals, Ticket};
 use crate::scheduler::precedence::MAX_PRECEDENCE;
-use crate::state::schema::{InstructionKey, InstructionRecord, Resource, WaitKey};
+use crate::state::schema::{InstructionKey, Resource, WaitKey};
 use crate::{CallError, Context, LedgerSnapshot};
 
 /// A message that could not be made is tried again after this long.
@@ -41,7 +42,7 @@ pub struct Report {
     pub look: Look,
     pub finding: Finding,
     /// The instruction stands in a waitlist, and its last turn may have been lost.
-    pub waitlisted: Option<Box<InstructionRecord>>,
+    pub waitlisted: Option<Box<Queued>>,
     /// It allows netting, and the node may have lost its entry in the book.
     pub may_net: bool,
     pub has_sent_attempt: bool,
@@ -62,15 +63,16 @@ pub enum Finding {
     MustWait(Ticket),
     /// The follow-up has time to spare, and there is no room for it now.
     Deferred(Wait),
-    /// Its funds are meant for others or have gone to them, so it waits for a turn until that offset.
+    /// Its funds are meant for others or have gone to them, so it waits for a turn until that offset, in a place that has no row.
     Queued(Box<Queued>, Offset),
 }
 
-/// A place in a waitlist for an instruction to which the core has given none.
+/// An instruction's place in a waitlist.
 pub struct Queued {
     pub resource: Resource,
     pub place: WaitKey,
-    pub filed_at: Offset,
+    /// It lasts from the filing until [halfway](MatchState::halfway).
+    pub first_half: Range<Offset>,
 }
 
 /// All that a look reads.
@@ -149,13 +151,12 @@ impl Look {
                 && !self.has_turn
                 && !it.needs_expired_party(scene.snapshot.context())
         });
-        Ok(Report {
-            look: self,
-            finding,
-            may_net,
-            has_sent_attempt,
-            waitlisted: waitlisted.map(|it| it.life.into()),
-        })
+        let waitlisted = waitlisted.and_then(|it| {
+            let (resource, place) = it.life.place(&self.case.1)?;
+            let first_half = it.life.filed_at..it.halfway(place.hours, scene.snapshot.context());
+            Some(Queued { resource, place, first_half }.into())
+        });
+        Ok(Report { look: self, finding, may_net, has_sent_attempt, waitlisted })
     }
 
     /// A new instruction does not jump the queue, and makes no attempt for which its funds have already gone.
@@ -168,7 +169,7 @@ impl Look {
         snapshot: &LedgerSnapshot,
     ) -> Result<Option<Finding>, StoreError> {
         let (now, filed_at) = (snapshot.offset(), life.filed_at);
-        let until = filed_at.plus(MAX_PRECEDENCE.min(match_state.deadline().since(filed_at) / 2));
+        let until = filed_at.plus(MAX_PRECEDENCE).min(found.halfway);
         let spends = |(due, it)| due <= now && matches!(it, FollowUp::Release | FollowUp::Assemble);
         if self.has_had_turn
             || until <= now
@@ -186,7 +187,8 @@ impl Look {
         let lack = found.lack.clone().or(snapshot.context().earmarks.clash(db, needs)?);
         Ok(lack.map(|(resource, need)| {
             let place = WaitKey::new(found.rank, filed_at, need, key.clone());
-            Finding::Queued(Queued { resource, place, filed_at }.into(), until)
+            let first_half = filed_at..found.halfway;
+            Finding::Queued(Queued { resource, place, first_half }.into(), until)
         }))
     }
 

@@ -6,8 +6,10 @@
 //!
 //! **Invariant:** those that were waiting when a precedence began keep their usual order, and no precedence lasts
 //! longer than [`MAX_PRECEDENCE`]. So an instruction whose funds never come cannot block an account.
+//! No latecomer is held for more than half of its time.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{Offset, Priority};
@@ -24,22 +26,43 @@ pub struct Precedence {
     /// What the first of the overtaken instructions needs.
     pub need: u128,
     pub latecomers: BTreeSet<WaitKey>,
+    /// These cannot wait until the end, but only until that offset. Some may have left.
+    pressed: BTreeSet<(Offset, WaitKey)>,
 }
 
 impl Precedence {
     pub fn of(overtaken: &WaitKey, since: Offset) -> Self {
         let &WaitKey { priority, need, .. } = overtaken;
-        Self { since, priority, need, latecomers: BTreeSet::new() }
+        Self { since, priority, need, latecomers: BTreeSet::new(), pressed: BTreeSet::new() }
     }
 
     pub fn ends_at(&self) -> Offset {
         self.since.plus(MAX_PRECEDENCE)
     }
 
-    pub fn on_join(&mut self, place: &WaitKey, filed_at: Offset) {
-        if self.since < filed_at && self.priority <= place.priority {
+    pub fn on_join(&mut self, place: &WaitKey, first_half: &Range<Offset>) {
+        if self.since < first_half.start && self.priority <= place.priority {
             self.latecomers.insert(place.clone());
+            if first_half.end < self.ends_at() {
+                self.pressed.insert((first_half.end, place.clone()));
+            }
         }
+    }
+
+    /// Returns when it next lets a latecomer in.
+    pub fn next_change(&self) -> Offset {
+        self.pressed.first().map_or(self.ends_at(), |(until, _)| *until)
+    }
+
+    /// Removes and returns the latecomers that have waited for half of their time.
+    pub fn let_in(&mut self, now: Offset) -> Vec<WaitKey> {
+        let mut places = Vec::new();
+        while self.next_change() <= now
+            && let Some((_, place)) = self.pressed.pop_first()
+        {
+            places.extend(self.latecomers.take(&place));
+        }
+        places
     }
 }
 

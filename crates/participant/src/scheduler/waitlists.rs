@@ -8,6 +8,7 @@
 //! **Invariant:** this decides only *when* something is sent, as the rest of the scheduler does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -265,9 +266,9 @@ impl Waitlists {
     }
 
     /// The table has this row, and its instruction is to have a turn, even if it has had one.
-    pub fn join(&mut self, resource: Resource, place: WaitKey, filed_at: Offset) {
+    pub fn join(&mut self, resource: Resource, place: WaitKey, first_half: Range<Offset>) {
         let list = self.list(&resource);
-        list.precedence.iter_mut().for_each(|it| it.on_join(&place, filed_at));
+        list.precedence.iter_mut().for_each(|it| it.on_join(&place, &first_half));
         list.waiting.insert(place);
         // The funds may be there already, and then no credit will come to stir the list.
         self.stir(&resource);
@@ -284,7 +285,7 @@ impl Waitlists {
 
     pub(super) fn queue(&mut self, case: InstructionKey, queued: Queued) {
         self.list(&queued.resource).waiting.note_rowless(queued.place.clone());
-        self.join(queued.resource.clone(), queued.place.clone(), queued.filed_at);
+        self.join(queued.resource.clone(), queued.place.clone(), queued.first_half.clone());
         self.queued.insert(case, queued);
     }
 
@@ -455,6 +456,8 @@ impl Waitlists {
             if list.precedence.as_ref().is_some_and(|it| it.ends_at() <= now) {
                 list.end_precedence();
             }
+            let pressed = list.precedence.iter_mut().flat_map(|it| it.let_in(now));
+            pressed.for_each(|place| list.waiting.insert(place));
             let (party, _) = resource.account().expect("nothing waits for a label");
             let next = list.next(db, book, &resource, funds, (context, now), &mut bypasses)?;
             if let None | Some(Next::Waiting(_)) = next {
@@ -489,8 +492,8 @@ impl Waitlists {
                     return Ok(None);
                 }
                 Some(Next::Waiting(date)) => {
-                    let ends_at = list.precedence.as_ref().map(Precedence::ends_at);
-                    let date = date.into_iter().chain(ends_at).min();
+                    let change = list.precedence.as_ref().map(Precedence::next_change);
+                    let date = date.into_iter().chain(change).min();
                     if let Some(earlier) = std::mem::replace(&mut list.next_date, date) {
                         self.dates.remove(&(earlier, resource.clone()));
                     }

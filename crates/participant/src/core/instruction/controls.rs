@@ -126,6 +126,7 @@ impl Step<'_> {
         life: &mut InstructionRecord,
         lack: Option<Shortfall>,
         (rank, high_needs): (Rank, Vec<Shortfall>),
+        halfway: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
         if let Some((resource, place)) = life.place(key) {
@@ -147,7 +148,7 @@ impl Step<'_> {
             self.in_order(Consequence::JoinWaitlist(
                 resource.clone(),
                 place.clone(),
-                life.filed_at,
+                life.filed_at..halfway,
             ));
             match place.lane() == Lane::default() {
                 true => WAITLISTS.insert(&mut self.db, &(resource, (place.need, place.key)), &()),

@@ -578,6 +578,7 @@ impl Step<'_> {
             waiting_for,
             lack,
             rank,
+            halfway,
             high_needs,
             next,
             others_are_ready,
@@ -597,7 +598,7 @@ impl Step<'_> {
             life.needed_members.clear();
         }
         self.in_order(Consequence::Due(case.clone(), next.map(|(due, _)| due.max(now))));
-        self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), now)?;
+        self.move_in_waitlists(case, &mut life, lack, (rank, high_needs), halfway, now)?;
         INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
         if Book::concerns(&life) {
             self.show_to_netting(case, &life, others_are_ready, now)?;
