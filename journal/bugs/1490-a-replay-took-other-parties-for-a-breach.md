@@ -7,4 +7,4 @@ The outside check had added parties of its own to the same participants, as it d
 
 **What caused it.** The driver follows all of a node's parties on one stream, which also shows the parties that its trace does not know. It passed over their updates only if those were older than the replay.
 
-**The fix.** The driver passes over any party that the trace does not name. One that the trace puts on another participant is still a violation.
+**The fix.** The driver passes over any party that the trace does not name. One that is shown a trade of the trace, or that the trace puts on another participant, is still a violation.

@@ -96,14 +96,22 @@ async fn follow(shared: Arc<Shared>, place: usize, stop: CancellationToken) {
             };
             let mut updates = Vec::new();
             for (name, own) in batch.parties {
-                // A cluster that others use may have parties that the trace does not know.
-                let Ok(party) = context.ids().party(&name) else { continue };
-                if parties.binary_search(&party).is_err() {
-                    if own.updates.iter().any(|it| it.offset > shared.earlier) {
+                let known = context.ids().party(&name).ok();
+                let Some(party) = known.filter(|it| parties.binary_search(it).is_ok()) else {
+                    // Parties that the trace does not know may trade on the same cluster, but may see none of its trades.
+                    let is_of_the_trace = |it: &ledger::Update| {
+                        let submitter = context.ids().party(&it.submitter).ok();
+                        submitter
+                            .and_then(|by| context.find_trade(&(by, it.trade_id.as_str().into())))
+                            .is_some()
+                    };
+                    let mut recent =
+                        own.updates.into_iter().filter(|it| it.offset > shared.earlier);
+                    if recent.any(|it| known.is_some() || is_of_the_trace(&it)) {
                         context.note_stranger(parties[0], &format!("the updates of {name}"));
                     }
                     continue;
-                }
+                };
                 for update in own.updates {
                     if update.offset > shared.earlier || update.outcome == Outcome::Committed {
                         match shared.condense(update) {
