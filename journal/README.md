@@ -705,6 +705,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1464: [a party whose extension came late was never told of the expiry](bugs/1464-a-late-extension-was-never-answered.md)
 - 1465: [a late append ended a replica that was being refilled](bugs/1465-a-late-append-ended-a-refill.md)
 - 1466: [half of the disks were put back after an election, and nothing raised the alarm](bugs/1466-half-the-disks-put-back-after-an-election.md)
+- 1467: [a newcomer applied a rotation of its keys without looking for their fate](bugs/1467-a-newcomer-applied-a-rotation-unclaimed.md)
 - [a second reading of the store, of openings and of repeated amendments](reviews/review-the-store-and-amendments.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
 - 1490: [a replay took other parties' trades for a breach](bugs/1490-a-replay-took-other-parties-for-a-breach.md)

@@ -431,6 +431,12 @@ impl Participant {
     /// `None` if the batch can be applied.
     fn search_for_key_fate(&mut self, batch: &Batch) -> Result<Option<Effects>, Fault> {
         let (keyring, governance) = (&self.context.keyring, &self.governance);
+        // Until the member is admitted, only the store follows the roster.
+        let stored = match keyring.roster().members.contains_key(&keyring.me()) {
+            true => None,
+            false => read_roster(&*self.state.snapshot())?,
+        };
+        let roster = stored.as_ref().unwrap_or(keyring.roster());
         if self.fate_search.is_none() && self.doubts_key_fates {
             let (db, read) = (self.state.snapshot(), self.position.offset);
             self.fate_search =
@@ -439,10 +445,12 @@ impl Participant {
         }
         if self.fate_search.is_none() {
             let (known, reach) = (&mut self.key_fates, (self.position.offset, self.head));
-            self.fate_search = FateSearch::confirm(known, batch, reach, keyring, governance)?;
+            self.fate_search =
+                FateSearch::confirm(known, batch, reach, (keyring.me(), roster), governance)?;
         }
         if self.fate_search.is_none() {
-            self.fate_search = FateSearch::needed_for(batch, keyring, governance, &self.key_fates)?;
+            self.fate_search =
+                FateSearch::needed_for(batch, (keyring, roster), governance, &self.key_fates)?;
         }
         let Some(search) = &mut self.fate_search else { return Ok(None) };
         let mut effects = Effects::default();

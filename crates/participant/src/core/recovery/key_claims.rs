@@ -63,13 +63,13 @@ impl FateSearch {
     /// For the first rotation in the batch that has none of the `known` fates, if there is one.
     pub fn needed_for(
         batch: &Batch,
-        keyring: &Keyring,
+        (keyring, before): (&Keyring, &Roster),
         governance: &PublicKeys,
         known: &[KeyFate],
     ) -> Result<Option<Self>, Fault> {
         let mut roster = None::<Roster>;
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
-            let earlier = roster.as_ref().unwrap_or(keyring.roster());
+            let earlier = roster.as_ref().unwrap_or(before);
             let Some(amended) = earlier.amended(delivery, governance)? else { continue };
             if let Some(keys) = shared_new_keys(earlier, &amended.roster, keyring.me())
                 && known.iter().all(|it| (it.keys, it.announced_at) != (keys, delivery.timestamp))
@@ -108,7 +108,7 @@ impl FateSearch {
         known: &mut Vec<KeyFate>,
         batch: &Batch,
         (read, head): (Offset, Option<Offset>),
-        keyring: &Keyring,
+        (me, roster): (MemberId, &Roster),
         governance: &PublicKeys,
     ) -> Result<Option<Self>, Fault> {
         for fate in Vec::from_iter(known.iter().copied().filter(|it| read < it.decided_at)) {
@@ -116,9 +116,9 @@ impl FateSearch {
             let mut search = Self {
                 undone: is_filed.then_some((fate, None)),
                 read_through: read,
-                ..Self::new(fate.keys, fate.announced_at, keyring.roster().clone())
+                ..Self::new(fate.keys, fate.announced_at, roster.clone())
             };
-            let found = search.read_ahead(batch, keyring.me(), governance)?;
+            let found = search.read_ahead(batch, me, governance)?;
             let may_come = batch.through.offset < fate.decided_at
                 && head.is_none_or(|head| fate.decided_at <= head);
             if found.is_none() && may_come {
