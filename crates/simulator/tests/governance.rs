@@ -494,3 +494,32 @@ fn lose_a_claim(range: fn(Offset, Offset) -> Abandoned) {
     let Err(participant::Fault::ReadByAbandonedFate(range)) = read(stage.now()) else { panic!() };
     assert!(range.contains(after));
 }
+
+#[test]
+fn a_newcomer_claims_its_new_keys_before_it_reads_on_wherever_its_batches_end() {
+    let mut stage = Stage::default();
+    let me = stage.registry.roster.next_member();
+    let [old, new] = [me, MemberId(900)].map(keys);
+    let (name, certificates, parties, quota) = ("d".into(), vec![], vec![], Default::default());
+    stage
+        .govern(&Change::Admit { name, keys: old.public(), certificates, parties, quota })
+        .unwrap();
+    let (to, overlap) = (Announcement::from(&new), *Change::OVERLAPS.start());
+    stage.govern(&Change::RotateKeys { name: "d".into(), to, overlap, lost: vec![] }).unwrap();
+    let keychain = envelope::Keychain::from(old).with(new);
+    let stream =
+        stage.log.iter().filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
+    let stream = Vec::from_iter(stream);
+    for split in 1..stream.len() {
+        let (governance, disk) = (keys(MemberId::GOVERNANCE).public(), MemoryStore::default());
+        let mut core = Participant::open(me, keychain.clone(), governance, Arc::new(disk)).unwrap();
+        core.on_head(stream[stream.len() - 1].timestamp);
+        let claims = [&stream[..split], &stream[split..]].map(|part| {
+            let through =
+                Position { offset: part[part.len() - 1].timestamp, ..Position::default() };
+            let batch = Batch { deliveries: part.to_vec(), through };
+            core.on_batch(&batch, &|_, _| Ok(Vec::new())).unwrap().notices.len()
+        });
+        assert_eq!((claims, core.position().offset), ([0, 1], stream[split - 1].timestamp));
+    }
+}
