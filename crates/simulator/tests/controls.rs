@@ -395,6 +395,27 @@ fn small_payments_do_not_take_the_cash_that_a_margin_call_is_collecting() {
 }
 
 #[test]
+fn a_high_priority_behind_one_that_is_collecting_is_told_that_it_waits_for_funds() {
+    const LOT: &str = "a pays b 5 BOND as L1";
+    for (held, first, second, instrument) in [
+        ("5 BOND as L1", &*format!("{LOT}, {LOT}"), LOT, "BOND"),
+        ("50 EUR", "a pays b 100 EUR", PAYMENT, "EUR"),
+    ] {
+        let mut stage = Stage::default();
+        stage.fund("a", held);
+        for (name, text) in [("c/first", first), ("c/second", second)] {
+            agree(&mut stage, name, text, Controls { priority: High, ..NONE });
+            pass(&mut stage, 2 * SECOND);
+        }
+        let funds = Obstacle::Funds(instrument.parse().unwrap());
+        assert_eq!(obstacles(&stage, "a", "c/second"), [funds]);
+        assert_eq!(obstacles(&stage, "b", "c/second"), [Obstacle::Others]);
+        stage.amend("a", "c/first", HOLD).unwrap();
+        assert_eq!(settled(&stage), ["second"]);
+    }
+}
+
+#[test]
 fn a_high_priority_holds_up_nothing_while_it_is_unmatched_or_before_its_date() {
     let mut stage = Stage::default();
     stage.fund("a", "50 EUR");

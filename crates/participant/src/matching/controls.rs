@@ -4,14 +4,18 @@
 //! that they would reject, and tells the party why it waits.
 
 use ledger::{
-    Controls, Hours, Instruction, Leg, LegKind, Obstacle, Offset, Party, Priority, Term, Window,
+    Controls, Hours, Instruction, Instrument, Leg, LegKind, Obstacle, Offset, Party, Priority,
+    Term, Window,
 };
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::MatchState;
 use crate::state::high_needs;
-use crate::state::schema::{Needs, Rank, Resource, Shortfall};
+use crate::state::schema::{Needs, RANKED_WAITLISTS, Rank, Resource, Shortfall};
+
+/// An answer reads no more than this many places of a waitlist's lane, however many wait.
+const MAX_PLACES_AHEAD: usize = 16;
 
 /// What the controls that a node knows of say about one instruction now.
 #[derive(Default)]
@@ -53,6 +57,33 @@ impl MatchState {
             window: restraints.window,
             blocks: it.controls.priority == Priority::High && is_matched && !restraints.is_held,
         })
+    }
+
+    /// Returns the instrument that an earlier instruction of high priority is still collecting, if this one
+    /// stands behind it in a waitlist. It gets no turn until the party has enough for that one.
+    pub fn collected_ahead(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Option<Instrument>, StoreError> {
+        let Some((resource, own)) = self.life.place(&self.case.1) else { return Ok(None) };
+        if own.priority != Priority::High {
+            return Ok(None);
+        }
+        let supply = resource.stored_supply(db)?;
+        for hours in Hours::ALL.into_iter().filter(|it| context.calendar().is_open(*it, now)) {
+            let lane = (resource.clone(), (Priority::High, hours));
+            for row in RANKED_WAITLISTS.with_prefix(db, &lane).take(MAX_PLACES_AHEAD) {
+                let ((_, place), ()) = row?;
+                if own <= place || now < place.from {
+                    break;
+                } else if place.blocks && supply < place.need {
+                    return Ok(resource.account().map(|(_, instrument)| instrument.clone()));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Where a side that is funded must await a turn all the same: until its window opens, or

@@ -163,6 +163,12 @@ impl LedgerSnapshot<'_> {
         let directory = &self.context.directory;
         let mut found = match_state.assess(self.db, self.context, false, self.offset)?;
         found.name_suspensions();
+        if found.waiting_for == [Obstacle::NextAttempt]
+            && let Some(instrument) =
+                match_state.collected_ahead(self.db, self.context, self.offset)?
+        {
+            found.waiting_for = vec![Obstacle::Funds(instrument)];
+        }
         let mut needed: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
         needed.extend(match_state.legs().flat_map(|leg| directory.stakeholders(leg)));
         let silent = needed.into_iter().filter(|party| directory.host(party).is_ok_and(is_silent));
