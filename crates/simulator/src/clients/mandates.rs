@@ -15,7 +15,7 @@ use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::nodes::calls::Call;
 use crate::nodes::{HostileNode, Nodes};
 use crate::tally::Group;
-use crate::witness::mandates::{Change, Decided, MandateModel, Terms};
+use crate::witness::mandates::{Change, Decided, MandateModel, Retracted, Terms};
 
 /// A change that is handed in, always under one id, until some node confirms or refuses it.
 struct Request {
@@ -32,6 +32,7 @@ struct Request {
 pub struct Mandates {
     requests: Vec<Request>,
     calls: Vec<(usize, Call<ChangeMandates>)>,
+    retracted: Retracted,
 }
 
 fn full_trust(limit: u64) -> Terms {
@@ -189,10 +190,14 @@ impl Mandates {
         self.requests.iter().any(|request| !request.is_answered())
     }
 
+    fn model<'a>(&'a self, trades: Vec<Decided<'a>>) -> MandateModel<'a> {
+        let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
+        MandateModel::new(confirmed.collect(), &self.retracted, trades)
+    }
+
     /// Holds the trades, and what every process lists, against the model.
     pub fn judge(&self, env: &mut Environment, nodes: &Nodes, trades: Vec<Decided>) -> Checked {
-        let confirmed = self.requests.iter().filter_map(|it| Some((it.confirmed_at?, &it.change)));
-        let model = MandateModel::new(confirmed.collect(), trades);
+        let model = self.model(trades);
         model.judge_trades(env)?;
         let consortium = env.consortium;
         for grantor in consortium.world.party_ids() {
@@ -207,8 +212,10 @@ impl Mandates {
         Ok(())
     }
 
-    /// The changes that were confirmed at these offsets have been lost, and are not made again.
+    /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
+    /// The nodes must revoke whatever those changes had revoked or narrowed.
     pub fn forget(&mut self, lost: &std::ops::Range<Offset>) {
+        self.retracted = self.model(Vec::new()).retracted_after(lost);
         for request in &mut self.requests {
             request.is_refused |= request.confirmed_at.take_if(|at| lost.contains(at)).is_some();
         }
@@ -293,4 +300,35 @@ fn from_ledger(
         }
     }
     shown
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_revocation_or_narrowing_must_end_a_mandate_and_a_lost_widening_must_not() {
+        let (grantor, pair) = (PartyId(0), (PartyId(1), InstrumentId(0)));
+        let grant = |limit| Change {
+            grantor,
+            revoke: None,
+            grant: vec![(pair.0, pair.1, full_trust(limit))],
+        };
+        let renewal = Change { revoke: Some((pair.0, None)), ..grant(100) };
+        for (lost, stands) in [(renewal, false), (grant(99), false), (grant(101), true)] {
+            let requests = [(10, grant(100)), (20, lost)].map(|(at, change)| Request {
+                change,
+                tempts_the_hostile_member: false,
+                was_handed_in: true,
+                confirmed_at: Some(Offset(at)),
+                is_refused: false,
+            });
+            let mut mandates = Mandates { requests: requests.into(), ..Mandates::default() };
+            mandates.forget(&(Offset(15)..Offset(25)));
+            let model = mandates.model(Vec::new());
+            let accepts = |listed| model.judge_listing(grantor, &listed, Offset(30)).is_ok();
+            assert_eq!(accepts(BTreeMap::new()), !stands);
+            assert_eq!(accepts([(pair, (full_trust(100), [0, 0]))].into()), stands);
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! shares no logic with the nodes, and judges each trade by going through all that came before it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use commit::{Ballot, Reason};
 use ledger::{Code, Offset, Outcome, Right};
@@ -20,6 +21,15 @@ pub struct Terms {
     pub limit: u64,
     pub total_limit: Option<u64>,
     pub expires_at: Offset,
+}
+
+impl Terms {
+    fn is_narrower_than(&self, old: &Self) -> bool {
+        old.rights.iter().any(|right| !self.rights.contains(right))
+            || self.limit < old.limit
+            || self.expires_at < old.expires_at
+            || self.total_limit.unwrap_or(u64::MAX) < old.total_limit.unwrap_or(u64::MAX)
+    }
 }
 
 /// One call's revocations, and then its grants.
@@ -44,7 +54,11 @@ pub struct Decided<'a> {
 /// A grantor, a grantee and an instrument.
 type Key = (PartyId, PartyId, InstrumentId);
 
+/// The mandates that the nodes must revoke by themselves, each with the start of the history that was lost.
+pub type Retracted = BTreeMap<Key, Offset>;
+
 pub struct MandateModel<'a> {
+    retracted: &'a Retracted,
     changes: BTreeMap<Offset, &'a Change>,
     trades: Vec<Decided<'a>>,
 }
@@ -82,8 +96,37 @@ fn demands(trade: &Trade) -> Vec<Demand> {
 
 impl<'a> MandateModel<'a> {
     /// Each change comes with the offset at which it was confirmed.
-    pub fn new(changes: BTreeMap<Offset, &'a Change>, trades: Vec<Decided<'a>>) -> Self {
-        Self { changes, trades }
+    pub fn new(
+        changes: BTreeMap<Offset, &'a Change>,
+        retracted: &'a Retracted,
+        trades: Vec<Decided<'a>>,
+    ) -> Self {
+        Self { retracted, changes, trades }
+    }
+
+    /// Adds the mandates that were revoked or narrowed at the `lost` offsets to those of earlier losses.
+    pub fn retracted_after(&self, lost: &Range<Offset>) -> Retracted {
+        let mut retracted = self.retracted.clone();
+        let granted = self
+            .changes
+            .values()
+            .flat_map(|change| change.grant.iter().map(|it| (change.grantor, it.0, it.1)));
+        for key in granted {
+            for &at in self.changes.keys().filter(|at| lost.contains(at)) {
+                if let Some((old, _)) = self.on_file(key, Offset(at.0 - 1))
+                    && at <= old.expires_at
+                    && self.on_file(key, at).is_none_or(|(new, _)| new.is_narrower_than(old))
+                {
+                    retracted.entry(key).or_insert(lost.start);
+                }
+            }
+        }
+        retracted
+    }
+
+    /// The clients grant nothing after a loss, so such a mandate never comes back.
+    fn is_retracted(&self, key: Key, at: Offset) -> bool {
+        self.retracted.get(&key).is_some_and(|since| *since <= at)
     }
 
     /// The terms at `at`, expired or not, and the offset from which their total counts.
@@ -155,6 +198,15 @@ impl<'a> MandateModel<'a> {
                         env.consortium.names.instrument(instrument)
                     )
                 };
+                // The issuer's node learns of this only with the repetition, so it may still look at funds.
+                if self.is_retracted(demand.key, at) {
+                    require!(
+                        decided.outcome != Outcome::Committed,
+                        "{id} committed under a mandate from {} that a lost history had retracted",
+                        whose()
+                    );
+                    is_covered = false;
+                }
                 // A trade that commits was in flight or committed from its request on.
                 let certain = |it: &Decided| it.requested_at < at && !it.may_be_instructed;
                 if let Some(lack) = self.lack(&demand, at, certain) {
@@ -203,7 +255,9 @@ impl<'a> MandateModel<'a> {
         let pairs = granted.map(|it| (it.0, it.1)).chain(listed.keys().copied());
         for pair in BTreeSet::from_iter(pairs) {
             let key = (grantor, pair.0, pair.1);
-            let due = self.on_file(key, at).filter(|(terms, _)| at < terms.expires_at);
+            let due = self
+                .on_file(key, at)
+                .filter(|(terms, _)| at < terms.expires_at && !self.is_retracted(key, at));
             let shown = listed.get(&pair);
             require!(
                 shown.map(|it| &it.0) == due.map(|it| it.0),
