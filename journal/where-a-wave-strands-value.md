@@ -71,6 +71,6 @@ When the 306,000 that were left expired at one instant, other trades waited for 
 ## Netted offers in the simulator
 
 Seeds from 76000000000 draw offers that allow netting, and rings of them. Of the first 2,148, five failed. Two found faults in the fix of [1520](bugs/1520-an-undecided-batch-held-up-gross-trades.md).
-In 76000001266 an instruction of high priority waited for ever for a lot. By reading, an earlier high one that sends that lot twice was collecting it, as it may, and the witness allows for that only with amounts. I did not confirm this.
-76000002344 and 76000002476 lose most sequencers' disks, and a grantor then lists no mandate where the witness expects one. The cause is not known. A revocation that was repeated after the loss would explain it.
+In 76000001266 an instruction of high priority waited for a lot, and named the wrong obstacle, which is [1525](bugs/1525-a-blocked-high-priority-named-the-wrong-obstacle.md).
+In 76000002344 and 76000002476 the witness expected a mandate that had rightly been revoked again after a disaster, which is [1526](bugs/1526-the-model-forgot-lost-revocations.md).
 All three ran on the code just before `718a3a8e` was rebased, and other changes of timing have since made them pass, which fixes nothing. 200 further seeds passed once rings also allowed parts.

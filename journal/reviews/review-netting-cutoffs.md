@@ -22,3 +22,10 @@ It found one bug, [1481](../bugs/1481-cash-was-saved-across-the-cut-off.md), whi
 | the simulator's audit of verdicts | It lets its mediator see the time pass before each entry, and still demands equal bytes. |
 | the simulator's pairing of offers | It also asks for opposite directions, which a ring of two needs. |
 | the waitlists' test of the least window | It gained a case. |
+
+A later second reading judged two more changes, by reading.
+
+| test | verdict |
+| --- | --- |
+| the rings of offers that allow parts, in `6028d5c1` | No assertion changed, and parts now race with batches. But only a ring of the unissued instrument must be netted, so half as many rings carry that demand. The test of these seeds still requires that some do settle. |
+| `cash_is_saved_while_a_gridlock_clears_...` | It is as strict. It follows the constants to 45 s and 15 s, which the manual states, and still demands exact waits of 46 s and 10 s. Its 25 receipts last for 50 s, so a saving without an end would fail it. |
