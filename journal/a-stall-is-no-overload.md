@@ -60,3 +60,29 @@ Runs that should be alike differ by a third, so small differences mean nothing.
 | that, without the sleep and the decider, and with gaps twice as long | 21,642 | 25,076 | 61% and 71% |
 
 Of the longer gaps we kept only those that follow the ledger's delay. The others follow the flow, and would slow a busy ledger that has processors to spare.
+**The final code was not timed on that machine.** Nor were its last constants, which came after a counterparty's level had overshot to 95% across three sites. They were tried only in the model and in the runs below.
+
+### The scripts, on a busy machine
+
+Compilers shared their cores, at a load average of about 100. Script 990 gives four cores to the nodes and four to the driver.
+
+| script and build | result |
+| --- | --- |
+| 990, a trial of the new controller | It held. Capacity was 3,229, and goodput at twice that 2,617 |
+| 990, the final code | **It broke.** Capacity was 4,367, and at twice that 1,800 a second committed, 358 of them in time. At four times, goodput was 1 |
+| twice that capacity again, for 14 s, to read the levels | Goodput was 3,600 from the sixth second on, and the lead stayed put |
+| 991, the trial | It broke. Of 7,415 other trades, 6,963 were on time, and 90 never committed |
+| 991, with the intake thread mended | It broke. 7,009 were on time, and all committed |
+| 991, once the driver began a burst a few sends at a time | It held. 7,410 were on time, and all committed |
+
+**We did not establish why 990 broke.** Other work may have taken its cores after capacity had been measured. At four times, the driver's 200,000 open sends would also fill. Neither was observed.
+
+### Bursts
+
+These ran on the quiet machine with `--contracts 2000000`, before the intake thread was mended, and with longer gaps than were kept. **None met its 20 s.**
+
+| options | the last was final after | other trades |
+| --- | --- | --- |
+| `--seconds 21 --burst 2000:200000/s:1000 --blind 1 --settle-within-ms 40000` | 29.8 s | They had the same deadline, and waited with it |
+| `--seconds 21 --burst 2000:200000`, with only the burst edited to be instructed and have 60 s | 28.1 s | The p99 was over 300 ms, and the busiest bank's level refused some |
+| `--seconds 66 --due 45000:200000` | 25.9 s | The p99 was 220 ms |

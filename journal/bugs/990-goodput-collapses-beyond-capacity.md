@@ -7,3 +7,5 @@
 **What was done.** [Admission levels](../admission-levels.md). That entry also says how far real nodes still are from the target.
 
 **Which test shows it.** `far_beyond_capacity_goodput_holds_shares_follow_the_offers_and_the_sides_agree`, in `sequencer/src/tests/levels.rs`.
+
+**The script was later run with enough cores,** on a busy machine. [It held once and broke once](../a-stall-is-no-overload.md#the-scripts-on-a-busy-machine).

@@ -7,3 +7,5 @@
 **What was done.** [Work that can wait](../admission-levels.md#who-waits) is held at its node while a reader that it needs has enough to do. The driver gives such calls places of their own.
 
 **Which test shows it.** `a_burst_that_can_wait_is_never_refused_uses_the_room_that_is_left_and_starves_nobody`, in `sequencer/src/tests/levels.rs`.
+
+**The script was later run with enough cores.** [It holds](../a-stall-is-no-overload.md#the-scripts-on-a-busy-machine) since a change to the retries, and one to the driver.
