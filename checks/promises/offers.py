@@ -25,6 +25,7 @@ PLOTS = ["twins", "too far apart", "cancelled by both", "cancelled by one", "rel
 NUMBERS = ["offset", "quantity", "cash_amount", "tolerance", "min_partial", "settled_quantity", "settled_cash"]
 # These say that the call has had its answer.
 ANSWERS = (None, "TOO_LATE", "ID_CONFLICT", "UNKNOWN_OFFER", "INVALID_REQUEST", "NOT_COMMITTED")
+ANSWERS += ("EXPIRED", "OVERLOADED_UNTIL_DEADLINE", "INVALID_TIME", "CANCELLED", "INSTRUCTION_MISMATCH")
 
 
 def plain(offer: Any) -> dict[str, Any]:
@@ -64,12 +65,11 @@ class Offers:
 
     def answer(self, rng: Random, caller: str, method: str, **fields: object) -> tuple[Any, str | None]:
         """Makes a call at either twin until it is answered, and returns its reply and its error."""
-        while True:
+        for _ in self.api.tries(self.stopping):
             node = rng.choice(REPLICAS[self.hosts[caller]])
             reply, error = self.api.call(node, caller, method, **fields)
             if error in ANSWERS or self.api.stranded:
                 break
-            time.sleep(0.2)
         if method.endswith("Offer"):
             self.record.add(f"{self.subject}_call", method=method, sent=fields, error=error, offer=reply and plain(reply))
         return reply, error
