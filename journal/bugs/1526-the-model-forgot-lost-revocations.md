@@ -9,3 +9,4 @@ It therefore demanded the very fault that 415 fixed. The cut must fall between a
 It does not model a revocation that is lost with all its copies, or a member that withdraws all consent. A seed that meets either will fail, and must be read.
 
 **Tests.** On the old code, both seeds fail without the fix and pass with it. `a_lost_revocation_or_narrowing_must_end_a_mandate_and_a_lost_widening_must_not` stages the model alone.
+It caught a fault in the first fix, which overlooked a change that revokes and grants the same terms again. The node repeats that revocation like any other.

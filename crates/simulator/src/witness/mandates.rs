@@ -41,6 +41,15 @@ pub struct Change {
     pub grant: Vec<(PartyId, InstrumentId, Terms)>,
 }
 
+impl Change {
+    fn revokes(&self, (grantor, grantee, instrument): Key) -> bool {
+        self.grantor == grantor
+            && self
+                .revoke
+                .is_some_and(|it| it.0 == grantee && it.1.is_none_or(|it| it == instrument))
+    }
+}
+
 /// A trade that was, or may have been, submitted under mandates, and has an outcome.
 pub struct Decided<'a> {
     pub trade: &'a Trade,
@@ -112,10 +121,11 @@ impl<'a> MandateModel<'a> {
             .values()
             .flat_map(|change| change.grant.iter().map(|it| (change.grantor, it.0, it.1)));
         for key in granted {
-            for &at in self.changes.keys().filter(|at| lost.contains(at)) {
+            for (&at, change) in self.changes.iter().filter(|it| lost.contains(it.0)) {
                 if let Some((old, _)) = self.on_file(key, Offset(at.0 - 1))
                     && at <= old.expires_at
-                    && self.on_file(key, at).is_none_or(|(new, _)| new.is_narrower_than(old))
+                    && (change.revokes(key)
+                        || self.on_file(key, at).is_some_and(|(new, _)| new.is_narrower_than(old)))
                 {
                     retracted.entry(key).or_insert(lost.start);
                 }
@@ -133,10 +143,7 @@ impl<'a> MandateModel<'a> {
     fn on_file(&self, (grantor, grantee, instrument): Key, at: Offset) -> Option<(&Terms, Offset)> {
         let mut filed: Option<(&Terms, Offset)> = None;
         for (offset, change) in self.changes.range(..=at).filter(|it| it.1.grantor == grantor) {
-            if change
-                .revoke
-                .is_some_and(|it| it.0 == grantee && it.1.is_none_or(|it| it == instrument))
-            {
+            if change.revokes((grantor, grantee, instrument)) {
                 filed = None;
             }
             for (.., new) in change.grant.iter().filter(|it| (it.0, it.1) == (grantee, instrument))
