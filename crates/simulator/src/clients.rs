@@ -307,6 +307,9 @@ impl Clients {
                 answer.said = Said::Lost;
             }
         }
+        if env.scenario.repeats_retractions() {
+            self.mandates.expect_repetitions(&lost);
+        }
         self.mandates.forget(&lost);
         self.back_offices.forget(&lost);
         self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));

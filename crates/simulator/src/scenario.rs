@@ -348,6 +348,11 @@ impl Scenario {
         !self.attacks.is_empty()
     }
 
+    /// Whether participants keep the copies from which they repeat what a lost history took back.
+    pub fn repeats_retractions(&self) -> bool {
+        self.offer_count > 0
+    }
+
     /// Also returns the dice that the rest of the run throws.
     pub fn of(seed: u64) -> (Self, Dice) {
         let odd_seed = seed.checked_sub(FIRST_EVEN_SEED).unwrap_or(seed);

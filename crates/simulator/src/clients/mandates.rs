@@ -212,10 +212,13 @@ impl Mandates {
         Ok(())
     }
 
-    /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
-    /// The nodes must revoke whatever those changes had revoked or narrowed.
-    pub fn forget(&mut self, lost: &std::ops::Range<Offset>) {
+    /// The nodes must revoke whatever was revoked or narrowed at these offsets. Call it before [`Self::forget`].
+    pub fn expect_repetitions(&mut self, lost: &std::ops::Range<Offset>) {
         self.retracted = self.model(Vec::new()).retracted_after(lost);
+    }
+
+    /// The changes that were confirmed at these offsets have been lost, and no client makes them again.
+    pub fn forget(&mut self, lost: &std::ops::Range<Offset>) {
         for request in &mut self.requests {
             request.is_refused |= request.confirmed_at.take_if(|at| lost.contains(at)).is_some();
         }
@@ -324,7 +327,9 @@ mod tests {
                 is_refused: false,
             });
             let mut mandates = Mandates { requests: requests.into(), ..Mandates::default() };
-            mandates.forget(&(Offset(15)..Offset(25)));
+            let gap = Offset(15)..Offset(25);
+            mandates.expect_repetitions(&gap);
+            mandates.forget(&gap);
             let model = mandates.model(Vec::new());
             let accepts = |listed| model.judge_listing(grantor, &listed, Offset(30)).is_ok();
             assert_eq!(accepts(BTreeMap::new()), !stands);

@@ -635,7 +635,7 @@ impl ParticipantNode {
             }
             Some(Event::Epochs(epochs)) => reading.core.on_epochs(epochs),
             Some(Event::Abandoned(ranges)) => {
-                if env.scenario.offer_count > 0 && !ranges.is_empty() {
+                if env.scenario.repeats_retractions() && !ranges.is_empty() {
                     let kept = env.witness.retractions.get(&member_of(self.node.participant));
                     reading.core.account_for(ranges.clone(), self.node.replica);
                     reading.core.repeat(kept.cloned().unwrap_or_default(), Timestamp::ZERO);
