@@ -40,11 +40,13 @@ impl Archive<'_> {
     ) -> Result<(Timestamp, Vec<Timestamp>), Error> {
         let is_chained = Protocol::of(self.key.version).allows(Feature::DirectoryRows);
         let mut bytes = 0;
-        let mut pieces = Vec::from_iter(registry.split_inclusive(|change| {
+        let chain = Vec::from_iter(registry.split_inclusive(|change| {
             bytes = if bytes < PIECE_BYTES { bytes } else { 0 } + change.submission.common.len();
-            is_chained && bytes >= PIECE_BYTES
+            bytes >= PIECE_BYTES
         }));
-        pieces.extend(registry.is_empty().then_some(registry));
+        // A replica that still writes format 4 spares these too, since another may have passed the upgrade.
+        let spared = Vec::from_iter(chain.iter().map(|it| name_of(it)));
+        let pieces = if is_chained && !chain.is_empty() { chain } else { vec![registry] };
         let names = Vec::from_iter(pieces.iter().map(|it| name_of(it)));
 
         let period = |time: Timestamp| (u128::from(time.0) / SCRUB_EVERY.as_micros()) as usize;
@@ -64,7 +66,7 @@ impl Archive<'_> {
                 }
             }
         }
-        stored.retain(|it| *it < name_of(registry) && !names.contains(it));
+        stored.retain(|it| *it < name_of(registry) && !spared.contains(it));
         Ok((name_of(registry), stored))
     }
 
