@@ -16,4 +16,6 @@ We first meant to go on whenever no try was in doubt. That is wrong, since a nod
 
 **Which tests show it.** `a_release_whose_answer_is_lost_does_not_lift_a_later_hold`, in Rust against a model, and in Python on a cluster.
 
-**What is left.** A token that may amend but not read is served as before. So is a gateway that is killed between a release and its note of the answer.
+The gateway stores the revision with its task before it sends, so a restart is one more try of the same call. `a_release_that_a_killed_gateway_repeats_lifts_no_later_hold` shows that.
+
+**What is left.** A token that may amend but not read is served as before.

@@ -29,7 +29,13 @@ const TASKS_PER_READ: usize = 256;
 
 pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unreadable> {
     let (count, xml) = (read(bytes)?.requests.len(), input::decode_lossy(bytes));
-    let task = |index| Task { party: party.cloned(), xml: xml.to_string(), index, offer: None };
+    let task = |index| Task {
+        party: party.cloned(),
+        xml: xml.to_string(),
+        index,
+        offer: None,
+        revision: None,
+    };
     Ok((0..count).map(task).collect())
 }
 

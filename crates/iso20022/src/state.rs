@@ -55,6 +55,8 @@ pub struct Task {
     pub index: usize,
     /// The `MakeOfferRequest` in hex, from before its first send. So a restart repeats the very same call.
     pub offer: Option<String>,
+    /// The revision that a modification was tied to before it was sent. So a restart cannot apply it to a later one.
+    pub revision: Option<u32>,
 }
 
 /// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.

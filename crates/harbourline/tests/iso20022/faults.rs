@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
-use ledger::{Code, Offset};
+use ledger::{Amendment, Code, Offset, Reference};
 
 use crate::bank::{
     BUY, Bank, HOLD, RELEASE, SELL, TRADE, field, market, market_with_history, modification, run,
@@ -83,6 +83,41 @@ async fn gateways_that_are_killed_under_load_lose_nothing_and_mark_what_they_rep
     );
     assert_eq!(balance(test.cluster(), "bank-a", "XS0001", Offset::ZERO).await, count as u64);
     assert_eq!(balance(test.cluster(), "bank-b", "EUR", Offset::ZERO).await, 7 * count as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_that_a_killed_gateway_repeats_lifts_no_later_hold() {
+    let test = market().await;
+    let (client, seller) = (test.client("bank-b").await, party("bank-b"));
+    let mut bank = Bank::start(&test, "bank-b", "--wait-for-writer 1h");
+    let references = (0..200).map(|it| format!("R{it}").parse::<Reference>().unwrap());
+    let (references, held) = (Vec::from_iter(references), format!("{HOLD}{TRADE}"));
+    for id in references.iter().map(Reference::as_str) {
+        bank.send(&with(SELL, &[("TxId", id), ("SttlmParams", &held)]));
+        bank.send(&modification(id, id, RELEASE));
+    }
+    let is_released =
+        async |it| client.offer(&seller, it).await.is_ok_and(|it| !it.controls.is_held);
+    while !is_released(&references[0]).await {}
+    bank.kill();
+
+    let hold = Amendment { hold: Some(true), ..Amendment::default() };
+    let mut held_again = Vec::new();
+    for reference in &references {
+        if is_released(reference).await {
+            client.amend_offer(&seller, reference, hold).await.unwrap();
+            held_again.push(reference);
+        }
+    }
+    bank.restart();
+    eventually("every answer", async || {
+        bank.collect();
+        (distinct(&bank, "sese.031").len() == references.len()).then_some(())
+    })
+    .await;
+    for reference in held_again {
+        assert!(client.offer(&seller, reference).await.unwrap().controls.is_held, "{reference}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

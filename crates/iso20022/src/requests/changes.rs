@@ -1,12 +1,14 @@
 //! Cancels and modifies offers.
 
 use futures::TryFutureExt;
-use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
+use ledger::{Amendment, Code, Controls, InstructionState, OfferStatus, Problem};
+use parking_lot::Mutex;
 
 use super::{Case, Stop};
 use crate::directory::Holder;
 use crate::read::{Cancellation, Reason, Request};
 use crate::session::Session;
+use crate::state::Task;
 use crate::write::Outgoing;
 use crate::write::answers::{Verdict, cancellation_status, modification_status};
 
@@ -93,8 +95,17 @@ impl Session {
         if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let read = || self.latest(request, owner).map_ok(|it| (it.controls, it.settle_by));
-        let send = |it| self.persist(move || self.client.amend_offer(&owner.party, reference, it));
+        let noted = &Mutex::new(case.task.revision);
+        let read = || {
+            self.latest(request, owner).map_ok(|it| {
+                let revision = noted.lock().take().unwrap_or(it.controls.revision);
+                (Controls { revision, ..it.controls }, it.settle_by)
+            })
+        };
+        let send = |it: Amendment| async move {
+            self.note_revision(case, it.if_revision).await?;
+            self.persist(move || self.client.amend_offer(&owner.party, reference, it)).await
+        };
         let verdict = match client::amend_once(amendment, read, send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 too_late(self.latest(request, owner).await?.state)
@@ -108,6 +119,16 @@ impl Session {
             tables.send(&answer)
         });
         Ok(finish.await?)
+    }
+
+    /// It fails only if the disk has, which ends the gateway.
+    async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Problem> {
+        if revision.is_none() {
+            return Ok(());
+        }
+        let (number, task) = (case.number, Task { revision, ..case.task.clone() });
+        let noted = self.state.change(move |tables| tables.tasks.put(number, &task)).await;
+        noted.map_err(|error| Problem::new(Code::Unavailable, error.to_string()))
     }
 
     /// If the request has been carried out before, this ends the task with the same answer.
