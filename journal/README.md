@@ -211,7 +211,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | [What separate machines uncovered](what-machines-uncovered.md) | A participant syncs its store with each backup, and readers fetch archived segments side by side, so nodes return quickly from a loss of power. | current |
 | [The instructed path](the-instructed-path.md) | A coordinator's own delivery skips a round of the log, and cryptography proved a small part of the cost. | current |
 | [Waking with cold caches](waking-with-cold-caches.md) | Most of an ordinary participant's CPU goes to waking up, and huge pages did not help enough to keep. [One trial](waking-with-cold-caches.patch) is unfinished. | current |
-| [Direct calls, and other ways to run cold code faster](direct-calls-and-cold-code.md) | Calls between crates are direct. Ordering functions and fixing addresses gain more, at a price. | current |
+| [Direct calls, and other ways to run cold code faster](direct-calls-and-cold-code.md) | Calls between crates are direct. Ordering functions and fixing addresses gain more, at a price. [A patch](direct-calls-and-cold-code.patch) keeps the trials. | current |
 
 ### Testing
 

@@ -49,3 +49,10 @@ The sliced bases are the sequencer's, and share no code with the participant's s
 
 - The search for an overtaken instruction can take a ranked lane back at every credit. A very long waitlist is then passed over again, 256 places at a time, which costs only time.
 - A replica that still writes format 4 deletes all earlier registries. If it races the first checkpoint after the upgrade, it can delete full pieces of a registry of over 4 MiB. The next checkpoint stores them again, so it matters only if every disk is lost meanwhile.
+
+## Afterwards
+
+A replica that writes format 4 now spares the full pieces (`67232eec`), which has no test of its own. The driver again counts an update under an unknown name, if it is of one of the trace's trades (`dd567a06`).
+
+Two later changes were read by somebody who had not written them, and were not run apart from CI. The search for a newcomer's rotations (`a5515982`) differs only until the member is admitted, and is sound.
+The simulator's model of lost revocations (`67cdc175`) now demands what the manual promises, and forbids a commit that it allowed before.
