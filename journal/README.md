@@ -711,6 +711,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [a second reading of the store, of openings and of repeated amendments](reviews/review-the-store-and-amendments.md)
 - 1420: [a member sat out its longest patience, and then paused as well](bugs/1420-a-pause-on-top-of-a-long-silence.md)
 - 1490: [a replay took other parties' trades for a breach](bugs/1490-a-replay-took-other-parties-for-a-breach.md)
+- 1491: [two starved sequencers of three hear no witness](bugs/1491-starved-survivors-hear-no-witness.md), which is open
 - 1440: [a stream of small deliveries starved a large one](bugs/1440-small-deliveries-starved-a-large-one.md)
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
