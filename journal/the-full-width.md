@@ -71,5 +71,4 @@ Earlier builds on the busy cores had gaps of up to 261 ms while listing. In one 
 ## What is left
 
 - Reconciliation reads and hashes several index blocks again for each account, since its scans fill no cache. It keeps up with its hourly round, so that was left.
-- A replica that still writes format 4 can delete full pieces of a registry over 4 MiB, if it races with the first checkpoint after an upgrade. The next checkpoint stores whichever are missing.
-  The cure is to spare the names of full pieces in format 4 too. This was found [by reading](reviews/review-where-the-last-changes-meet.md), and not tried.
+- A replica that still wrote format 4 could delete full pieces of a large registry. That was found [by reading](reviews/review-where-the-last-changes-meet.md), and `67232eec` mends it, with no test of its own.
