@@ -510,3 +510,28 @@ fn a_member_with_new_keys_comes_back_though_the_log_was_resumed_from_before_its_
     let failures = sweep(&[58_081_000_516], NonZeroUsize::MIN, |_| {}).failures;
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+/// Panics with the issue's name if a seed fails with that symptom. A change of timing can move a failure to other seeds.
+fn showing(issue: &str, symptom: &str, seeds: &[u64]) {
+    let failures = sweep(seeds, NonZeroUsize::MIN, |_| {}).failures;
+    assert!(failures.iter().all(|it| it.message.contains(symptom)), "{failures:#?}");
+    assert!(failures.is_empty(), "{issue}: {failures:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 1530")]
+fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
+    showing("known issue 1530", "has lost commits that a sound disk had", &[55_001_470_166]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1531")]
+fn a_funded_instruction_gets_its_next_attempt_after_faults_and_a_rotation() {
+    showing("known issue 1531", "[NextAttempt]", &[131_001_470_312, 152_001_470_187]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1532")]
+fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
+    showing("known issue 1532", "anchor is missing", &[57_001_470_342]);
+}
