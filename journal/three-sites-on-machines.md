@@ -111,4 +111,19 @@ The third run led to a slower rise and a faster fall of levels (`77578dd3`). The
 
 ## The last runs
 
-The question is which rate the finished code holds for ten minutes through one counterparty, and whether the loss of a site still costs what it did. The layout is the same.
+The question is which rate the finished code holds for ten minutes through one counterparty. The layout is the same.
+
+| build | load | seconds | refused as overloaded | waits, ms |
+| --- | --- | --- | --- | --- |
+| `dd567a06` | 8,000/s | 40 | 25% | a median of 333 |
+| `dd567a06` | 6,000/s | 600 | 0.07%, where `ec3d3ae5` had 21% | Of all that committed, deliveries included, a median of 184 and a p99 of 666 |
+| `013bb4be` | 4,000/s | 600 | none | A median of 125, **a p99 of 181** and at most 299. Deliveries had 197 and 301 |
+
+**4,000 a second held.** Every guarantee held there, and the canary audit found no leak on any of the 17 machines.
+
+**The run at 6,000 was not judged.** My script wiped the nodes for the next run while the driver was still collecting, so its figures come from the outcomes and the trace alone.
+A last run, which was to cut a site off under this load, never began, since its driver found an object server not yet answering. So the loss of a site has only the figures above.
+
+**At 8,000 the leader's machine gave out before the counterparty.** The level that rose was the ledger's, the median reader's stream waited up to 150 ms, and the counterparty's deciding thread was a third busy.
+The leader's machine sent 90,000 to 150,000 TCP segments a second at any rate, its tunnel took 78% of a core, and it lost a tenth or more of its time to its host. Other machines had carried that load with 2% refused.
+So the next thing to try is fewer packets at the leader, such as by serving a site's readers from a follower there. After that the counterparty's deciding thread is full, near 14,500 a second on these machines.
