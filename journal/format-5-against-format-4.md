@@ -1,6 +1,6 @@
 # Format 5 against format 4
 
-**Bytes, overload and the instructed path improved. The p99 of the mix did not, and CPU a trade rose a little.**
+**Bytes, overload and waits improved, and CPU a trade rose.** [The last runs](#at-the-end) are of the finished code.
 
 `72e20d23` and `7f6beacc` ran alternately on a quiet machine of 32 cores, as release builds without link-time optimisation and with 16 code units.
 Each ran its own `bench --seconds 20 --contracts 2000000` with a new seed, and no guarantee broke. The host held the processors back most in the first pair.
@@ -64,3 +64,35 @@ On a host that was quiet, `--rate 32000 --seconds 20` ran alternately at `cb8dc3
 It lost every pair, so it is gone. What that costs an overloaded counterparty, for which it was built, is not measured. **The rest of the fall from 16,500 to 19,900 is unexplained.**
 The suspects are the held calls (`83867855`), the other rules for a counterparty (`9ddc13a4`), and the further threads on a full machine (`acf0d6dc`, `9051deaa`).
 It was later traced to `acf0d6dc`: [bug 1430](bugs/1430-the-intake-thread-slept-on-unread-sockets.md).
+
+One cause of that fall was [bug 1430](bugs/1430-the-intake-thread-slept-on-unread-sockets.md).
+
+## At the end
+
+`56fc5dc7` ran in the same way, alternately with `72e20d23` and the first version, `9cc4477`. No later commit touches a trade's path. Every run ended with no broken guarantee.
+The host held the processors back for 416, 214 and 20 s during the old builds' turns, and for 272, 106 and 52 s during the new one's. Each turn took about 195 s, so the third is the best guide.
+
+| options | figure | `9cc4477` | `72e20d23` | `56fc5dc7` |
+| --- | --- | --- | --- | --- |
+| none | goodput | 218, 296, 403 | 3,930, 3,906, 3,930 | 3,926, 3,903, 3,919 |
+| | p50, ms | infinite | 27.9, 16.0, 13.0 | 20.4, 11.2, 10.2 |
+| | p99, ms | infinite | 81.7, 38.2, 28.1 | 62.0, 24.8, 22.9 |
+| | CPU, ms | 5.19, 5.07, 5.33 | 3.00, 2.92, 2.58 | 3.03, 3.01, 2.98 |
+| | sequenced, bytes | 3,236, 3,253, 3,273 | 4,139, 4,151, 4,152 | 2,680, 2,697, 2,702 |
+| | written, KB | | 24.1, 24.2, 24.1 | 18.1, 18.2, 18.4 |
+| `--blind 1 --settle-within-ms 3000` | p50, ms | | 55.7, 48.8, 44.4 | 31.3, 21.8, 19.9 |
+| | p99, ms | | 97.1, 79.5, 76.4 | 83.1, 44.2, 40.2 |
+| | CPU, ms | | 3.44, 3.43, 3.39 | 3.74, 3.84, 3.84 |
+| | sequenced, bytes | | 7,808, 7,815, 7,809 | 4,317, 4,327, 4,329 |
+| `--rate 12000` | p99, ms | | 8,440, 800, 121 | 225, 108, 121 |
+| | CPU, ms | | 1.46, 1.46, 1.41 | 1.44, 1.51, 1.51 |
+| `--rate 32000` | goodput | | 2,054, 661, 2,651 | 11,361, 11,522, 18,616 |
+| | committed a second | | 19,659, 21,235, 25,071 | 20,183, 19,721, 24,127 |
+
+Each of the new build's turns had one more run, in this order.
+
+- `--rate 16000` had a p99 of 313 ms, and all within 1 s.
+- `--rate 64000 --seconds 12` had a goodput of 1,410. The driver shares the machine, and nobody traced how much of that collapse is its own lateness.
+- `--burst 2000:40000/s:10000` drained after 24.8 s, and 53,796 trades were refused as overloaded, of the burst's 450,414.
+
+**CPU a trade is 1 to 16% higher than at the start, where the target was half.** The gains of [direct calls](direct-calls-and-cold-code.md) and the other late changes, 6% in single runs, do not show here.
