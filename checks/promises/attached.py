@@ -15,7 +15,7 @@ from run import Check, open_record
 from world import HOST, HOSTED, ISSUER, REPLICAS
 
 RECOVERY_S = 180  # This check's own, for participants of any size.
-OPENING_TRIES = 15  # The accounts are opened under somebody else's load, which may time an issue out.
+OPENING_TRIES = 15  # The accounts are opened under somebody else's load, which may time an issue out or turn a call away.
 
 
 class Attached:
@@ -73,12 +73,12 @@ def main(folder, binary, file, seed, seconds, hosts=""):
                 at = check.api.pb.ReadAt(at_least=at_least)
                 reply, error = check.api.call(node, party, "GetBalances", 30, party=party, at=at)
                 assert reply and not reply.balances, f"{party} cannot be read, or was used before: {error}"
-        check.api.patience = OPENING_TRIES
+        check.api.patience, check.api.calm = OPENING_TRIES, True
         check.trading.open_accounts(check.rng("opening"))
-        check.api.patience = 1
         probes.limits(check.api, check.trading, check.rng("limits"))
         probes.wrong_units(check.api, check.trading)
         check.consent.open(check.rng("consent opening"))
+        check.api.patience, check.api.calm = 1, False
         clients = check.start_clients()
         print(f"Attached to {','.join(cluster.names.values())}. Faults may strike for {seconds} s.", flush=True)
         time.sleep(float(seconds))
