@@ -248,7 +248,7 @@ Each sentence says what was decided at the time. A *current* decision still hold
 | The fixes of format 5 | [keeping data](reviews/review-keeping-data.md), [deadlines and the upgrade](reviews/review-deadlines-and-upgrade.md), [the edges and the console](reviews/review-the-edges.md), [dates and controls](reviews/review-dates-and-controls.md), [offers](reviews/review-offers.md) |
 | Speed | [compact messages and the participant's pipeline](reviews/review-compact-messages-and-the-pipeline.md) |
 | Code and documents | [one trade](reviews/reading-one-trade.md), [one node](reviews/reading-one-node.md), [SECURITY.md against the code](reviews/reading-the-security-page.md), [advisories of dependencies](reviews/advisories-of-dependencies.md), [the shorter manual](reviews/review-the-shorter-manual.md) |
-| The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md) |
+| The promises | [the runs through format 4](reviews/review-promises-through-format-4.md), [across format 5](reviews/review-promises-across-format-5.md), [with offers and dates](reviews/review-promises-with-offers-and-dates.md), [as format 5 is frozen](reviews/review-promises-at-the-end-of-format-5.md) |
 | Changed tests | [three tests of the sequencer](reviews/review-tests-of-the-leaders-threads.md), [fault tests that went slack](reviews/fault-tests-that-went-slack.md), [a second reading](reviews/a-second-reading-of-changed-tests.md), [the tests that the fixes changed](reviews/a-reading-of-the-tests-that-the-fixes-changed.md), [the last changed tests, and the fixes for overload](reviews/the-last-changed-tests-and-the-fixes-for-overload.md), [the tests of resumption, and bug 1120](reviews/review-resumption.md) |
 | What the tests can catch | [planted bugs](reviews/planted-bugs.md), [taking the fixes out again](reviews/taking-the-fixes-out.md), [the seeds that failed](reviews/the-seeds-that-failed.md), [what the storm of disasters leaves out](reviews/what-the-storm-of-disasters-leaves-out.md), [what the outside check missed](reviews/what-the-outside-check-missed.md), [checking one life cycle](reviews/checking-one-life-cycle.md) |
 
