@@ -625,7 +625,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1520: [undecided batches made gross trades fail](bugs/1520-an-undecided-batch-held-up-gross-trades.md)
 - 1525: [a high priority behind another was said to wait for its next attempt](bugs/1525-a-blocked-high-priority-named-the-wrong-obstacle.md)
 - 1526: [the simulator's model of mandates forgot lost revocations](bugs/1526-the-model-forgot-lost-revocations.md)
-- 1530 to 1532, open: [four seeds of the last sweep](bugs/1530-four-seeds-of-the-last-sweep.md)
+- 1530 to 1533, open: [five seeds of the last sweep](bugs/1530-five-seeds-of-the-last-sweep.md)
 - 601: [two races in the outside check](bugs/601-two-races-in-the-outside-check.md)
 - 602: [a full archive stayed full](bugs/602-a-full-archive-stayed-full.md)
 - 603: [elections prolonged an overload](bugs/603-elections-prolong-an-overload.md)

@@ -22,7 +22,7 @@ The 19 reproductions from 950 to 977 held. So did 107 of the 108 scripts in `che
 The reproductions of 990, 991 and 993 passed. At twice capacity, 990 had a goodput of 61% of it, where a build from just before had 95%. That build had failed 991 on a busier machine:
 of 7,415 ordinary trades, 349 committed within a second, and 2,406 never did. No cause was found, so F21 and F22 both count as broken.
 
-The authors' last sweep of the simulator found [bugs 1530 to 1532](../bugs/1530-four-seeds-of-the-last-sweep.md), which these runs did not meet. The list counts them against B1, L5, L8, I5, G10 and F4, and those that are broken as B1 is.
+The authors' last sweep of the simulator found [bugs 1530 to 1532](../bugs/1530-five-seeds-of-the-last-sweep.md), which these runs did not meet. The list counts them against B1, L5, L8, I5, G10 and F4, and those that are broken as B1 is.
 
 ## Runs on the way
 
@@ -75,3 +75,6 @@ It had thirteen places where a promise or a limit was lost or misstated, and all
 
 Known issues had broken I5, D3, G16 and N1, of which the list called three held. Their fixes have landed since. F10 now counts as broken by a documented limit.
 [The list](../../checks/promises/PROMISES.md#promises-that-have-changed) has six more rows of promises that have changed.
+
+A second reader read the last changes to `attached.py`, `offers.py` and script 307. The first and the last change only the set-up. The second records a final answer, where it had retried for ever.
+[Bug 1533](../bugs/1530-five-seeds-of-the-last-sweep.md) came up after the verdicts had been counted.

@@ -535,3 +535,9 @@ fn a_funded_instruction_gets_its_next_attempt_after_faults_and_a_rotation() {
 fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
     showing("known issue 1532", "anchor is missing", &[57_001_470_342]);
 }
+
+#[test]
+#[should_panic(expected = "known issue 1533")]
+fn a_survivor_of_four_sequencers_becomes_ready_without_a_witness() {
+    showing("known issue 1533", "waits for another replica or a witness", &[160_001_470_590]);
+}
