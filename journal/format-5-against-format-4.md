@@ -96,3 +96,10 @@ Each of the new build's turns had one more run, in this order.
 - `--burst 2000:40000/s:10000` drained after 24.8 s, and 53,796 trades were refused as overloaded, of the burst's 450,414.
 
 **CPU a trade is 1 to 16% higher than at the start, where the target was half.** The gains of [direct calls](direct-calls-and-cold-code.md) and the other late changes, 6% in single runs, do not show here.
+
+Three more trials ran at `1c883ba4`, once each.
+
+- **A counterparty at 10,000 a second did not hold for ten minutes.** The median was 70 ms and goodput 9,585, but 70,547 of six million trades were refused as overloaded. No funded one expired. The host held the processors back for 504 s.
+- **`bench --netting --contracts 1000000 --rate 1000 --seconds 190 --wave 130000:1000000` exited with 1,** which is its code for a broken guarantee. I had kept neither its violations nor its seed, so repeat this run first.
+  It settled 97.9% of the best value within 60 s, with a p99 of 396 ms over the whole run. The last settled after 59.9 s, and 2,315 trades ended as `OVERLOADED_UNTIL_DEADLINE`.
+- Two ISO 20022 gateways each confirmed 1,990 of 2,000 a second, with a p99 of 560 ms.

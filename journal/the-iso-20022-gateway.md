@@ -20,7 +20,8 @@
 
 ## What it costs
 
-The goal was 2,000 instructions a second. **One gateway accepts more than that. Confirming 2,000 a second through two gateways was not reached.**
+The goal was 2,000 instructions a second. **Each of two gateways now confirms that many, with a p99 of 560 ms,** in one run of 20 s. With three kills of each they fell behind, to 1,100 a second.
+One thread used to make every file of the outbox, and got to 1,670 to 1,930 a second on the disk, against 1,994 in memory. Four threads now write the drafts (`49e600ce`). The table is from before that.
 `checks/iso20022/run BINARY load RATE SECONDS KILLS` checks every confirmation and the final balance. No run lost one, or settled anything twice.
 
 | a quiet machine of 32 cores, the `quick` profile, each of two gateways | confirmed a second | µs of its CPU for each |
