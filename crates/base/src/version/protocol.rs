@@ -39,6 +39,12 @@ pub enum Feature {
     StoredProtocol,
     /// Each upload of a backup's part has a name of its own, which the catalog records.
     UniquePartNames,
+    /// Twins name an offer by what is the same at both.
+    StableOffers,
+    /// The log decides whether a change takes effect: at most once, and never over one that its caller had not seen.
+    OrderedChanges,
+    /// A business date follows its day when the calendar changes, and a closed day stays as it was.
+    BusinessDates,
 }
 
 impl Feature {
@@ -57,6 +63,9 @@ impl Feature {
             Self::DirectoryRows => Version(5),
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
+            Self::StableOffers => Version(6),
+            Self::OrderedChanges => Version(6),
+            Self::BusinessDates => Version(6),
         }
     }
 }
