@@ -4,7 +4,7 @@
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
 //!
 //! A comma between two digits, outside quotes, never parts a number from a column that is passed over.
-//! It may as well be within the number, so the row is refused.
+//! It may as well be within the number, so the row is refused. So is one in which a stray quote may have swallowed others.
 
 mod rows;
 
@@ -67,8 +67,7 @@ fn text_of(cell: &[u8]) -> String {
 }
 
 /// A date is the one thing that begins with a digit, and is known to be no piece of a number.
-fn is_date(cell: &[u8]) -> bool {
-    let text = text_of(cell);
+fn is_date(text: &str) -> bool {
     let day = text.split([' ', 'T']).next().unwrap_or_default();
     ['-', '/', '.'].into_iter().any(|mark| {
         let lengths = Vec::from_iter(day.split(mark).map(str::len));
@@ -131,6 +130,19 @@ impl CsvFile {
         self.header.get(place).is_none_or(|(_, column)| column.is_none())
     }
 
+    /// Whether the quoted `cell` at `place` would be several rows without its quotes. Each would reach
+    /// every column that is read, and one that is not, in which a stray quote could stand.
+    fn may_hide_rows(&self, place: usize, cell: &[u8]) -> bool {
+        let last_used = self.header.iter().rposition(|(_, column)| column.is_some());
+        let first_unused = self.header.iter().position(|(_, column)| column.is_none());
+        let needed = last_used.max(first_unused).unwrap_or_default();
+        let separators = |line: &[u8]| line.iter().filter(|it| **it == self.delimiter).count();
+        let mut lines = cell.split(|it| *it == b'\n').map(separators);
+        let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
+        let after = self.row.len() - 1 - place;
+        place + first >= needed && lines.chain([last + after]).any(|it| it >= needed)
+    }
+
     /// Moves on to the next row that is not empty. Returns false at the end of the file.
     pub fn advance(&mut self) -> Result<bool, CsvError> {
         loop {
@@ -140,6 +152,12 @@ impl CsvFile {
             }
             if self.row.has_open_quote() {
                 return Err(self.error("a quote is never closed"));
+            }
+            if self.row.has_text_after_closing_quote() {
+                return Err(self.error("a quote is not closed where its cell ends. Close it, and double any quote within the cell"));
+            }
+            if self.row.cells().enumerate().any(|(place, cell)| self.may_hide_rows(place, cell)) {
+                return Err(self.error("a quote runs over a line that may be a row of its own. Close it, or take the line break out of the cell"));
             }
             let cells = self.row.cells().enumerate();
             let mut filled = cells.filter(|(_, it)| !it.trim_ascii().is_empty()).peekable();
@@ -184,14 +202,17 @@ impl CsvFile {
         else {
             return Ok(());
         };
+        let (left, right) = (text_of(left), text_of(right));
         let is_ambiguous = self.delimiter == b','
             && (self.is_passed_over(place) || self.is_passed_over(place + 1))
-            && [left.last(), right.first()].iter().all(|it| it.is_some_and(u8::is_ascii_digit))
-            && !(is_date(left) || is_date(right));
+            && [left.as_bytes().last(), right.as_bytes().first()]
+                .iter()
+                .all(|it| it.is_some_and(u8::is_ascii_digit))
+            && !(is_date(&left) || is_date(&right));
         if !is_ambiguous {
             return Ok(());
         }
-        let joined = format!("{},{}", text_of(left), text_of(right)).escape_debug().to_string();
+        let joined = format!("{left},{right}").escape_debug().to_string();
         Err(self.error(format!(
             "{joined:.40} may be one number or two cells. Put quotes around each number, \
              delete the unused column beside it, or save the file with semicolons"
@@ -280,6 +301,35 @@ mod tests {
         }
         assert!(read("count,note,name\n\n12,34,a").unwrap_err().starts_with(", line 3: 12,34"));
         assert_eq!(read("name;count;note\na;12;34"), Ok(vec![(2, "a".into(), 12)]));
+    }
+
+    #[test]
+    fn spaces_beside_a_bare_comma_do_not_make_it_end_a_number() {
+        for count in ["1, 5", "1 ,5", "1,\u{a0}5", "1\t, 5"] {
+            let why = read(&format!("name,count,note\na,{count}")).unwrap_err();
+            assert!(why.contains("may be one number"), "{why}");
+        }
+    }
+
+    #[test]
+    fn a_stray_quote_swallows_no_row_whatever_quotes_follow_it() {
+        for later in ["desk \"West\"", "\"West\"", "\"Southern Fu", "3.5\"", "\"", "\"\"", "\",\""]
+        {
+            for end in ["\n", "\r\n"] {
+                let rows =
+                    ["name,count,note", "a,1,\"Northern Fu", "b,2,", &format!("c,3,{later}")];
+                let read = read(&(rows.join(end) + end + "d,4,"));
+                assert!(
+                    read.as_ref().is_err_and(|it| it.starts_with(", line 2: a quote")),
+                    "{read:?}"
+                );
+            }
+        }
+        assert!(read("name,count,note\na,\"1\"2,5").unwrap_err().starts_with(", line 2: a quote"));
+        for note in ["\"a \"\"b\"\"\" ", "a 3.5\" disk", "\"\"", "\"Fund\n1 High Street, Leeds\""] {
+            let text = format!("name,count,note\r\na,1,{note}\r\n");
+            assert_eq!(read(&text), Ok(vec![(2, "a".into(), 1)]), "{note}");
+        }
     }
 
     #[test]

@@ -17,17 +17,15 @@ pub enum BadNumber {
     Ambiguous,
     #[error("It has more decimals than the {0} that the registry gives")]
     TooFine(u8),
+    #[error("A count of smallest units has no decimals")]
+    NotWhole,
     #[error("It is too large")]
     TooLarge,
 }
 
 /// Returns how many of the smallest units `text` is, where a whole one has `decimals` places.
 pub fn units(text: &str, decimals: u8, mark: Option<DecimalMark>) -> Result<u64, BadNumber> {
-    let point = match mark {
-        Some(DecimalMark::Point) => Some('.'),
-        Some(DecimalMark::Comma) => Some(','),
-        None => evident_point(text)?,
-    };
+    let point = point_of(text, mark)?;
     let (whole, fraction) = point.and_then(|it| text.split_once(it)).unwrap_or((text, "0"));
     let is_digits = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit());
     let separator = whole.chars().find(|it| ".,'’_ \u{a0}\u{202f}".contains(*it));
@@ -42,6 +40,24 @@ pub fn units(text: &str, decimals: u8, mark: Option<DecimalMark>) -> Result<u64,
         return Err(BadNumber::TooFine(decimals));
     }
     format!("{}{fraction:0<places$}", groups.concat()).parse().map_err(|_| BadNumber::TooLarge)
+}
+
+/// Reads a count of the smallest units of something that has `decimals` places. If it has any, then even
+/// zeros behind a point suggest that `text` counts whole ones instead.
+pub fn count(text: &str, decimals: u8, mark: Option<DecimalMark>) -> Result<u64, BadNumber> {
+    let has_point = point_of(text, mark)?.is_some_and(|it| text.contains(it));
+    match units(text, 0, mark) {
+        Ok(_) | Err(BadNumber::TooFine(_)) if has_point && decimals > 0 => Err(BadNumber::NotWhole),
+        read => read,
+    }
+}
+
+fn point_of(text: &str, mark: Option<DecimalMark>) -> Result<Option<char>, BadNumber> {
+    match mark {
+        Some(DecimalMark::Point) => Ok(Some('.')),
+        Some(DecimalMark::Comma) => Ok(Some(',')),
+        None => evident_point(text),
+    }
 }
 
 /// Whether a separator of thousands can follow these digits.

@@ -193,6 +193,26 @@ async fn runs_that_begin_together_on_overlapping_files_issue_each_position_once(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_column_of_smallest_units_takes_no_amount_that_has_the_instruments_decimals() {
+    let test = TestCluster::start().await;
+    success(&mut command(
+        &test,
+        "govern add-instrument F --kind fund --issuer registrar --decimals 3",
+    ));
+    let check = |row: &str| {
+        fs::write(test.dir().join("p.csv"), format!("owner;instrument;units\nregistrar;{row}"))
+            .unwrap();
+        command(&test, "import p.csv --check --as registrar")
+    };
+    for row in ["F;1,500.000", "F;1500,0", "F;1500.250"] {
+        assert!(failure(&mut check(row)).1.contains("call the column `quantity`"), "{row}");
+    }
+    for row in ["F;1,500,000", "F;1500", "XS0001;1500.00"] {
+        assert_eq!(success(&mut check(row))["positions"], 1, "{row}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_holder_consents_to_thousands_of_positions_in_one_run() {
     let test = TestCluster::start().await;
     // Each command passes over the other's columns.

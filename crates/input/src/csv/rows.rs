@@ -11,6 +11,7 @@ const END: &[u8] = b"\n\x0c\x0c";
 pub struct Row {
     bytes: Vec<u8>,
     cells: Vec<Cell>,
+    has_text_after_quote: bool,
 }
 
 struct Cell {
@@ -38,6 +39,17 @@ impl Row {
     pub fn has_open_quote(&self) -> bool {
         self.bytes.ends_with(END)
     }
+
+    /// RFC 4180 forbids this, and the parser lets it pass. Such a quote is likelier to be another cell's.
+    pub fn has_text_after_closing_quote(&self) -> bool {
+        self.has_text_after_quote
+    }
+}
+
+/// Whether a cell that is written as `source`, and begins with a quote, has all of its `content` within the quotes.
+fn is_enclosed(source: &[u8], content: &[u8]) -> bool {
+    let content = String::from_utf8_lossy(content).trim_end().replace('"', "\"\"");
+    String::from_utf8_lossy(&source[1..]).starts_with(&content)
 }
 
 pub struct Rows<R> {
@@ -64,19 +76,24 @@ impl<R: BufRead> Rows<R> {
     pub fn read(&mut self, row: &mut Row) -> io::Result<bool> {
         row.bytes.clear();
         row.cells.clear();
-        let (mut piece, mut start, mut first_byte) = ([0; 256], 0, None);
+        row.has_text_after_quote = false;
+        let (mut piece, mut start, mut source) = ([0; 256], 0, Vec::new());
         loop {
             let text = self.text.fill_buf()?;
             let (result, read, written) = self.parser.read_field(text, &mut piece);
             // The parser takes empty lines together with the cell that follows them.
-            first_byte = first_byte.or(text[..read].iter().copied().find(|it| *it != b'\n'));
+            let is_new = source.is_empty();
+            source.extend(text[..read].iter().skip_while(|it| is_new && **it == b'\n'));
             self.text.consume(read);
             row.bytes.extend(&piece[..written]);
             match result {
                 ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
                 ReadFieldResult::End => return Ok(false),
                 ReadFieldResult::Field { record_end } => {
-                    let had_quotes = first_byte.take() == Some(b'"');
+                    let had_quotes = source.first() == Some(&b'"');
+                    row.has_text_after_quote |=
+                        had_quotes && !is_enclosed(&source, &row.bytes[start..]);
+                    source.clear();
                     row.cells.push(Cell { bytes: start..row.bytes.len(), had_quotes });
                     start = row.bytes.len();
                     if record_end {

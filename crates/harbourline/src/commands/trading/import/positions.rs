@@ -132,14 +132,18 @@ impl Names<'_> {
         let instrument = self.instrument(instrument, isin)?;
         self.directory.host(&owner).map_err(|it| it.message)?;
         let issuer = self.directory.issuer(&instrument).map_err(|it| it.message)?;
-        let decimals =
-            if self.is_in_units { 0 } else { self.directory.details.decimals(&instrument).get() };
+        let decimals = self.directory.details.decimals(&instrument).get();
+        let read = if self.is_in_units { number::count } else { number::units };
         let unreadable = |why| {
-            let advice = if why == BadNumber::Ambiguous { ". Give --decimal-mark" } else { "" };
+            let advice = match why {
+                BadNumber::Ambiguous => ". Give --decimal-mark",
+                BadNumber::NotWhole => ". If it counts whole ones, call the column `quantity`",
+                _ => "",
+            };
             let shown = String::from_iter(amount.chars().take(40));
             format!("the amount {shown:?} of {instrument} cannot be read. {why}{advice}")
         };
-        let amount = match number::units(&amount, decimals, self.mark).map_err(unreadable)? {
+        let amount = match read(&amount, decimals, self.mark).map_err(unreadable)? {
             0 => return Ok(None),
             units => Amount::try_from(units).map_err(|_| unreadable(BadNumber::TooLarge))?,
         };
