@@ -94,7 +94,7 @@ impl TryFrom<v1::MakeOfferRequest> for Offer {
         Ok(Self {
             reference: request.reference.parse()?,
             terms: terms!(request),
-            tolerance: request.tolerance,
+            tolerance: optional_amount(request.tolerance)?.map_or(0, Amount::get),
             min_partial: optional_amount(request.min_partial)?,
             settle_by: given_offset(request.settle_by)
                 .ok_or_else(|| invalid("An offer needs `settle_by`"))?,

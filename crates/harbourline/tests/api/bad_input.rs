@@ -119,3 +119,36 @@ async fn a_trade_that_cannot_settle_says_why_and_moves_nothing() {
     // Nor has any of them left a lock behind.
     commit(test.cluster(), purchase("all-that-is-left", 9_999)).await;
 }
+
+/// Java has no unsigned numbers, so that is how a negative one arrives.
+#[tokio::test]
+async fn a_negative_number_is_never_taken_for_a_huge_amount_or_date() {
+    let test = market().await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
+    let offer = || v1::MakeOfferRequest {
+        party: "bank-a".into(),
+        reference: "r1".into(),
+        direction: v1::Direction::Receive.into(),
+        counterparty: "bank-b".into(),
+        instrument: "XS0001".into(),
+        quantity: 10,
+        currency: "EUR".into(),
+        cash_amount: 995,
+        settle_by: Amount::MAX.get(),
+        ..Default::default()
+    };
+    for negative in [-1, -2, i64::MIN].map(i64::cast_unsigned) {
+        for (request, code) in [
+            (v1::MakeOfferRequest { tolerance: negative, ..offer() }, Code::InvalidAmount),
+            (v1::MakeOfferRequest { quantity: negative, ..offer() }, Code::InvalidAmount),
+            (v1::MakeOfferRequest { cash_amount: negative, ..offer() }, Code::InvalidAmount),
+            (v1::MakeOfferRequest { min_partial: negative, ..offer() }, Code::InvalidAmount),
+            (v1::MakeOfferRequest { settle_from: negative, ..offer() }, Code::InvalidTime),
+        ] {
+            let problem = trailer(raw.stub().make_offer(raw.request(request)).await);
+            assert_eq!(problem.code, code, "{problem}");
+        }
+    }
+    let widest = v1::MakeOfferRequest { tolerance: Amount::MAX.get(), ..offer() };
+    raw.stub().make_offer(raw.request(widest)).await.expect("the reference is still free");
+}
