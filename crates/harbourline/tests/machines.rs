@@ -361,6 +361,53 @@ async fn an_estate_grows_to_six_sequencers_a_machine_at_a_time_and_keeps_each_no
     estate.replay("second");
 }
 
+#[test]
+fn an_update_brings_back_no_key_that_has_been_replaced_since_it_was_made() {
+    let dir = scratch();
+    let path = |name: &str| dir.path().join(name);
+    let command = |words: &str| {
+        let mut command = harbourline();
+        command.current_dir(&dir).env("HARBOURLINE_DIR", "estate").args(words.split(' '));
+        command
+    };
+    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
+    let sequencer = |host: u8| {
+        format!(
+            "[[machine]]\nname = 'm{host}'\naddress = '{network}.{host}'\nsite = 'one'\n\
+             [[sequencer]]\nmachine = 'm{host}'\naddress = 9100\nhealth = 9101\n"
+        )
+    };
+    let others = "[[mediator]]\nmachine = 'm1'\nhealth = 9102\n\
+        [[mediator]]\nmachine = 'm2'\nhealth = 9102\n\
+        [[object_server]]\nmachine = 'm2'\naddress = 9103\nhealth = 9104\n\
+        [[participant]]\nname = 'bank'\nparties = ['bank']\n\
+        replicas = [{ machine = 'm3', api = 9103, health = 9104 }]\n\
+        [[instrument]]\nname = 'EUR'\nkind = 'cash'\nissuer = 'bank'\n";
+    fs::write(path("first.toml"), String::from_iter([1, 2, 3].map(sequencer)) + others).unwrap();
+    fs::write(path("more.toml"), sequencer(4)).unwrap();
+    success(&mut command("init first.toml"));
+    let listing = fs::read(path("estate/machines/m1/cluster.toml")).unwrap();
+    success(&mut command("govern add-sequencers more.toml"));
+    let in_update = path("estate/updates/4-sequencers/authority.pem");
+    let in_bundle = path("estate/machines/m1/nodes/sequencer-0/keys/authority.pem");
+    let replaced = fs::read(&in_update).unwrap();
+
+    let key = command("new-keys estate/machines/m4/nodes/sequencer-3/node.toml").output().unwrap();
+    fs::write(path("key"), key.stdout).unwrap();
+    success(&mut command("govern rekey-sequencer sequencer-3 --to key"));
+    let latest = fs::read(&in_bundle).unwrap();
+    assert!(latest != replaced && fs::read(&in_update).unwrap() == latest);
+
+    // This machine took its copy of the update before the key was replaced, and still lists three replicas.
+    fs::write(&in_update, replaced).unwrap();
+    fs::write(path("estate/machines/m1/cluster.toml"), listing).unwrap();
+    let update = "update-bundle estate/machines/m1 --from estate/updates/4-sequencers";
+    assert!(failure(&mut command(update)).1.contains("pins another key for sequencer-3"));
+    assert!(fs::read(&in_bundle).unwrap() == latest);
+    fs::write(&in_update, latest).unwrap();
+    assert_eq!(success(&mut command(update))["sequencers"], 4);
+}
+
 #[tokio::test]
 async fn governance_changes_an_estate_without_seeing_any_new_secret() {
     let mut estate = Estate::start().await;

@@ -12,7 +12,7 @@ use shell::secret::{HARDWARE_FILE, Secret};
 use shell::tls::pinned_in;
 use shell::{Authority, DataDir, Identity, ObjectStoreConfig, TlsFiles, TlsKey};
 
-use super::rekeying::{PINS, check_pin, copies_of_the_pins};
+use super::rekeying::{PINS, UPDATES, check_pin, copies_of_the_pins};
 use super::{Credentials, records_of};
 use crate::files::{self, Existing, Readers};
 use crate::init::secrets::NODE_KEY;
@@ -87,7 +87,7 @@ pub async fn add_sequencers(
              or finish that change by running its command again."
         )));
     }
-    let update = cluster.dir().join("updates").join(format!("{replica_count}-sequencers"));
+    let update = cluster.dir().join(UPDATES).join(format!("{replica_count}-sequencers"));
     let update = (!grown.machines.is_empty()).then_some(update);
     let mut missing_secrets = Vec::new();
     if old_count == replica_count {
@@ -146,8 +146,11 @@ impl Bundle {
                     grown.node_dir(&node.name).display()
                 )));
             }
-            for replica in (0..old_count as u8).map(Identity::Sequencer) {
-                if pinned_in(&pins_of(node), replica)? != pinned_in(&new_pins, replica)? {
+            // An update only adds pins. Even a new replica's key may have been replaced since it was made.
+            for replica in grown.nodes_with(Role::Sequencer) {
+                let replica = Identity::Sequencer(replica.replica as u8);
+                let pinned = pinned_in(&pins_of(node), replica)?;
+                if pinned.is_some() && pinned != pinned_in(&new_pins, replica)? {
                     return Err(ClusterError::config(format!(
                         "{} pins another key for {replica} than the update does. Put the latest {PINS} in both.",
                         pins_of(node).display()

@@ -18,6 +18,8 @@ use crate::layout::GOVERNANCE_FOLDER;
 use crate::{Cluster, ClusterError, NodeFile, Role, RoleConfig};
 
 pub(super) const PINS: &str = "authority.pem";
+/// This has a folder for each time that sequencers were added, from which machines take their pins.
+pub(super) const UPDATES: &str = "updates";
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a replica's operator sends to governance. It is no secret, but must not be changed on its way.
@@ -110,7 +112,9 @@ pub async fn rekey_sequencer(
     let keys = cluster.node_dir_anywhere(node).join("keys");
     files::create_private_folder(&keys)?;
     files::replace(&keys.join("node.pem"), &certificate, Readers::Anyone)?;
-    for file in copies {
+    let updates = fs::read_dir(cluster.dir().join(UPDATES)).into_iter().flatten().flatten();
+    let updates = updates.map(|it| it.path().join(PINS)).filter(|it| it.exists());
+    for file in copies.into_iter().chain(updates) {
         files::replace(&file, &authority.certificate(), Readers::Anyone)?;
     }
     Ok(([keys.join("node.pem"), records.join(PINS)], was_pinned.then_some(NOT_NEW)))
