@@ -50,7 +50,7 @@ fn names(statuses: &[&NodeStatus], is_wanted: impl Fn(&NodeStatus) -> bool) -> V
 }
 
 /// A participant that is behind holds up only its own trades. A sequencer that stops keeps the others
-/// from restarting, and without a mediator no trade is decided.
+/// from restarting, and without a mediator no trade is decided. So those must have been seen on this build.
 fn check_trades_would_settle(
     statuses: &[&NodeStatus],
     version: Version,
@@ -58,10 +58,19 @@ fn check_trades_would_settle(
     let mut mediators = statuses.iter().filter(|it| it.node.role == Role::Mediator);
     let has_mediator = mediators.any(|it| is_behind(it, version) == Some(false));
     let is_needed = |role| role == Role::Sequencer || role == Role::Mediator && !has_mediator;
-    let needed =
-        names(statuses, |it| is_needed(it.node.role) && is_behind(it, version) == Some(true));
-    if needed.is_empty() {
+    let needed_with =
+        |answer| names(statuses, |it| is_needed(it.node.role) && is_behind(it, version) == answer);
+    let (needed, unanswered) = (needed_with(Some(true)), needed_with(None));
+    if needed.is_empty() && unanswered.is_empty() {
         return Ok(());
+    }
+    if needed.is_empty() {
+        let message = format!(
+            "nothing has been changed, as these nodes did not answer, and may run builds from before format \
+             version {version}: {}. Start them on this build, and run this where it reaches their health ports.",
+            unanswered.join(", ")
+        );
+        return Err(ClusterError::new(Mismatch::CODE, message));
     }
     let behind = names(statuses, |it| is_behind(it, version) == Some(true));
     let message = format!(

@@ -103,6 +103,26 @@ async fn everything_that_format_4_stored_is_there_and_its_open_instructions_sett
 }
 
 #[tokio::test]
+async fn the_upgrade_waits_for_every_sequencer_and_a_mediator_and_status_asks_for_it() {
+    let saved = Saved::unpack();
+    saved.start().await;
+    for away in [&["sequencer-2"][..], &["mediator-0", "mediator-1"]] {
+        away.iter().for_each(|node| saved.test.nodes.kill(node).unwrap());
+        let (code, message) = failure(&mut saved.command("govern upgrade"));
+        assert!(code == "VERSION_MISMATCH" && message.contains(&away.join(", ")), "{message}");
+        saved.start().await;
+    }
+    let is_asked_for = || {
+        let status = saved.command("status --json").output().unwrap().stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap();
+        status["advice"].as_array().unwrap().iter().any(|it| it["code"] == "UPGRADE_PENDING")
+    };
+    eventually("status asks for the upgrade", async || is_asked_for().then_some(())).await;
+    saved.upgrade();
+    eventually("status no longer asks", async || (!is_asked_for()).then_some(())).await;
+}
+
+#[tokio::test]
 async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
     let saved = Saved::unpack();
     // An empty disk does not say which format is in force.

@@ -1,4 +1,4 @@
-//! A copy of the cluster that the release of format 4 saved. `format-4/make.py` says what it holds.
+//! A copy of the cluster that the release of format 4 saved. `make.py` says what it holds.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -78,7 +78,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         text += &format!("\n  {code:16}  {subjects}{message}");
     }
-    let advice = Vec::from_iter(odd_count(&cluster));
+    let pending = protocol_version.and_then(|it| pending_upgrade(it, &statuses));
+    let advice = Vec::from_iter(odd_count(&cluster).into_iter().chain(pending));
     text.extend(advice.iter().map(|it| format!("\nAdvice: {}", it.message)));
     let nodes = statuses.iter().map(|NodeStatus { node, pid, health, .. }| {
         json!({
@@ -95,9 +96,23 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     Ok(ExitCode::from(exit_code))
 }
 
+fn builds_newer_than(version: u32, statuses: &[NodeStatus]) -> usize {
+    statuses.iter().flat_map(|it| &it.health).filter(|it| it.format_version > version).count()
+}
+
+fn pending_upgrade(version: u32, statuses: &[NodeStatus]) -> Option<Finding> {
+    (builds_newer_than(version, statuses) > 0).then(|| Finding {
+        code: "UPGRADE_PENDING".to_owned(),
+        subject: None,
+        message: format!(
+            "fixes to faults of format {version} are waiting for `harbourline govern upgrade`. \
+             docs/operate/upgrade.md names them."
+        ),
+    })
+}
+
 fn format_in_force(version: u32, statuses: &[NodeStatus]) -> String {
-    let builds = statuses.iter().flat_map(|it| &it.health).map(|it| it.format_version);
-    match builds.filter(|build| *build > version).count() {
+    match builds_newer_than(version, statuses) {
         0 => format!("Format version {version} is in force."),
         newer => format!(
             "Format version {version} is in force until `harbourline govern upgrade`, and {newer} of {} \

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Has a release build do some business, and saves its cluster as cluster.tar.gz beside this file.
+"""Has a release build do some business, and saves its cluster as format-FORMAT/cluster.tar.gz.
 
-    make.py BINARY CHECKOUT DATABASE
+    make.py FORMAT BINARY CHECKOUT DATABASE
 
 CHECKOUT is that release's source, and DATABASE is the address of an empty PostgreSQL database. The
 script needs a C compiler and pg_dump. Every key in the result is a throwaway.
@@ -13,22 +13,23 @@ script needs a C compiler and pg_dump. Every key in the result is a throwaway.
 | receipts/      | exported receipts, which keys.json verifies                   |
 | feed.sql       | the database of bank-a's feed                                 |
 | python/        | the release's Python client, and its example                  |
+
+From format 5 on it also has the business of dealing.py, the broker's rows in feed.sql, and the
+folder of the broker's ISO 20022 gateway, as gateway/.
 """
 
 import json
 import os
 import re
-import shlex
 import shutil
 import subprocess
 import sys
 import tarfile
 import tempfile
-import time
-from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+
+import dealing
+from release import FAR, FAR_YEARS, Release, set_line, wait_until
 
 HERE = Path(__file__).resolve().parent
 HOSTS = {
@@ -38,8 +39,6 @@ HOSTS = {
     "bank-b": "custodian",
     "pension-fund": "custodian",
 }
-FAR_YEARS = 90
-FAR = f"{FAR_YEARS}years"
 # The ledger's time never goes back, so the cluster is made well before any clock that will open it.
 EARLIER_CLOCK = b"""
 #include <sys/syscall.h>
@@ -52,51 +51,9 @@ int clock_gettime(clockid_t id, struct timespec *time) {
 }"""
 
 
-@dataclass
-class Release:
-    """The release's command line, on the cluster in `root`."""
-
-    binary: Path
-    root: Path
-    environment: dict[str, str]
-
-    def command(self, line: str) -> list[str]:
-        return [str(self.binary), "--json", *shlex.split(line)]
-
-    def text(self, line: str) -> str:
-        return subprocess.check_output(self.command(line), env=self.environment, text=True)
-
-    def run(self, line: str) -> list[Any]:
-        return [json.loads(it) for it in self.text(line).splitlines()]
-
-    def pay(self, prefix: str, count: int) -> None:
-        for number in range(count):
-            self.run(
-                f"submit --as bank-a --id {prefix}{number} "
-                f"'{number + 10} EUR from bank-a to bank-b memo Zahlung für {number}' "
-                "'1 XS0001 from bank-b to bank-a'"
-            )
-
-    def set_backup_interval(self, interval_ms: int) -> None:
-        for file in self.root.glob("cluster/nodes/*/node.toml"):
-            set_line(file, "interval_ms", str(interval_ms))
-
-
-def set_line(file: Path, key: str, value: str) -> None:
-    file.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value}", file.read_text()))
-
-
-def wait_until(what: str, is_so: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 300
-    while not is_so():
-        if time.monotonic() > deadline:
-            sys.exit(f"gave up waiting until {what}")
-        time.sleep(0.2)
-
-
-def found(release: Release) -> None:
-    release.run(f"init {HERE / 'consortium.toml'}")
-    for party, node in HOSTS.items():
+def found(release: Release, folder: Path, hosts: dict[str, str]) -> None:
+    release.run(f"init {folder / 'consortium.toml'}")
+    for party, node in hosts.items():
         file = release.root / f"cluster/nodes/{node}/node.toml"
         [issued] = release.run(f"token {file} --act {party} --hours {FAR_YEARS * 365 * 24}")
         set_line(release.root / f"cluster/clients/{party}.toml", "token", f'"{issued["token"]}"')
@@ -157,16 +114,17 @@ def trade_beyond_the_backups(release: Release) -> None:
     release.run("mandate revoke bank-a --as pension-fund")
 
 
-def save_answers(release: Release) -> int:
+def save_answers(release: Release, dealers: list[str]) -> int:
     """Returns the offset of the last trade."""
     [last] = release.run("submit --as bank-a --id last '1 EUR from bank-a to bank-b'")
     offset = int(last["update"]["offset"])
     [early] = release.run("trade early5 --as bank-a")
     lines = [f"balances --as bank-a --at {early['update']['offset']}"]
-    for party in HOSTS:
+    for party in [*HOSTS, *dealers]:
         holdings = f"--at {offset}" + " --as-issuer" * (party in ("central-bank", "registrar"))
         reads = [f"balances {holdings}", f"contracts {holdings}", "mandate list"]
         reads += ["instructions list --all", "updates --instructions"]
+        reads += ["offers list --all", "updates --offers", "calendar"] * (party in dealers)
         lines += [f"{read} --as {party}" for read in reads]
     (release.root / "receipts").mkdir()
     for trade_id in ["early0", "lot", "rotated0", "settled", "late0"]:
@@ -178,10 +136,10 @@ def save_answers(release: Release) -> int:
     return offset
 
 
-def save_feed(release: Release, database: str, offset: int) -> None:
-    question = f"SELECT ledger_offset >= {offset} FROM harbourline.progress"
+def save_feed(release: Release, database: str, party: str, offset: int) -> None:
+    question = f"SELECT ledger_offset >= {offset} FROM harbourline.progress WHERE party = '{party}'"
     ask = ["psql", "-XAt", "-d", database, "-c", question]
-    command = [*release.command("feed --as bank-a --database"), database]
+    command = [*release.command(f"feed --as {party} --database"), database]
     with subprocess.Popen(command, env=release.environment) as feed:
         try:
             wait_until(
@@ -203,8 +161,9 @@ def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return member
 
 
-def main(binary: Path, checkout: Path, database: str, scratch: Path) -> None:
+def main(version: int, binary: Path, checkout: Path, database: str, scratch: Path) -> None:
     root, clock = scratch / "saved", scratch / "clock.so"
+    folder, has_offers = HERE / f"format-{version}", version >= 5
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-o", str(clock), "-"]
     subprocess.run(compiler, input=EARLIER_CLOCK, check=True)
     settings = {"LD_PRELOAD": str(clock), "HARBOURLINE_DIR": str(root / "cluster")}
@@ -212,20 +171,27 @@ def main(binary: Path, checkout: Path, database: str, scratch: Path) -> None:
     shutil.copytree(checkout / "clients/python/harbourline", root / "python/harbourline")
     shutil.copy(checkout / "examples/settle.py", root / "python")
     try:
-        found(release)
+        found(release, folder, HOSTS | dealing.HOSTS if has_offers else HOSTS)
         trade_until_pruned(release)
         instruct(release)
+        if has_offers:
+            dealing.deal(release, checkout)
         trade_beyond_the_backups(release)
-        save_feed(release, database, save_answers(release))
+        if has_offers:
+            dealing.strand_timers(release)
+        offset = save_answers(release, dealing.DEALERS if has_offers else [])
+        for party in ["bank-a"] + ["broker"] * has_offers:
+            save_feed(release, database, party, offset)
     finally:
         release.run("down")
-    with tarfile.open(HERE / "cluster.tar.gz", "w:gz") as archive:
+    with tarfile.open(folder / "cluster.tar.gz", "w:gz") as archive:
         for path in sorted(root.iterdir()):
             archive.add(path, path.name, filter=anonymous)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 4:
+    if len(sys.argv) != 5:
         sys.exit(__doc__)
-    with tempfile.TemporaryDirectory() as folder:
-        main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]), sys.argv[3], Path(folder))
+    with tempfile.TemporaryDirectory() as temporary:
+        _, number, program, source, address = sys.argv
+        main(int(number), Path(program).resolve(), Path(source), address, Path(temporary))
