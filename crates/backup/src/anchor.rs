@@ -6,6 +6,8 @@
 //! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
 //! A replica that starts cannot know which one it last named, nor which it has asked the store to delete.
 //! So it keeps [all that may be](Inherited) the anchor, and lets no more of the log go, until its anchor is a backup that is not in doubt.
+//! An old disk, or a restored one, also finds backups that are later than its own last. It names none of those, since they may
+//! have been passed over for a reason. But the log may be pruned on their word, so they stay until the anchor has passed them all.
 //!
 //! The writer scrubs only the newest backup, and the disk cannot mend an older one. So an older one takes the
 //! anchor's place only once its catalog has been read back, and every part that the newest has given up.
@@ -43,13 +45,15 @@ pub struct Backup {
 
 /// What a replica finds in the object store when it starts.
 pub struct Inherited {
-    /// Its last anchor is no later than this, though its catalog may be missing.
+    /// The last anchor that this disk knew is no later than this, though its catalog may be missing.
     pub through: Timestamp,
     pub backups: Vec<Backup>,
     /// How far its last anchor is known to cover the log, from what their catalogs say.
     pub covered: Timestamp,
     /// The only one of them whose deletion cannot be under way: the store's last backup, unless there is a later one.
     pub newest: Option<Name>,
+    /// The offsets of the replica's backups that are later than `through`.
+    pub later: Option<RangeInclusive<Timestamp>>,
 }
 
 impl Inherited {
@@ -68,6 +72,8 @@ enum Reading {
 pub struct Anchors {
     /// Until the anchor is a backup that is not in doubt.
     inherited: Option<Inherited>,
+    /// See [`Inherited::later`]. It is kept until the anchor has reached its end.
+    later: Option<RangeInclusive<Timestamp>>,
     present: Option<Backup>,
     /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
     candidates: VecDeque<Backup>,
@@ -91,6 +97,7 @@ impl Anchors {
         let mut backups = inherited.backups.clone();
         backups.sort_unstable_by_key(|it| (it.name.offset, it.covers));
         Self {
+            later: inherited.later.clone(),
             inherited: (inherited.through > Timestamp::ZERO).then_some(inherited),
             present: None,
             newest_within: Timestamp::ZERO,
@@ -102,6 +109,11 @@ impl Anchors {
             damage: None,
             unreadable: None,
         }
+    }
+
+    /// The node has read to the head of the log, so no backup from before its start is beyond `position`, whatever its name says.
+    pub fn note_caught_up(&mut self, position: Timestamp) {
+        self.later = self.later.take().map(|it| *it.start()..=position.min(*it.end()));
     }
 
     /// These never become the anchor, as they may be deleted at any time.
@@ -215,6 +227,7 @@ impl Anchors {
         self.reached.take_if(|it| it.name.offset <= anchor.name.offset);
         self.waypoints.retain(|it| it.name.offset > anchor.name.offset);
         self.inherited.take_if(|it| !it.is_in_doubt(anchor.name));
+        self.later.take_if(|it| *it.end() <= anchor.name.offset);
     }
 
     /// Reads about this much more of the backup, and keeps whatever is wrong with it for the keeper.
@@ -301,7 +314,10 @@ impl Anchors {
     /// The offsets at which the anchor from before the start may be, until there is one that is not in doubt.
     /// They begin one backup early: if the anchor's catalog is missing, that one names every part which it shares with older ones.
     pub fn inherited(&self) -> Option<RangeInclusive<Timestamp>> {
-        let Inherited { through, backups, covered, .. } = self.inherited.as_ref()?;
+        let Some(Inherited { through, backups, covered, .. }) = &self.inherited else {
+            return self.later.clone();
+        };
+        let through = self.later.as_ref().map_or(through, |it| it.end().max(through));
         let before = backups.iter().map(|it| it.name.offset).filter(|it| it < covered).max();
         Some(before.unwrap_or(Timestamp::ZERO)..=*through)
     }

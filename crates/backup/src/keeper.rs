@@ -10,7 +10,7 @@ use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
 use shell::objects::Unreadable;
 use shell::version_alarm::RaiseAlarm;
-use store::{LsmStore, StoreError};
+use store::{LsmStore, Store, StoreError};
 use stream::{Abandoned, Promise, Timestamp};
 
 use crate::anchor::{Anchors, Backup, Inherited};
@@ -223,6 +223,9 @@ impl Keeper {
             outdated => outdated.insert(Anchors::among(own_backups(backup_store, store).await?)),
         };
         self.abandoned.clone_from(&backup_store.abandoned);
+        if self.writer.exemptions.has_all_keys {
+            anchors.note_caught_up(progress::reach(&*store.snapshot())?);
+        }
         if !is_midway {
             let (tip, scrubbed) =
                 (progress::tip(store)?, self.writer.runs_in_use(backup_store, store));
@@ -270,7 +273,7 @@ impl Keeper {
     }
 }
 
-/// The replica's backups, up to the one that `store` was last at. Later ones may hold a
+/// The replica's backups. It reads them up to the one that `store` was last at, since later ones may hold a
 /// history that has been given up, or have been passed over by a restore.
 async fn own_backups(
     backup_store: &BackupStore,
@@ -288,7 +291,9 @@ async fn own_backups(
         let mut all = names.clone().chain(abandoned);
         !all.any(|it| it.replica == tip.replica && it.rank() > tip.rank())
     });
-    let own = names.filter(|it| it.replica == backup_store.replica && it.offset <= last);
+    let (own, later): (Vec<_>, Vec<_>) =
+        names.filter(|it| it.replica == backup_store.replica).partition(|it| it.offset <= last);
+    let later = later.iter().map(|it| it.offset).max().map(|latest| last..=latest);
     let read =
         |name: Name| async move { backup_store.needs(&name).await.map(|needs| (name, needs)) };
     let read: Vec<_> = iter(own).map(read).buffered(CATALOGS_AT_ONCE).try_collect().await?;
@@ -297,5 +302,5 @@ async fn own_backups(
     let backups = read.into_iter().map(|(name, it)| Backup { name, covers: it.ceiling }).collect();
     // An empty mount point has no backups either.
     backup_store.check_label().await?;
-    Ok(Inherited { through: last, backups, covered, newest })
+    Ok(Inherited { through: last, backups, covered, newest, later })
 }

@@ -531,9 +531,8 @@ fn a_funded_instruction_gets_its_next_attempt_after_faults_and_a_rotation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 1532")]
 fn a_robbed_node_that_gets_an_old_disk_between_rotations_keeps_its_anchor() {
-    showing("known issue 1532", "anchor is missing", &[57_001_470_342]);
+    passing([57_001_470_342], 1);
 }
 
 #[test]
