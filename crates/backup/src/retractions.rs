@@ -15,7 +15,7 @@ use stream::Timestamp;
 use crate::{BackupError, BackupStore, names};
 
 const FOLDER: &str = "retractions";
-const READS_AT_ONCE: usize = 16;
+const REQUESTS_AT_ONCE: usize = 16;
 
 /// What the object store has of one replica's.
 pub struct RetractionCopies {
@@ -27,14 +27,19 @@ pub struct RetractionCopies {
 type Objects = Vec<(Timestamp, Path)>;
 
 impl BackupStore {
-    pub async fn read_retractions(&self) -> Result<RetractionCopies, BackupError> {
+    /// It calls `on_read` for each copy that the store has answered for.
+    pub async fn read_retractions(
+        &self,
+        on_read: impl Fn(),
+    ) -> Result<RetractionCopies, BackupError> {
         self.check_version().await?;
         let (starts, copies) = self.list_retractions().await?;
         let read = |(at, path): (Timestamp, Path)| async move {
             let ciphertext = self.read(&path, None).await?.ok();
             Ok::<_, BackupError>((at, names::version_of(path.as_ref()).zip(ciphertext)))
         };
-        let read = iter(copies).map(read).buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await?;
+        let read = iter(copies).map(read).buffered(REQUESTS_AT_ONCE).inspect_ok(|_| on_read());
+        let read = read.try_collect::<Vec<_>>().await?;
         let (mut whole_after, mut copies) = (starts.iter().map(|it| it.0).max(), Vec::new());
         for (at, stored) in read {
             let mut keys = std::iter::once(&self.key).chain(&self.other_keys);
@@ -79,9 +84,11 @@ impl BackupStore {
         if next_start > start {
             self.start_retractions_after(next_start).await?;
         }
-        for (_, path) in old.iter().chain(starts.iter().filter(|it| it.0 < next_start)) {
-            self.remove(path).await?;
-        }
+        let needless = Vec::from_iter(
+            old.into_iter().chain(starts.into_iter().filter(|it| it.0 < next_start)),
+        );
+        let remove = |(_, path): (Timestamp, Path)| async move { self.remove(&path).await };
+        iter(needless).map(remove).buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
         Ok(Some(copies.len()))
     }
 

@@ -198,7 +198,7 @@ fn run_threads(
         flusher,
         sweeper: Sweeper::default(),
         reconciliation: Reconciliation::default(),
-        mirror: Default::default(),
+        mirror: crate::mirror::Mirror::new(&config.data_dir),
         link,
         has_rotated: Default::default(),
         failure,

@@ -29,7 +29,7 @@ const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub struct Journal {
     folder: PathBuf,
-    /// No earlier run has read further. After a start a node reads some of the log again, so the lines are not in order.
+    /// No line is later than this. After a start a node reads some of the log again, so the lines are not in order.
     head: Cell<Offset>,
 }
 
@@ -41,7 +41,7 @@ impl Journal {
     /// Call it with each head of the log, before any batch that follows. An earlier disk of this replica
     /// may have had any retraction up to there.
     pub fn begin(&self, head: Offset) -> Result<(), StoreError> {
-        self.head.set(head);
+        self.head.set(head.max(self.head.get()));
         if !self.folder.join(NEWER).try_exists().map_err(unavailable)? {
             self.write(&beginning(head)).map_err(unavailable)?;
         }
@@ -52,7 +52,10 @@ impl Journal {
         if retractions.is_empty() {
             return Ok(());
         }
-        let lines = retractions.iter().map(|it| line_of(it, self.head.get()));
+        let lines = retractions.iter().map(|it| {
+            self.head.set(it.at.max(self.head.get()));
+            line_of(it, self.head.get())
+        });
         self.age()?;
         self.write(&String::from_iter(lines)).map_err(unavailable)
     }
@@ -115,8 +118,8 @@ fn beginning(whole_after: Offset) -> String {
     with_checksum(&format!("{WHOLE_AFTER}{}", whole_after.0))
 }
 
-fn line_of(retraction: &Retraction, head: Offset) -> String {
-    format!("\n{}", with_checksum(&hex::encode(encode(&(retraction, retraction.at.max(head))))))
+fn line_of(retraction: &Retraction, bound: Offset) -> String {
+    format!("\n{}", with_checksum(&hex::encode(encode(&(retraction, bound)))))
 }
 
 fn with_checksum(text: &str) -> String {

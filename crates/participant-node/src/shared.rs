@@ -9,7 +9,7 @@ use backup::{BackupError, BackupStore, Holder, Need, Periods};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use participant::clock::LedgerClock;
-use participant::{CallError, Context, LedgerSnapshot, State, SubmitCommand};
+use participant::{CallError, Context, LedgerSnapshot, Retraction, State, SubmitCommand};
 use shell::{Alarm, Health};
 use store::{LsmStore, StoreError};
 use stream::Submission;
@@ -124,11 +124,35 @@ impl Shared {
 
     /// Call it before a client is told of a revocation or a cancellation that the store has.
     pub async fn keep_retractions(&self) -> Result<(), Problem> {
-        let unavailable = || Problem::new(Code::Unavailable, "The node is opening its store again");
-        let offset = self.ask(|snapshot| Ok(snapshot.offset())).map_err(|_| unavailable())?;
-        let serving = self.serving.read().clone().ok_or_else(unavailable)?;
+        let offset = self.ask(|snapshot| Ok(snapshot.offset())).map_err(|_| reopening())?;
+        let serving = self.serving.read().clone().ok_or_else(reopening)?;
         let kept = serving.stop.run_until_cancelled(serving.mirror.until_kept(offset));
-        kept.await.ok_or_else(unavailable)
+        kept.await.ok_or_else(reopening)
+    }
+
+    /// Runs a `call` that may take consent back, and keeps that, whether the log has it or it is `unlogged`.
+    pub async fn retract<T>(
+        &self,
+        call: impl Future<Output = Result<T, Problem>>,
+        unlogged: impl FnOnce(&LedgerSnapshot) -> Result<Option<Retraction>, CallError>,
+    ) -> Result<T, Problem> {
+        let (opening, answer) = (self.opening(), call.await);
+        if answer.as_ref().is_err_and(|it| it.code != Code::TooLate) {
+            return answer;
+        }
+        let (unlogged, serving) = (self.ask(unlogged), self.serving());
+        // Another opening may have another history, in which the answer does not hold.
+        if opening != self.opening() {
+            return Err(reopening());
+        }
+        let (Ok(unlogged), Ok(serving)) = (unlogged, serving) else { return Err(reopening()) };
+        if let Some(retraction) = unlogged
+            && let Err(error) = serving.mirror.add(retraction).await
+        {
+            serving.fail(error);
+            return Err(reopening());
+        }
+        self.keep_retractions().await.and(answer)
     }
 
     pub fn uptime(&self) -> Duration {
@@ -341,6 +365,10 @@ impl Shared {
             not_ready(self.health.borrow().waiting_for.as_deref().unwrap_or("the head of the log"))
         })
     }
+}
+
+fn reopening() -> Problem {
+    Problem::new(Code::Unavailable, "The node is opening its store again")
 }
 
 pub fn not_ready(waiting_for: &str) -> Problem {

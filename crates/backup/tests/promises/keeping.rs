@@ -297,9 +297,9 @@ fn no_copy_of_a_revocation_is_left_out_because_it_cannot_be_read() {
     block_on(node.backup_store.start_retractions_after(Timestamp(1))).unwrap();
     block_on(node.backup_store.put_retractions(Timestamp(5), b"revoked")).unwrap();
     give_bad_sector(&objects, &objects.ending_in("copy")[0]);
-    assert!(block_on(node.backup_store.read_retractions()).is_err());
+    assert!(block_on(node.backup_store.read_retractions(|| ())).is_err());
     objects.bad_sectors.lock().unwrap().clear();
-    assert_eq!(block_on(node.backup_store.read_retractions()).unwrap().copies, [b"revoked"]);
+    assert_eq!(block_on(node.backup_store.read_retractions(|| ())).unwrap().copies, [b"revoked"]);
 }
 
 #[test]
@@ -1294,4 +1294,30 @@ fn the_anchor_follows_the_archives_end_through_a_backlog_that_outlasts_the_older
     (0..20).for_each(|_| _ = replica.work(3).unwrap());
     assert!(replica.anchor > 6, "the anchor is still at {}", replica.anchor);
     assert_eq!(restorable_after_a_loss(&mut replica), Some(replica.anchor));
+}
+
+#[test]
+fn an_old_or_empty_disk_keeps_the_later_anchor_until_the_archive_has_reached_a_new_one() {
+    for backups_on_the_disk in [0, 1, 30] {
+        let (objects, mut replica, _) = twins();
+        (0..backups_on_the_disk).for_each(|_| _ = replica.work(3).unwrap());
+        let old = replica.node.copy_of_disk();
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        let (anchor, catalog) = (replica.anchor, objects.ending_in("backup").pop().unwrap());
+        replica.archived_through = Timestamp(anchor);
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+
+        replica.node.restart_on(old);
+        replica.restart();
+        // This backup is within the archive, but the log is pruned beyond it.
+        replica.work(1).unwrap();
+        replica.node.read(200);
+        replica.keeper.note_caught_up();
+        (0..300).for_each(|_| _ = replica.work(3).unwrap());
+        assert_eq!(restorable_after_a_loss(&mut replica), Some(anchor), "{backups_on_the_disk}");
+
+        replica.archived_through = Timestamp::MAX;
+        (0..20).for_each(|_| _ = replica.work(3).unwrap());
+        assert!(!objects.ending_in("backup").contains(&catalog));
+    }
 }

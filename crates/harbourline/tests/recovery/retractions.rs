@@ -12,8 +12,8 @@ use envelope::Seed;
 use futures::StreamExt;
 use futures::future::join_all;
 use ledger::{
-    Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offset, Revocation, Rights,
-    Term, Trade, TradeState,
+    Amendment, Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offer,
+    OfferDirection, OfferTerms, Offset, Revocation, Rights, Term, Trade, TradeState,
 };
 use seal::{Draft, Registry};
 use shell::Health;
@@ -166,6 +166,73 @@ async fn a_lowered_limit_and_a_cancellation_hold() {
     let status = test.client("bank-a").await.instruction(&me, &key).await.unwrap();
     assert_eq!(status.state, InstructionState::Cancelled);
     assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_was_cancelled_or_held_after_it_had_expired_on_anothers_word_does_not_open_again() {
+    use InstructionState::{Cancelled, Expired, Pending};
+    let test = market(support::consortium(3)).await;
+    let (a, c) = (test.client("bank-a").await, test.client("bank-c").await);
+    let (me, other) = (party("bank-a"), party("bank-c"));
+    let settle_by = a.now().await.unwrap().plus(Duration::from_secs(3600));
+    let terms = OfferTerms {
+        party: me.clone(),
+        direction: OfferDirection::Deliver,
+        counterparty: other.clone(),
+        instrument: "XS0001".parse().unwrap(),
+        quantity: Amount::new(10).unwrap(),
+        cash: None,
+    };
+    let names =
+        ["cancelled", "held"].map(|it| (taking(it).key, it.parse::<ledger::Reference>().unwrap()));
+    for (key, reference) in &names {
+        for (client, terms) in [(&a, terms.clone()), (&c, terms.mirrored())] {
+            let (party, legs) = (terms.party.clone(), taking("any").legs);
+            let side = Instruction { party, key: key.clone(), legs, sides: None };
+            client.instruct(&side, Term::SettleBy(settle_by), Wait::No).await.unwrap();
+            let offer = Offer::new(reference.clone(), terms, settle_by);
+            client.make_offer(&offer, Wait::No).await.unwrap();
+        }
+        let is_matched =
+            async || a.offer(&me, reference).await.ok().filter(|it| it.state == Pending);
+        eventually("it is matched", is_matched).await;
+    }
+
+    begin_the_loss(&test).await;
+    take_the_archive_away(&test);
+    let soon = async || {
+        let settle_by = Some(c.now().await.unwrap().plus(Duration::from_secs(2)));
+        Amendment { settle_by, ..Amendment::default() }
+    };
+    for (key, reference) in &names {
+        eventually("both have expired", async || {
+            if c.instruction(&other, key).await.ok()?.term.is_some_and(|it| it.end() == settle_by) {
+                c.amend_instruction(&other, key, soon().await).await.ok()?;
+            }
+            if c.offer(&other, reference).await.ok()?.settle_by == settle_by {
+                c.amend_offer(&other, reference, soon().await).await.ok()?;
+            }
+            a.instruction(&me, key).await.ok().filter(|it| it.state == Expired)?;
+            a.offer(&me, reference).await.ok().filter(|it| it.state == Expired)
+        })
+        .await;
+    }
+    let ([cancelled, held], hold) =
+        (&names, Amendment { hold: Some(true), ..Amendment::default() });
+    a.cancel_instruction(&me, &cancelled.0).await.unwrap();
+    a.cancel_offer(&me, &cancelled.1).await.unwrap();
+    assert_eq!(a.amend_instruction(&me, &held.0, hold).await.unwrap_err().code, Code::TooLate);
+    assert_eq!(a.amend_offer(&me, &held.1, hold).await.unwrap_err().code, Code::TooLate);
+    // So its earlier deadlines are not made again.
+    test.nodes.kill("bank-c").unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a"]).await;
+
+    let a = test.client("bank-a").await;
+    assert_eq!(a.instruction(&me, &cancelled.0).await.unwrap().state, Cancelled);
+    assert_eq!(a.offer(&me, &cancelled.1).await.unwrap().state, Cancelled);
+    assert!(a.instruction(&me, &held.0).await.unwrap().controls.is_held);
+    assert!(a.offer(&me, &held.1).await.unwrap().controls.is_held);
 }
 
 /// Makes three changes, and returns the registry that they leave.

@@ -19,7 +19,6 @@ use crate::helpers::SerialQueue;
 use crate::metrics::{METRICS, Vitals};
 use crate::placement::Place;
 use crate::reader::Stop;
-use crate::retractions::Journal;
 use crate::shared::{Serving, Shared};
 
 /// A busy node has a batch of this many opened by helpers. A smaller one is done before they wake.
@@ -36,7 +35,6 @@ const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 pub struct Applier {
     config: Config,
     pub core: Participant,
-    journal: Journal,
     /// The core has yet to be given the retractions of the abandoned histories.
     awaits_mirror: bool,
     helpers: Handle,
@@ -59,7 +57,6 @@ impl Applier {
         shared: Arc<Shared>,
     ) -> Self {
         Self {
-            journal: Journal::new(&config.data_dir),
             awaits_mirror: false,
             announcements: Arc::default(),
             openers: Semaphore::new(2 * MAX_OPENERS).into(),
@@ -77,7 +74,7 @@ impl Applier {
     pub fn hand_over_retractions(&mut self) -> Result<(), Stop> {
         let found = self.serving.mirror.found.get().filter(|_| self.awaits_mirror);
         let Some(found) = found else { return Ok(()) };
-        let (whole_after, known) = found.with(&self.journal)?;
+        let (whole_after, known) = found.with(&self.serving.mirror.journal.lock())?;
         self.core.repeat(known, whole_after);
         self.awaits_mirror = false;
         Ok(())
@@ -87,8 +84,7 @@ impl Applier {
         match event {
             Event::Head(head) => {
                 self.is_connected = true;
-                self.journal.begin(head)?;
-                self.serving.mirror.on_head(head);
+                self.serving.mirror.on_head(head)?;
                 self.core.on_head(head);
             }
             Event::Abandoned(ranges) => {
@@ -126,7 +122,7 @@ impl Applier {
         }
         let later = (helpers, &self.announcements);
         let own_votes = |after, through| read_own_votes(after, through, serving, place);
-        let rewinds = apply(core, batch, &own_votes, &self.journal, serving, &self.shared, later)?;
+        let rewinds = apply(core, batch, &own_votes, serving, &self.shared, later)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -212,7 +208,6 @@ fn apply(
     core: &mut Participant,
     batch: &Batch,
     own_votes: OwnVotes,
-    journal: &Journal,
     serving: &Arc<Serving>,
     shared: &Shared,
     (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
@@ -223,7 +218,8 @@ fn apply(
     {
         core.prune(pruning);
     }
-    let effects = core.on_batch_with_journal(batch, own_votes, &|it| journal.append(it))?;
+    let effects =
+        core.on_batch_with_journal(batch, own_votes, &|it| serving.mirror.write_ahead(it))?;
     let is_accounted_for = core.has_caught_up() && !core.is_repeating();
     serving.mirror.note(effects.retractions, core.position().offset, is_accounted_for);
     if let Some(count) = effects.withdraws_all {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
-use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Topic};
+use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Retraction, Topic};
 
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
@@ -62,8 +62,8 @@ pub async fn cancel_instruction(
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
     let_in(shared, &party, &key).await;
-    let status = shared.run(&caller.account, Cancellation::new(party, key)).await?;
-    shared.keep_retractions().await.map(|()| status)
+    let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
+    shared.retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, None)).await
 }
 
 pub async fn amend_instruction(
@@ -77,8 +77,10 @@ pub async fn amend_instruction(
     let amendment =
         api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
     let_in(shared, &party, &key).await;
-    let status = shared.run(&caller.account, Amend::new(party, key, amendment)).await?;
-    shared.keep_retractions().await.map(|()| status)
+    let call = shared.run(&caller.account, Amend::new(party.clone(), key.clone(), amendment));
+    shared
+        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, Some(amendment)))
+        .await
 }
 
 /// Waits for the instruction, if a deferred call has yet to hand it in.

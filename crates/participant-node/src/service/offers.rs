@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
 use ledger::{Offer, OfferStatus, Party, Problem, Reference};
-use participant::{ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Topic, admission};
+use participant::{
+    ChangeOffer, LedgerSnapshot, MakeOffer, OfferQuery, Retraction, Topic, admission,
+};
 
 use crate::deferred_calls::Subject;
 use crate::service::paging::{PageSizes, page_start, page_token};
@@ -73,9 +75,10 @@ pub async fn cancel_offer(
 ) -> Result<OfferStatus, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
     let_in(shared, &party, &reference).await;
-    let command = ChangeOffer::cancel(party, reference);
+    let command = ChangeOffer::cancel(party.clone(), reference.clone());
     reach(shared, &caller, body.min_offset).await?;
-    report(shared, shared.run(&caller.account, command).await?).await
+    let call = shared.run(&caller.account, command);
+    shared.retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None)).await
 }
 
 pub async fn amend_offer(
@@ -88,9 +91,12 @@ pub async fn amend_offer(
         api::parse_amendment(body.hold, body.priority, body.settle_by, body.if_revision, timeline)?;
     let reference = body.reference.parse()?;
     let_in(shared, &party, &reference).await;
-    let command = ChangeOffer::amend(party, reference, amendment);
+    let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment);
     reach(shared, &caller, body.min_offset).await?;
-    report(shared, shared.run(&caller.account, command).await?).await
+    let call = shared.run(&caller.account, command);
+    shared
+        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, Some(amendment)))
+        .await
 }
 
 /// A client is shown a hold or a cancellation only once the node could repeat it after a lost log.

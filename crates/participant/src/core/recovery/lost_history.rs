@@ -18,7 +18,7 @@ use crate::core::Step;
 use crate::state::schema::LOST_HISTORIES;
 use crate::{CallError, Context, LedgerSnapshot};
 
-/// How long a replica that has read to the head waits for its twins' accounts.
+/// How long a replica that has read to the head waits for its twins' accounts, or for their next repetition.
 pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const MAX_HISTORIES_AT_ONCE: usize = 64;
@@ -92,6 +92,11 @@ impl Accounting {
         let is_among_them =
             self.open.iter().any(|it| it.after < at) && self.open.iter().any(|it| at < it.before);
         is_among_them || (self.is_withdrawing_all && !self.is_over())
+    }
+
+    /// The log has a new retraction. No replica answers clients yet, so a twin is at work on its account.
+    pub fn note_repetition(&mut self) {
+        self.patience_ends_at = None;
     }
 
     /// True once, when it turns out that everything must be withdrawn. Its records are whole after `whole_after`.

@@ -6,28 +6,27 @@
 //! changes no vote, and so no state: those requests time out, as they do at a node that is down.
 //! `lost_history.rs` covers the retractions that a node has not read, or has forgotten.
 
+mod repetition;
+mod unlogged;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{
-    Amendment, Instrument, MandateTerms, Offer, Offset, Party, Reference, Revocation, TradeKey,
-};
+use ledger::{Amendment, Instrument, MandateTerms, Offer, Offset, Party, Reference, TradeKey};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 use stream::{Abandoned, Submission};
 
+use self::repetition::{Repetition, Revocations};
 use crate::core::Effects;
 use crate::core::recovery::lost_history::Accounting;
-use crate::snapshot::submissions::amend::Amending;
-use crate::snapshot::{Cancelling, Withdrawal};
 use crate::state::schema::{
-    EXPIRIES, INSTRUCTION_RECORDS, InstructionKey, MANDATES, MandateKey, OFFERS, OPEN_OFFERS,
-    Timer, hosted_parties,
+    EXPIRIES, InstructionKey, MANDATES, MandateKey, OFFERS, OPEN_OFFERS, Timer, hosted_parties,
 };
-use crate::{CallError, Context, LedgerSnapshot, MandateChange};
+use crate::{CallError, Context};
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// Well within what one change of mandates may have.
+/// Twice this is well within what one change of mandates may have.
 const MAX_INSTRUMENTS: usize = 1000;
 const MAX_AT_ONCE: usize = 256;
 
@@ -54,9 +53,14 @@ enum Consent {
     /// A hold or an earlier deadline. It is repeated even if the lost history went on to undo it.
     /// If the upgrade that allowed it was lost too, it is repeated as a cancellation.
     Restricted(TradeKey, Amendment),
-    /// The same for an offer, and whether it is a request to cancel.
+    /// The same for an offer, and whether it is a request to cancel. Or else [`OFFER_ENDED`].
     Offer(Reference, (Amendment, bool)),
 }
+
+/// The party has cancelled the offer, and that is over. It has the form of a change that changes nothing,
+/// so that every release can read the journal and its copies.
+const OFFER_ENDED: (Amendment, bool) =
+    (Amendment { hold: None, priority: None, settle_by: None, if_revision: None }, false);
 
 impl Effects {
     /// For a mandate that a party here has granted.
@@ -169,6 +173,9 @@ impl Repetitions {
                 (self.accounting, self.has_accounted) = (None, true);
                 return Ok(());
             }
+            if !effects.retractions.is_empty() {
+                accounting.note_repetition();
+            }
             if self.whole_after.is_some_and(|whole_after| accounting.gives_up(whole_after, now)) {
                 self.await_all(all_consent(db, context, now)?);
                 effects.withdraws_all = Some(self.pending.len());
@@ -185,36 +192,41 @@ impl Repetitions {
         Ok(())
     }
 
-    /// Returns what the node must send now.
+    /// Returns what the node must send now. A retraction stays pending until the store shows that it is not owed.
     fn repeat(
         &mut self,
         db: &dyn Read,
         context: &Context,
         now: Offset,
     ) -> Result<Vec<Submission>, StoreError> {
-        let (mut sends, mut grantors, mut waiting) = (Vec::new(), BTreeSet::new(), 0);
-        let mut left = Vec::new();
+        let (mut sends, mut waiting, mut left) = (Vec::new(), 0, Vec::new());
+        let mut revocations = Revocations::default();
         for (retraction, mut due_at) in std::mem::take(&mut self.pending) {
-            // The log takes one change of a grantor's mandates at a time.
-            let is_mandates = matches!(retraction.of, Consent::Mandates { .. });
-            if waiting < MAX_AT_ONCE && !(is_mandates && grantors.contains(&retraction.party)) {
-                let Withdrawal { whole, alone } = match retraction.repetition(db, context) {
-                    Ok(Some(withdrawal)) => withdrawal,
+            let is_due = due_at <= now;
+            let has_room = match &retraction.of {
+                Consent::Mandates { .. } => revocations.has_room_for(&retraction.party),
+                _ => waiting < MAX_AT_ONCE,
+            };
+            if has_room {
+                match retraction.repetition(db, context) {
+                    Ok(None) => continue,
+                    Ok(Some(Repetition::Revoke(it))) => revocations.add(&retraction, it, is_due),
+                    Ok(Some(Repetition::Send(withdrawal))) => {
+                        waiting += 1;
+                        sends.extend(is_due.then_some(withdrawal));
+                    }
+                    Err(CallError::Problem(_)) => {}
                     Err(CallError::Store(error)) => return Err(error),
-                    // The resumed log has no such party or instruction, or the instruction has ended.
-                    Ok(None) | Err(CallError::Problem(_)) => continue,
-                };
-                waiting += 1;
-                grantors.extend(is_mandates.then(|| retraction.party.clone()));
-                if due_at <= now {
+                }
+                if is_due {
                     due_at = now.plus(SEND_AGAIN_AFTER);
-                    sends.extend([whole].into_iter().chain(alone));
                 }
             }
             left.push((retraction, due_at));
         }
+        sends.extend(revocations.due(db, context)?);
         (self.pending, self.fence) = (left, now);
-        Ok(sends)
+        Ok(sends.into_iter().flat_map(|it| [it.whole].into_iter().chain(it.alone)).collect())
     }
 }
 
@@ -242,53 +254,4 @@ fn all_consent(
         }
     }
     Ok(all.retractions.into_iter().collect())
-}
-
-impl Retraction {
-    /// `None` if the log has it again, perhaps from a twin, or has nothing for it to take back.
-    fn repetition(
-        &self,
-        db: &dyn Read,
-        context: &Context,
-    ) -> Result<Option<Withdrawal>, CallError> {
-        let snapshot = LedgerSnapshot::new(db, context)?;
-        let cancellation = |key| match snapshot.cancel(&self.party, key)? {
-            Cancelling::Send(withdrawal) => Ok(Some(withdrawal)),
-            _ => Ok(None),
-        };
-        let (grantee, instruments) = match &self.of {
-            Consent::Mandates { grantee, instruments } => (grantee, instruments),
-            Consent::Offer(reference, lost) => {
-                return snapshot.offer_retraction(&self.party, reference, *lost);
-            }
-            Consent::Restricted(key, lost) => {
-                let life = INSTRUCTION_RECORDS.get(db, &(self.party.clone(), key.clone()))?;
-                let owed = life.and_then(|it| lost.restriction(it.controls(), it.term.end()));
-                if owed.is_some() && snapshot.check_allows_controls().is_err() {
-                    return cancellation(key);
-                }
-                let amending = owed.map(|it| snapshot.amend(&self.party, key, &it, None));
-                let Some(Amending::Send(withdrawal, _)) = amending.transpose()? else {
-                    return Ok(None);
-                };
-                return Ok(Some(withdrawal));
-            }
-            Consent::Instruction(key) => return cancellation(key),
-        };
-        let listed = instruments.iter().filter(|it| context.directory.issuer(it).is_ok());
-        let (instruments, mut is_on_file) = (Vec::from_iter(listed.cloned()), false);
-        for instrument in &instruments {
-            let key = (self.party.clone(), grantee.clone(), instrument.clone());
-            is_on_file |= MANDATES.get(db, &key)?.is_some();
-        }
-        let change = MandateChange {
-            grantor: self.party.clone(),
-            revoke: vec![Revocation { grantee: grantee.clone(), instruments }],
-            grant: Vec::new(),
-            id: format!("as at {}", self.at),
-            expires_at: snapshot.default_expiry(),
-        };
-        let is_owed = is_on_file && snapshot.mandates_changed_at(&change)?.is_none();
-        is_owed.then(|| snapshot.change_or_withdrawal(&change)).transpose()
-    }
 }

@@ -70,7 +70,7 @@ impl LedgerSnapshot<'_> {
         Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
     }
 
-    fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
+    pub(crate) fn cancellation(&self, match_state: &MatchState) -> Answer<Withdrawal> {
         let ((party, key), term) = (&match_state.case, match_state.life.term);
         let mut told: BTreeSet<_> = match_state.named().into_iter().cloned().collect();
         for leg in match_state.legs().filter(|leg| leg.sender == *party) {
