@@ -7,6 +7,8 @@
 //!
 //! Pages are split when they are full, and removed when they are empty. They are never merged.
 
+use std::cmp::Ordering;
+
 use commit::codec::encode;
 use ledger::{OfferTerms, Offset};
 use serde::{Deserialize, Serialize};
@@ -46,7 +48,7 @@ impl MatchingField {
     ];
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BookEntry {
     pub cash: u64,
     pub serial: Serial,
@@ -68,8 +70,21 @@ struct BookSlot {
 }
 
 impl BookEntry {
-    fn distance(self, cash: u64) -> (u64, Serial) {
-        (self.cash.abs_diff(cash), self.serial)
+    fn distance(self, cash: u64) -> (u64, u64) {
+        (self.cash.abs_diff(cash), self.serial.0)
+    }
+}
+
+/// By cash, and then the oldest first.
+impl Ord for BookEntry {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.distance(0).cmp(&other.distance(0))
+    }
+}
+
+impl PartialOrd for BookEntry {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -298,7 +313,7 @@ mod tests {
                     all.push((entry, *tolerance));
                 }
                 let accepting = all.iter().filter(|(it, within)| it.cash.abs_diff(cash) <= *within);
-                let best = accepting.map(|it| it.0).min_by_key(|it| (it.cash.abs_diff(cash), it.serial));
+                let best = accepting.map(|it| it.0).min_by_key(|it| (it.cash.abs_diff(cash), it.serial.0));
                 prop_assert_eq!(BOOK.closest(&db, cash).unwrap(), best);
                 all.retain(|(it, _)| Some(*it) != best);
                 best.into_iter().for_each(|it| BOOK.remove(&mut db, it).unwrap());

@@ -2,6 +2,7 @@
 //!
 //! **Invariant:** every key of the table that is less than `rest_from` is in memory, unless it was
 //! [taken](Head::take). So the least key is the same however many are cached, and most calls read nothing.
+//! That needs keys which sort as their bytes do, and every scan checks that they have.
 
 use std::collections::BTreeSet;
 
@@ -42,7 +43,9 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
     ) -> Result<Option<&K>, StoreError> {
         if let Some(from) = self.rest_from.take_if(|_| self.keys.is_empty()) {
             for key in scan(from).take(CACHED + 1) {
-                self.insert(key?);
+                let key = key?;
+                assert!(self.keys.last() < Some(&key), "keys sort in memory as on the disk");
+                self.insert(key);
             }
         }
         Ok(self.keys.first())
@@ -51,6 +54,11 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
     /// No key of the table is less. It reads nothing.
     pub fn lower_bound(&self) -> Option<&K> {
         self.keys.first().or(self.rest_from.as_ref())
+    }
+
+    /// No key is less, but for the one that [`Self::first`] has just given. It reads nothing.
+    pub fn second_bound(&self) -> Option<&K> {
+        self.keys.iter().nth(1).or(self.rest_from.as_ref())
     }
 
     /// Gives the keys from this one on again, even those that were taken.
@@ -76,6 +84,12 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "as on the disk")]
+    fn keys_that_the_disk_gives_in_another_order_are_not_passed_over_in_silence() {
+        let _ = Head::<u8, 2>::new(Some(0)).first(|_| [3, 2, 1].map(Ok).into_iter());
+    }
 
     proptest! {
         #[test]

@@ -303,18 +303,4 @@ impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
 }
 
 #[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn numbers_of_any_length_sort_as_their_bytes_do(numbers: [u64; 2], shifts in [0..64u32, 0..64]) {
-            let numbers = [0usize, 1].map(|it| numbers[it] >> shifts[it]);
-            let keys = numbers.map(|it| Table::<u64, ()>::new(b'x').encode(&it));
-            prop_assert_eq!(keys[0].cmp(&keys[1]), numbers[0].cmp(&numbers[1]));
-            prop_assert_eq!(u64::read(&mut &keys[0][1..]), Some(numbers[0]));
-        }
-    }
-}
+mod tests;

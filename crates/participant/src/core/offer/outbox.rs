@@ -4,14 +4,15 @@
 //! memory decides only when one is sent. A new row is sent at once, and a slow rescan finds the rest:
 //! those that were lost, were turned away, or found the queue full.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::Offset;
+use ledger::{Offset, Party};
 use store::{Read, ScanLimits, StoreError};
 use stream::{AdmissionError, Submission, Work};
 
-use crate::state::schema::{OfferKey, UNTOLD_OFFERS};
+use crate::state::schema::{OfferKey, Serial, UNTOLD_OFFERS};
 use crate::{CallError, Context, LedgerSnapshot};
 
 const MAX_QUEUED: usize = 4096;
@@ -20,7 +21,8 @@ const RESCAN_AFTER: Duration = Duration::from_secs(1);
 const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 1024, tombstones: 32_768 };
 
 pub struct AdviceOutbox {
-    queue: BTreeSet<OfferKey>,
+    /// Each party's oldest goes first.
+    queue: BTreeSet<(Party, Reverse<Serial>)>,
     /// When the next rescan begins, unless the last found nothing.
     rescan_at: Option<Offset>,
     /// Where the rescan that is under way goes on.
@@ -36,7 +38,7 @@ impl Default for AdviceOutbox {
 impl AdviceOutbox {
     pub fn push(&mut self, key: &OfferKey, now: Offset) {
         if self.queue.len() < MAX_QUEUED {
-            self.queue.insert(key.clone());
+            self.queue.insert((key.0.clone(), Reverse(key.1)));
         }
         self.rescan_at.get_or_insert(now.plus(RESCAN_AFTER));
     }
@@ -57,8 +59,10 @@ impl AdviceOutbox {
             if self.queue.len() < SENDS_PER_BATCH {
                 self.rescan(db, snapshot.offset())?;
             }
-            for key in std::iter::from_fn(|| self.queue.pop_first()).take(SENDS_PER_BATCH) {
-                let advice = snapshot.owed_advice(&key)?;
+            for (party, Reverse(serial)) in
+                std::iter::from_fn(|| self.queue.pop_first()).take(SENDS_PER_BATCH)
+            {
+                let advice = snapshot.owed_advice(&(party, serial))?;
                 advice.into_iter().for_each(|it| _ = send(it, Work::Preparing));
             }
             Ok(())

@@ -1,5 +1,7 @@
 //! The rows of offers.
 
+use std::cmp::Ordering;
+
 use commit::codec::encode;
 use ledger::{
     Amount, Controls, Instruction, InstructionState, Leg, Obstacle, Offer, OfferStatus, OfferTerms,
@@ -15,9 +17,21 @@ const MAX_PARTS: u8 = 100;
 /// A party on this node, and the number of an offer that it has made or has had alleged against it.
 pub type OfferKey = (Party, Serial);
 
-/// Counts a party's offers from 1. As a key it sorts the newest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Counts a party's offers from 1. It sorts the newest first, in memory as on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Serial(pub u64);
+
+impl Ord for Serial {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.0.cmp(&self.0)
+    }
+}
+
+impl PartialOrd for Serial {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Key for Serial {
     fn write(&self, bytes: &mut Vec<u8>) {
