@@ -281,3 +281,27 @@ fn a_change_that_is_made_again_for_one_issuer_starts_no_total_afresh_at_another(
         listed.unwrap().into_iter().map(|it| (it.mandate.instruments.len(), it.mandate.terms));
     assert_eq!(Vec::from_iter(terms), [(1, in_all(50)); 2]);
 }
+
+#[test]
+fn revocations_that_an_issuer_has_yet_to_hear_do_not_count_against_a_calls_limit() {
+    let mut stage = with_a_total();
+    let listed = &mut stage.registry.directory.instruments;
+    let listing = listed.get(&"EUR".parse().unwrap()).unwrap();
+    let instruments = Vec::from_iter((0..6000).map(|n| format!("A{n:05}").parse().unwrap()));
+    listed.extend(instruments.iter().cloned().map(|it| (it, listing.clone())));
+    stage.publish_registry();
+    let (a, b) = (party("a"), party("b"));
+    let mandate = Mandate { grantee: b.clone(), instruments, terms: unlimited(Right::Send) };
+    let grant = |stage: &mut Stage| {
+        let change = stage.mandate_change("a", Vec::new(), vec![mandate.clone()]);
+        let next = stage.ask(&a, |snapshot| snapshot.change_mandates(&change)).unwrap();
+        stage.have_no_room_for(&[]);
+        stage.send(member("a"), next).unwrap();
+        stage.ask(&a, |snapshot| snapshot.mandates_changed_at(&change)).unwrap().is_some()
+    };
+    assert!(grant(&mut stage));
+    stage.have_no_room_for(&["mint"]);
+    stage.revoke("a", "b");
+    assert!(!grant(&mut stage), "the issuer must hear of the revocations first");
+    assert!(grant(&mut stage));
+}

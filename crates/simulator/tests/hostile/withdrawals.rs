@@ -306,3 +306,32 @@ fn a_counterparty_that_has_no_room_stops_no_node_from_repeating_what_a_resumed_l
     let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
     assert_eq!(state, InstructionState::Cancelled);
 }
+
+#[test]
+fn a_twin_that_is_still_repeating_is_not_taken_for_absent() {
+    let (mut scene, range) = after_a_loss(2);
+    let grantees = ["b", "c", "registrar"];
+    grantees.iter().for_each(|it| scene.stage.trust("a", it, Amount::MAX));
+    let mut waiting = come_back(&scene, range, 0, range.after);
+    for grantee in grantees {
+        assert!(!run_for(TWINS_PATIENCE.as_secs() - 5, &mut waiting, &mut scene));
+        scene.stage.revoke("a", grantee);
+    }
+    let mut busy = come_back(&scene, range, 1, range.after);
+    assert!(run_for(2, &mut busy, &mut scene) && run_for(2, &mut waiting, &mut scene));
+    assert!(!has_withdrawn_all(&scene));
+}
+
+#[test]
+fn the_revocations_of_several_grantees_are_made_again_in_one_change() {
+    let (mut scene, _) = after_a_loss(1);
+    let (grantees, before) = (["b", "c", "registrar"], mandates(&scene));
+    grantees.iter().for_each(|it| scene.stage.trust("a", it, Amount::MAX));
+    let (mut lost, mut core) = (scene.stage.fork(), copy_of_a(&scene));
+    grantees.iter().for_each(|it| lost.revoke("a", it));
+    let retractions = read_from(&mut copy_of_a(&scene), &lost).retractions;
+    core.repeat(retractions.into_iter().collect(), Offset::ZERO);
+    core.on_head(scene.stage.now());
+    run_for(1, &mut core, &mut scene);
+    assert_eq!(mandates(&scene), before);
+}

@@ -53,20 +53,25 @@ impl LedgerSnapshot<'_> {
             fits.then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, what))
         };
         check_count(revoke)?;
-        let (all, mut named): (Vec<_>, Vec<_>) =
+        let (all, named): (Vec<_>, Vec<_>) =
             revoke.iter().cloned().partition(|it| it.instruments.is_empty());
-        named.extend(self.untold_revocations(grantor, grant)?);
-        check_count(&named)?;
         let served = self.served_hosts(change)?;
+        let untold = self.untold_revocations(grantor, grant, &served)?;
         let (on_file, is_all) =
             self.spell_out(grantor, all.iter().map(|it| &it.grantee).collect(), &served)?;
-        let (whole, tag) = ([&on_file[..], &named].concat(), self.receipt_tag(change));
+        let (whole, tag) = ([&on_file[..], &named, &untold].concat(), self.receipt_tag(change));
         if is_all && check_count(&whole).is_ok() {
             return self.submissions_of(change, whole, grant, tag, &served);
         }
         // A change that will be refused must revoke nothing.
         self.submissions_of(change, named, grant, tag, &served)?;
-        self.submissions_of(change, on_file, &[], self.dedup_key(&("instalment", tag)), &served)
+        let tag = self.dedup_key(&("instalment", tag));
+        if on_file.is_empty() {
+            // This node has made these already, so only their issuers' nodes need them.
+            let told = self.submissions_of(change, untold, &[], tag, &served)?;
+            return Ok(Withdrawal { alone: None, ..told });
+        }
+        self.submissions_of(change, on_file, &[], tag, &served)
     }
 
     /// The issuers' nodes that have had their grants from a send of which another share was void. They
@@ -134,13 +139,20 @@ impl LedgerSnapshot<'_> {
     }
 
     /// Those that an issuer's node must hear before these grants, or it would not start their totals afresh.
-    fn untold_revocations(&self, grantor: &Party, grant: &[Mandate]) -> Answer<Vec<Revocation>> {
+    fn untold_revocations(
+        &self,
+        grantor: &Party,
+        grant: &[Mandate],
+        served: &BTreeSet<MemberId>,
+    ) -> Answer<Vec<Revocation>> {
         let (directory, mut untold) = (&self.context.directory, Vec::new());
         for Mandate { grantee, instruments, .. } in grant {
             for instrument in instruments {
                 let host = directory.host(&directory.issuer(instrument)?)?;
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if UNTOLD_REVOCATIONS.get(self.db, &(host, key))?.is_some() {
+                if !served.contains(&host)
+                    && UNTOLD_REVOCATIONS.get(self.db, &(host, key))?.is_some()
+                {
                     let (grantee, instruments) = (grantee.clone(), vec![instrument.clone()]);
                     untold.push(Revocation { grantee, instruments });
                 }
