@@ -9,6 +9,7 @@
 mod additions;
 mod admission;
 mod archive_key;
+mod calendar;
 mod changes;
 mod governors;
 mod growing;

@@ -1,18 +1,19 @@
 //! The business days that governance lists. They bind only instructions that have a settlement date.
 
 mod dates;
+mod succession;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Code, Offset, Problem};
 
-/// A calendar has room for some sixteen years of weekdays.
+/// Governance can list some sixteen years of weekdays at once. The days that have closed are kept besides.
 pub const MAX_BUSINESS_DAYS: usize = 4096;
 
 /// One day's hours. Each span includes its start and excludes its end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BusinessDay {
-    /// The day's name, such as `2031-03-14`. Only the offsets decide anything.
+    /// The day's name, such as `2031-03-14`.
     pub date: String,
     pub opens_at: Offset,
     pub cash_cut_off: Offset,
@@ -57,6 +58,14 @@ impl Calendar {
         &self.0
     }
 
+    /// Refuses a list that is too long.
+    pub fn check_size(&self) -> Result<(), Problem> {
+        if self.0.len() > MAX_BUSINESS_DAYS {
+            return Err(Problem::new(Code::TooLarge, "A calendar has at most 4,096 days"));
+        }
+        Ok(())
+    }
+
     pub fn is_open(&self, hours: Hours, at: Offset) -> bool {
         hours == Hours::Always
             || self.0.is_empty()
@@ -95,9 +104,6 @@ impl TryFrom<Vec<BusinessDay>> for Calendar {
     type Error = Problem;
 
     fn try_from(days: Vec<BusinessDay>) -> Result<Self, Problem> {
-        if days.len() > MAX_BUSINESS_DAYS {
-            return Err(Problem::new(Code::TooLarge, "A calendar has at most 4,096 days"));
-        }
         let refuse = |why: String| Err(Problem::new(Code::InvalidRequest, why));
         for (number, BusinessDay { date, opens_at, cash_cut_off, closes_at }) in (1..).zip(&days) {
             if !date.parse::<jiff::civil::Date>().is_ok_and(|it| it.to_string() == *date) {

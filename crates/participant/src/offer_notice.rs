@@ -69,7 +69,9 @@ impl OfferChange {
     }
 
     pub(crate) fn apply_to(self, record: &mut OfferRecord) {
-        (record.offer.controls, record.offer.settle_by) = (self.controls, self.settle_by);
+        // A new calendar may have moved the date while the change was on its way.
+        let controls = Controls { settle_from: record.offer.controls.settle_from, ..self.controls };
+        (record.offer.controls, record.offer.settle_by) = (controls, self.settle_by);
         record.is_cancel_requested = self.is_cancel_requested;
     }
 }

@@ -74,7 +74,7 @@ pub enum Change {
     },
     /// Puts a later protocol in force. No change ever brings an earlier one back.
     Upgrade(Protocol),
-    /// Replaces the whole calendar.
+    /// Lists the business days. See [`Calendar::followed_by`].
     SetCalendar(Calendar),
     Add(Additions),
     /// Voids every proposal, if one that was made after this change could still count.
@@ -201,7 +201,10 @@ impl Change {
             Self::SetCalendar(_) if !roster.protocol().allows(Feature::Controls) => {
                 return Err(refused("A ledger can have a calendar only after `govern upgrade`"));
             }
-            Self::SetCalendar(calendar) => directory.calendar = calendar.clone().into(),
+            Self::SetCalendar(calendar) => {
+                calendar.check_size()?;
+                directory.calendar = calendar.clone().into();
+            }
             Self::SetNettingAgent { .. } if !roster.protocol().allows(Feature::Netting) => {
                 return Err(refused(
                     "A ledger can have a netting agent only after `govern upgrade`",

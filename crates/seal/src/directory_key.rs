@@ -164,11 +164,20 @@ impl DirectoryKey {
         self.open_whole(changes).into_iter().map(|it| it.delta).collect()
     }
 
+    /// The same, with each change in its place, and `None` for one that is passed over.
+    pub fn open_each(&self, changes: &[Bytes]) -> Vec<Option<Delta>> {
+        self.open_chain(changes).into_iter().map(|it| Some(it?.delta)).collect()
+    }
+
     pub(crate) fn open_whole(&self, changes: &[Bytes]) -> Vec<OpenChange> {
+        self.open_chain(changes).into_iter().flatten().collect()
+    }
+
+    fn open_chain(&self, changes: &[Bytes]) -> Vec<Option<OpenChange>> {
         let (mut key, mut opened) = (self.clone(), Vec::new());
         for change in changes.iter().rev() {
-            let Ok(change) = key.decrypt(change) else { continue };
-            key = change.key_before.clone().unwrap_or(key);
+            let change = key.decrypt(change).ok();
+            key = change.as_ref().and_then(|it| it.key_before.clone()).unwrap_or(key);
             opened.push(change);
         }
         opened.reverse();

@@ -10,11 +10,11 @@ use crate::{Calendar, Code, Offset, Problem};
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const EPOCH: Date = Date::constant(1970, 1, 1);
 
-fn midnight(date: Date) -> Offset {
+pub(super) fn midnight(date: Date) -> Offset {
     Offset::ZERO.plus(date.duration_since(EPOCH).try_into().unwrap_or_default())
 }
 
-fn date_in_utc(at: Offset) -> Date {
+pub(super) fn date_in_utc(at: Offset) -> Date {
     EPOCH.saturating_add(at.since(Offset::ZERO))
 }
 
@@ -33,19 +33,51 @@ impl Calendar {
         Err(Problem::new(Code::InvalidRequest, format!("{date} is no business day. {why}")))
     }
 
-    /// Each date that it lists, as its midnight in UTC, with its opening. If it is empty, these are the dates of `other`.
-    pub fn openings_beside(&self, other: &Self) -> impl Iterator<Item = (Offset, Offset)> {
+    /// Each date that it lists, as its midnight in UTC, with its hours. If it is empty, these are the dates of `other`.
+    pub fn hours_beside(&self, other: &Self) -> Vec<(Offset, Range<Offset>)> {
         let listing = if self.0.is_empty() { other } else { self };
         let dates = listing.0.iter().filter_map(|day| day.date.parse().ok());
-        let opening = |date| Some((midnight(date), self.hours_of(date).ok()?.start));
-        Vec::from_iter(dates.filter_map(opening)).into_iter()
+        dates.filter_map(|date| Some((midnight(date), self.hours_of(date).ok()?))).collect()
     }
 
-    /// A date runs from the close of the business day before it to its own close. The calendar's first day takes
-    /// in what came before its opening on the same day in UTC.
-    fn start_of_day_opening(&self, at: Offset) -> Offset {
-        let before = self.0[..self.0.partition_point(|day| day.closes_at <= at)].last();
-        before.map_or(midnight(date_in_utc(at)), |day| day.closes_at)
+    /// Whether a day in UTC begins at that offset.
+    pub fn is_midnight(at: Offset) -> bool {
+        midnight(date_in_utc(at)) == at
+    }
+
+    /// The opening of the date with that midnight. If it is no business day, this fails with the gap from the
+    /// close of the one before to the opening of the next.
+    pub fn opening_of(&self, date: Offset) -> Result<Offset, Range<Offset>> {
+        let name = date_in_utc(date).to_string();
+        let (before, after) = self.0.split_at(self.0.partition_point(|day| day.date < name));
+        match (before.last(), after.first()) {
+            (None, None) => Ok(date),
+            (_, Some(day)) if day.date == name => Ok(day.opens_at),
+            (last, next) => Err(Range {
+                start: last.map_or(Offset::ZERO, |day| day.closes_at),
+                end: next.map_or(Offset::MAX, |day| day.opens_at),
+            }),
+        }
+    }
+
+    /// The midnight until which dates are days in UTC: that of the first day's date, or of its opening if that is earlier.
+    fn start(&self) -> Offset {
+        self.0.first().map_or(Offset::MAX, |first| {
+            let opens_on = date_in_utc(first.opens_at);
+            midnight(first.date.parse().map_or(opens_on, |date| opens_on.min(date)))
+        })
+    }
+
+    /// A date runs from the close of the business day before it to its own close.
+    pub(super) fn start_of_day_opening(&self, at: Offset) -> Offset {
+        self.closed_by(at).last().map_or_else(|| self.start(), |day| day.closes_at)
+    }
+
+    fn span_of(&self, date: Date) -> Result<Range<Offset>, Problem> {
+        if midnight(date) < self.start() {
+            return Self::default().hours_of(date);
+        }
+        self.hours_of(date).map(|hours| self.start_of_day_opening(hours.start)..hours.end)
     }
 
     /// A date's statement has the commits after the first offset, up to and including the second. The third
@@ -56,8 +88,7 @@ impl Calendar {
         founded_at: Offset,
         present: Offset,
     ) -> Result<(Offset, Offset, bool), Problem> {
-        let Range { start, end } = self.hours_of(date)?;
-        let start = self.start_of_day_opening(start);
+        let Range { start, end } = self.span_of(date)?;
         if present < start || end <= founded_at {
             let why =
                 if present < start { "has not begun" } else { "is before the ledger was founded" };
@@ -76,13 +107,12 @@ impl Calendar {
 
     /// The dates that close after the first offset, and no later than the second.
     pub fn dates_closing(&self, after: Offset, through: Offset) -> Vec<Date> {
-        if self.0.is_empty() {
-            let dates = date_in_utc(after).series(jiff::Span::new().days(1));
-            return dates.take_while(|it| *it < date_in_utc(through)).collect();
-        }
+        let end_of_utc = date_in_utc(through.min(self.start()));
+        let in_utc = date_in_utc(after).series(jiff::Span::new().days(1));
+        let in_utc = in_utc.take_while(|it| *it < end_of_utc);
         let later = &self.0[self.0.partition_point(|day| day.closes_at <= after)..];
         let closed = later.iter().take_while(|day| day.closes_at <= through);
-        closed.filter_map(|day| day.date.parse().ok()).collect()
+        in_utc.chain(closed.filter_map(|day| day.date.parse().ok())).collect()
     }
 }
 

@@ -31,17 +31,11 @@ impl MakeOffer {
         Self { offer: offer.as_filed(), waits, sent_until: None }
     }
 
-    /// A repeat gives the offer as it was made, or as it stands now. It may give any of `same_date`.
-    fn check_repeats(
-        &self,
-        record: &OfferRecord,
-        same_date: &[Option<Offset>],
-    ) -> Result<(), Problem> {
-        let mut given = self.offer.clone();
-        if same_date.contains(&given.controls.settle_from) {
-            given.controls.settle_from = record.offer.controls.settle_from;
-        }
+    /// A repeat gives the offer as it was made, or as it stands now.
+    fn check_repeats(given: Offer, record: &OfferRecord) -> Result<(), Problem> {
         let (settle_by, controls) = record.made_with;
+        let controls =
+            ledger::Controls { settle_from: record.offer.controls.settle_from, ..controls };
         let made = Offer { settle_by, controls, ..record.offer.clone() };
         if given == made || given == record.offer.as_filed() {
             return Ok(());
@@ -86,10 +80,7 @@ impl Command for MakeOffer {
             if let Some((key, record)) =
                 snapshot.find_offer(&offer.terms.party, &offer.reference)?
             {
-                self.check_repeats(
-                    &record,
-                    &snapshot.same_date(record.offer.controls.settle_from)?,
-                )?;
+                Self::check_repeats(snapshot.with_dates_of(&record, offer)?, &record)?;
                 return Ok(match self.waits && !record.state.is_final() {
                     true => (waiting, None),
                     false => (Step::Done(snapshot.describe_offer(&key, record, &|_| false)?), None),
@@ -186,7 +177,10 @@ impl ChangeOffer {
                 return Err(Problem::new(Code::InvalidRequest, what).into());
             }
             Some(change) => {
-                status.controls.check_settle_by(change.settle_by)?;
+                // A date may have moved beyond the deadline, and that must not block a hold.
+                if change.settle_by != status.settle_by {
+                    status.controls.check_settle_by(change.settle_by)?;
+                }
                 Changing::Send(snapshot.offer_change(&key, &record, change, Some(nonce))?, revision)
             }
         })

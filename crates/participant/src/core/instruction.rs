@@ -4,6 +4,7 @@ pub(crate) mod allegements;
 pub mod batches;
 pub(crate) mod contributions;
 mod controls;
+pub(crate) mod dates;
 pub(crate) mod expiries;
 mod held_coordinations;
 pub(crate) mod life_cycle;

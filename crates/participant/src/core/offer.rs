@@ -4,6 +4,7 @@
 //! since a cancellation may reach one node alone.
 
 pub(crate) mod advices;
+mod dates;
 pub(crate) mod life_cycle;
 pub(crate) mod outbox;
 pub(crate) mod parts;

@@ -7,6 +7,7 @@
 use base::version::{Feature, Protocol};
 use commit::Amended;
 use envelope::PublicKeys;
+use ledger::Offset;
 use seal::{Delta, DirectoryKey, Era};
 use store::StoreError;
 use stream::Delivery;
@@ -14,7 +15,6 @@ use stream::Delivery;
 use super::{Fault, Step};
 use crate::state::directory::StoredDirectory;
 use crate::state::legacy::v4;
-use crate::state::openings;
 use crate::state::schema::{
     DIRECTORY_KEY, ERAS, SEALED_DIRECTORY, SUMMARY, read_roster, write_roster,
 };
@@ -45,7 +45,9 @@ impl Step<'_> {
         if let Some(change) = directory {
             let key = if given.is_none() { DIRECTORY_KEY.get(&self.db, &())? } else { None };
             match key.map(|key| key.open_changes(std::slice::from_ref(&change))) {
-                Some(opened) if !opened.is_empty() => deltas = opened,
+                Some(opened) if !opened.is_empty() => {
+                    deltas.extend(opened.into_iter().map(|it| (delivery.timestamp, it)));
+                }
                 _ => SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &change),
             }
         }
@@ -54,22 +56,25 @@ impl Step<'_> {
             let sealed = SEALED_DIRECTORY.with_prefix(&self.db, &());
             let (offsets, changes): (Vec<_>, Vec<_>) = sealed.collect::<Result<_, _>>()?;
             offsets.iter().for_each(|offset| SEALED_DIRECTORY.delete(&mut self.db, offset));
-            deltas = key.open_changes(&changes);
+            let opened = offsets.into_iter().zip(key.open_each(&changes));
+            deltas = opened.filter_map(|(at, delta)| Some((at, delta?))).collect();
         }
-        Ok(self.amend_directory(deltas, protocol)?)
+        Ok(self.amend_directory(deltas, protocol, delivery.timestamp)?)
     }
 
     fn amend_directory(
         &mut self,
-        mut deltas: Vec<Delta>,
+        mut deltas: Vec<(Offset, Delta)>,
         protocol: Protocol,
+        now: Offset,
     ) -> Result<(), StoreError> {
         let (me, backing) = (self.context.me(), &self.context.backing);
         let mut stored = self.context.stored_directory();
         if SUMMARY.get(&self.db, &())?.is_none() {
-            let earlier = deltas.iter().take_while(|it| it.is_unnumbered).count();
+            let earlier = deltas.iter().take_while(|(_, it)| it.is_unnumbered).count();
             if earlier > 0 {
-                let whole = v4::amend_directory(&mut self.db, deltas.drain(..earlier).collect())?;
+                let earlier = deltas.drain(..earlier).map(|(_, it)| it).collect();
+                let whole = v4::amend_directory(&mut self.db, earlier)?;
                 stored = StoredDirectory::in_memory(whole, backing);
             }
             // The shared numbers depend on all the names from before the upgrade, so none may still be sealed.
@@ -80,13 +85,9 @@ impl Step<'_> {
                 false => deltas.clear(),
             }
         }
-        let mut calendar = self.context.calendar();
-        for next in deltas.iter().filter_map(|it| it.calendar.as_deref()) {
-            openings::note(&mut self.db, std::mem::replace(&mut calendar, next), next)?;
-            self.scheduler.waitlists.on_new_calendar();
-        }
-        deltas.into_iter().try_for_each(|delta| stored.amend(delta, &mut self.db, me))?;
+        let moves = self.adopt_calendars(&mut deltas, protocol, now)?;
+        deltas.into_iter().try_for_each(|(_, delta)| stored.amend(delta, &mut self.db, me))?;
         self.context.set_directory(stored);
-        Ok(())
+        moves.map_or(Ok(()), |moves| self.follow_calendar(&moves, now))
     }
 }

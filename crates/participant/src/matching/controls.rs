@@ -29,7 +29,8 @@ pub struct Restraints {
 impl MatchState {
     pub fn restraints(&self, context: &Context, now: Offset) -> Restraints {
         let own = self.life.controls();
-        let (mut settle_from, mut obstacles) = (own.settle_from, Vec::new());
+        let own_from = own.settle_from.and(self.life.control.as_ref().map(|it| it.window.from));
+        let (mut settle_from, mut obstacles) = (own_from, Vec::new());
         obstacles.extend(own.is_held.then(|| Obstacle::Hold(self.case.0.clone())));
         for (other, alleged) in &self.heard {
             let Some(timing) = alleged.timing else { continue };

@@ -252,6 +252,10 @@ pub const OFFER_CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'`');
 pub const OPENINGS: Table<Offset, Vec<Offset>> = Table::new(b',');
 /// The date of each of those offsets.
 pub const OPENING_DATES: Table<Offset, Offset> = Table::new(b'/');
+/// The offsets at which a date has closed under any calendar, with that date, if its close has moved.
+pub const CLOSING_DATES: Table<(Offset, Offset), ()> = Table::new(0x0e);
+/// The offset from which dates follow their days. A node may open a calendar long after it was listed.
+pub const BUSINESS_DATES_SINCE: Table<(), Offset> = Table::new(0x0f);
 
 pub fn read_epochs(db: &dyn Read) -> Result<EpochHistory, StoreError> {
     Ok(EPOCHS.get(db, &EPOCHS_KEY)?.unwrap_or_default())

@@ -173,7 +173,7 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
-    /// Replace the business days, to which instructions with a settlement date keep
+    /// List the business days, to which instructions with a settlement date keep. Those that have closed stay
     SetCalendar {
         /// The days, as `harbourline calendar --json` prints them
         file: PathBuf,
@@ -408,7 +408,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         }
         Action::SetCalendar { file, governed } => {
             let calendar = calendar_file::read(&file)?;
-            governed.change(output, |_| Ok(Change::SetCalendar(calendar).into()))
+            governed.change(output, |it| it.set_calendar(calendar))
         }
         Action::SetNettingAgent { member, governed } => governed
             .change(output, |it| Ok(Change::SetNettingAgent { name: it.name_of(&member)? }.into())),

@@ -24,14 +24,17 @@ impl Step<'_> {
         life: &mut InstructionRecord,
         side: &Instruction,
         given: Controls,
-    ) {
+    ) -> Result<(), StoreError> {
         if !given.is_default() {
             let control = life.control.get_or_insert_default();
             let Controls { is_held, revision, .. } = control.controls;
             control.controls = Controls { is_held: is_held || given.is_held, revision, ..given };
             control.first_controls = given;
+            control.controls.settle_from = self.present_date(given.settle_from)?;
             control.window = window(given.settle_from, side.legs.iter(), self.context);
+            self.keep_to_date(control)?;
         }
+        Ok(())
     }
 
     /// It does nothing to an instruction that is over, or that has another revision than the amendment

@@ -63,7 +63,7 @@ impl Step<'_> {
         let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
             return Ok(());
         };
-        self.add_side(&mut life, instruction, (controls, release), now);
+        self.add_side(&mut life, instruction, (controls, release), now)?;
         let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
         match is_first {
             true => INSTRUCTIONS.insert(&mut self.db, &case, &side),
@@ -115,7 +115,7 @@ impl Step<'_> {
             let coordination = Coordination { key: key.clone(), sides: sides.clone() };
             return self.file_coordination(&coordination, settle_by, *netting, now);
         };
-        self.add_side(&mut life, instruction, (controls, release), now);
+        self.add_side(&mut life, instruction, (controls, release), now)?;
         self.keep_deadlines(&case, &life, Deadline { at: settle_by, given_at: now });
         self.add_coordination(&mut life, key, (sides, *netting), now)?;
         let side = Some(instruction.clone());
@@ -130,11 +130,12 @@ impl Step<'_> {
         instruction: &Instruction,
         (controls, release): (Controls, Option<Release>),
         now: Offset,
-    ) {
+    ) -> Result<(), StoreError> {
         life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
         life.filed_at = now;
-        self.file_controls(life, instruction, controls);
+        self.file_controls(life, instruction, controls)?;
         note_release(life, release);
+        Ok(())
     }
 
     fn add_coordination(
@@ -270,11 +271,14 @@ impl Step<'_> {
         &mut self,
         from: &Party,
         key: &TradeKey,
-        (term, timing): (Term, Option<Timing>),
+        (term, mut timing): (Term, Option<Timing>),
         to: &BTreeMap<Party, SharedLegs>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let now = delivery.timestamp;
+        if let Some(timing) = &mut timing {
+            timing.settle_from = self.present_date(timing.settle_from)?;
+        }
         let sender = (from.clone(), key.clone());
         self.amend(&sender, now, |life| {
             note_allegement(life, term, timing.unwrap_or_default(), now)

@@ -25,7 +25,7 @@ use crate::core::Step;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::schema::{
-    Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
+    Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
     OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferRecord,
     Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
@@ -60,7 +60,8 @@ impl Step<'_> {
                 self.update_offer(key, now, |step, record| step.note_advice(record, *told, now))
             }
             OfferNotice::Advice { advice, asks } if speaks_for(&advice.terms.party) => {
-                self.on_advice(advice, *asks, now)
+                let settle_from = self.present_date(advice.settle_from)?;
+                self.on_advice(&Advice { settle_from, ..Advice::clone(advice) }, *asks, now)
             }
             OfferNotice::Part { from, key, quantity, release } if speaks_for(from) => {
                 self.on_part(from, key, *quantity, *release, now)
@@ -88,6 +89,7 @@ impl Step<'_> {
         let key = self.next_offer_key(&name.0)?;
         REFERENCES.insert(&mut self.db, &name, &key.1);
         let mut record = OfferRecord::new(offer.clone(), id, now);
+        record.offer.controls.settle_from = self.present_date(offer.controls.settle_from)?;
         let advice = record.advice();
         if offer.terms.delivers() {
             self.note_advice(&mut record, advice.disclosure, now)?;
@@ -350,14 +352,16 @@ impl Step<'_> {
         if before == Some(&record) {
             return Ok(());
         }
-        let Offer { terms, tolerance, controls, reference, .. } = &record.offer;
-        let book = || Book::of_own_offers(terms, controls.settle_from);
+        let Offer { terms, tolerance, reference, .. } = &record.offer;
         let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
-        match (before.is_some_and(is_in_book), is_in_book(&record)) {
-            (false, true) if terms.delivers() => book().insert(&mut self.db, entry, u64::MAX)?,
-            (false, true) => book().insert(&mut self.db, entry, *tolerance)?,
-            (true, false) => book().remove(&mut self.db, entry)?,
-            _ => {}
+        let date_in_book = |it| is_in_book(it).then_some(it.offer.controls.settle_from);
+        let (old, new) = (before.and_then(date_in_book), date_in_book(&record));
+        if let Some(date) = old.filter(|_| old != new) {
+            Book::of_own_offers(terms, date).remove(&mut self.db, entry)?;
+        }
+        if let Some(date) = new.filter(|_| old != new) {
+            let tolerance = if terms.delivers() { u64::MAX } else { *tolerance };
+            Book::of_own_offers(terms, date).insert(&mut self.db, entry, tolerance)?;
         }
         match (before.is_some_and(|it| !it.state.is_final()), !record.state.is_final()) {
             (false, true) => OPEN_OFFERS.insert(&mut self.db, key, &()),

@@ -103,11 +103,6 @@ impl LedgerSnapshot<'_> {
         Ok(status)
     }
 
-    /// The values of `settle_from` that stand for the same date as this one.
-    pub(crate) fn same_date(&self, settle_from: Option<Offset>) -> Answer<Vec<Option<Offset>>> {
-        Ok(openings::equivalents(self.db, settle_from)?)
-    }
-
     fn is_failing(&self, Offer { terms, controls, .. }: &Offer) -> bool {
         let legs = terms.legs(0, terms.quantity.get()).unwrap_or_default();
         let window = window(controls.settle_from, legs.iter(), self.context);
@@ -179,18 +174,14 @@ impl LedgerSnapshot<'_> {
                 && filter.due_before.is_none_or(|before| due < before)
         };
         let status = if let Some(record) = OFFERS.get(self.db, key)? {
-            let due = record.offer.controls.settle_from.unwrap_or(record.made_at);
+            let due = self.due_at(record.offer.controls.settle_from, record.made_at)?;
             let passes = passes(&record.offer.terms.counterparty, due);
             passes.then(|| self.describe_offer(key, record, is_silent)).transpose()?
         } else {
-            let alleged = ALLEGED_OFFERS.get(self.db, key)?.filter(|it| {
-                self.offset < it.advice.settle_by()
-                    && passes(
-                        &it.advice.terms.party,
-                        it.advice.settle_from.unwrap_or(it.alleged_at),
-                    )
-            });
-            alleged.map(|it| it.advice.status(key.1, self.offset, false))
+            let Some(it) = ALLEGED_OFFERS.get(self.db, key)? else { return Ok(None) };
+            let due = self.due_at(it.advice.settle_from, it.alleged_at)?;
+            let passes = self.offset < it.advice.settle_by() && passes(&it.advice.terms.party, due);
+            passes.then(|| it.advice.status(key.1, self.offset, false))
         };
         let state = filter.state.as_ref().map(discriminant);
         Ok(status.filter(|it| {

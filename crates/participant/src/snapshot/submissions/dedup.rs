@@ -86,15 +86,7 @@ impl LedgerSnapshot<'_> {
                 .side
                 .as_ref()
                 .map(|filed| *filed == Side::of(&side.legs, SidesDigest::of(side)));
-            let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
-            let controls = match self.same_date(first.settle_from)?.contains(&controls.settle_from)
-            {
-                true => Controls { settle_from: first.settle_from, ..controls },
-                false => controls,
-            };
-            if is_same == Some(true)
-                && ![first, Controls { revision: 0, ..life.controls() }].contains(&controls)
-            {
+            if is_same == Some(true) && !self.repeats_controls(&life, controls)? {
                 return Err(self.claimed(&side.key, &life, other_controls).into());
             }
             return self.standing(&case, &life, is_same);
@@ -187,11 +179,13 @@ impl LedgerSnapshot<'_> {
         else {
             return Ok(());
         };
-        if life.control.as_ref().is_some_and(|it| it.first_deadline == Some(given)) {
+        let (first, own) =
+            (life.control.as_ref().and_then(|it| it.first_deadline), DEADLINES.get(self.db, row)?);
+        let known = [Some(life.term.end()), first, own.map(|it| it.at)];
+        if self.same_deadline(known.into_iter().flatten(), given)?.is_some() {
             return Ok(());
         }
-        let standing = match DEADLINES.get(self.db, row)? {
-            Some(own) if own.at == given => return Ok(()),
+        let standing = match own {
             Some(own) => own,
             // It was filed by a build that kept only the earlier of the two times.
             None if life.has_both_roles() && life.term.end() < given => return Ok(()),

@@ -1,0 +1,178 @@
+//! A new calendar, and what it does to all that is waiting.
+//!
+//! **Invariant:** the `settle_from` of whatever is open, if it stands for a date, is that date's present opening.
+//! It is brought up to date as it is filed, and at the offset of each new calendar, which is the same at every node.
+//! So no other rule needs to know of dates. A deadline is a party's consent, and follows its day's close only to an earlier time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use base::version::{Feature, Protocol};
+use ledger::{Calendar, Offset, Term};
+use seal::Delta;
+use store::StoreError;
+
+use crate::core::Step;
+use crate::state::openings;
+use crate::state::schema::{
+    ALLEGEMENTS, BUSINESS_DATES_SINCE, ControlRecord, ERAS, EXPIRIES, INSTRUCTION_RECORDS,
+    InstructionKey, OPENING_DATES, Timer,
+};
+
+/// What a new calendar has changed, beyond what the tables of [`openings`] show.
+#[derive(Default)]
+pub struct Moves {
+    /// The offsets at which another date opens now, with the date that each stood for.
+    taken_over: BTreeMap<Offset, Offset>,
+    /// The new closes, by the old.
+    closes: BTreeMap<Offset, Offset>,
+    /// Each date was the day in UTC.
+    had_no_calendar: bool,
+}
+
+impl Moves {
+    pub fn deadline(&self, given: Offset, now: Offset) -> Offset {
+        self.closes.get(&given).map_or(given, |close| given.min(now.max(*close)))
+    }
+}
+
+impl Step<'_> {
+    /// Puts the calendar that results in the place of each that governance has listed, at those offsets.
+    /// Returns the moves, if what is waiting must [follow](Self::follow_calendar) them.
+    pub(crate) fn adopt_calendars(
+        &mut self,
+        deltas: &mut [(Offset, Delta)],
+        protocol: Protocol,
+        now: Offset,
+    ) -> Result<Option<Moves>, StoreError> {
+        let (mut since, mut moves) = (BUSINESS_DATES_SINCE.get(&self.db, &())?, None);
+        if since.is_none() && protocol.allows(Feature::BusinessDates) {
+            BUSINESS_DATES_SINCE.put(&mut self.db, &(), &now);
+            (since, moves) = (Some(now), Some(Moves::default()));
+        }
+        let mut old = self.context.directory.calendar.clone();
+        for (at, delta) in deltas {
+            let Some(new) = &mut delta.calendar else { continue };
+            if since.is_some_and(|it| it <= *at) {
+                let founding = ERAS.with_prefix(&self.db, &()).next().transpose()?;
+                *new = Arc::new(old.followed_by(new, founding.map_or(*at, |it| it.0), *at));
+                moves = Some(Moves {
+                    taken_over: openings::note(&mut self.db, &old, new)?,
+                    closes: openings::note_closes(&mut self.db, &old, new),
+                    had_no_calendar: old.days().is_empty(),
+                });
+            } else {
+                openings::note(&mut self.db, &old, new)?;
+            }
+            self.scheduler.waitlists.on_new_calendar();
+            old = new.clone();
+        }
+        Ok(moves)
+    }
+
+    pub(crate) fn follow_calendar(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
+        let timers: Vec<_> = EXPIRIES.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
+        let mut moved = BTreeSet::new();
+        for ((_, case, timer), ()) in timers {
+            let has_moved = match timer {
+                Timer::InstructionRecord => self.move_instruction(&case, moves, now)?,
+                Timer::AllegementFrom(from) => {
+                    self.move_allegement(&(case.clone(), from), moves)?
+                }
+                _ => false,
+            };
+            moved.extend(has_moved.then_some(case));
+        }
+        moved.iter().try_for_each(|case| self.reconsider(case, now))?;
+        self.move_offers(moves, now)
+    }
+
+    fn move_instruction(
+        &mut self,
+        case: &InstructionKey,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        let life = INSTRUCTION_RECORDS.get(&self.db, case)?;
+        let Some(mut life) = life.filter(|it| it.term.retries()) else { return Ok(false) };
+        let (old_end, mut has_moved) = (life.term.end(), false);
+        if let Some(control) = &mut life.control {
+            let before = (control.controls.settle_from, control.window);
+            control.controls.settle_from = self.moved_date(before.0, moves)?;
+            self.keep_to_date(control)?;
+            has_moved = before != (control.controls.settle_from, control.window);
+        }
+        let end = moves.deadline(old_end, now);
+        if end < old_end {
+            self.clear_expiry(&(old_end, case.clone(), Timer::InstructionRecord));
+            self.set_expiry((end, case.clone(), Timer::InstructionRecord));
+            let control = life.control.get_or_insert_default();
+            control.first_deadline.get_or_insert(old_end);
+            (control.retimed_at, control.owes_allegement) = (now, true);
+            (life.term, has_moved) = (Term::SettleBy(end), true);
+        }
+        if has_moved {
+            INSTRUCTION_RECORDS.put(&mut self.db, case, &life);
+        }
+        Ok(has_moved)
+    }
+
+    fn move_allegement(
+        &mut self,
+        row: &(InstructionKey, ledger::Party),
+        moves: &Moves,
+    ) -> Result<bool, StoreError> {
+        let Some(mut alleged) = ALLEGEMENTS.get(&self.db, row)? else { return Ok(false) };
+        let Some(timing) = &mut alleged.timing else { return Ok(false) };
+        let from = self.moved_date(timing.settle_from, moves)?;
+        let has_moved = std::mem::replace(&mut timing.settle_from, from) != from;
+        if has_moved {
+            ALLEGEMENTS.put(&mut self.db, row, &alleged);
+        }
+        Ok(has_moved)
+    }
+
+    /// What becomes of a `settle_from` that was filed before these moves.
+    pub(crate) fn moved_date(
+        &mut self,
+        settle_from: Option<Offset>,
+        moves: &Moves,
+    ) -> Result<Option<Offset>, StoreError> {
+        let Some(from) = settle_from else { return Ok(None) };
+        if let Some(date) = moves.taken_over.get(&from) {
+            return Ok(Some(match self.context.calendar().opening_of(*date) {
+                Ok(opening) => opening,
+                Err(gap) if gap.end == Offset::MAX => gap.start,
+                Err(gap) => gap.end,
+            }));
+        }
+        // A first calendar need not list the date, and a later one may.
+        if moves.had_no_calendar
+            && Calendar::is_midnight(from)
+            && OPENING_DATES.get(&self.db, &from)?.is_none()
+        {
+            openings::note_opening(&mut self.db, from, from)?;
+        }
+        self.present_date(settle_from)
+    }
+
+    /// What is filed for a `settle_from` that arrives, which may have been written under an earlier calendar.
+    pub(crate) fn present_date(&self, given: Option<Offset>) -> Result<Option<Offset>, StoreError> {
+        match given {
+            Some(from) if self.context.protocol().allows(Feature::BusinessDates) => {
+                openings::present(&self.db, self.context.calendar(), from).map(Some)
+            }
+            _ => Ok(given),
+        }
+    }
+
+    /// Sets the start of the window by which the node votes.
+    pub(super) fn keep_to_date(&self, control: &mut ControlRecord) -> Result<(), StoreError> {
+        if let Some(from) = control.controls.settle_from
+            && self.context.protocol().allows(Feature::BusinessDates)
+        {
+            control.window.from = openings::earliest(&self.db, self.context.calendar(), from)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! Offers follow a new calendar [as instructions do](crate::core::instruction::dates).
+
+use ledger::Offset;
+use store::StoreError;
+
+use crate::core::Step;
+use crate::core::instruction::dates::Moves;
+use crate::state::book::{Book, BookEntry, MatchingField};
+use crate::state::schema::{ALLEGED_OFFERS, OFFERS, OPEN_OFFERS, OfferKey};
+
+impl Step<'_> {
+    /// Offers for two times may now be for one date, so each offer to receive looks for its match again, the oldest first.
+    pub(crate) fn move_offers(&mut self, moves: &Moves, now: Offset) -> Result<(), StoreError> {
+        let open: Vec<_> = OPEN_OFFERS.with_prefix(&self.db, &()).collect::<Result<_, _>>()?;
+        let oldest_first = || open.iter().rev().map(|(key, ())| key);
+        oldest_first().try_for_each(|key| self.move_alleged_offer(key, moves, now))?;
+        oldest_first().try_for_each(|key| self.move_own_offer(key, moves, now))
+    }
+
+    fn move_own_offer(
+        &mut self,
+        key: &OfferKey,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(record) = OFFERS.get(&self.db, key)? else { return Ok(()) };
+        let before = (record.offer.controls.settle_from, record.offer.settle_by);
+        let after = (self.moved_date(before.0, moves)?, moves.deadline(before.1, now));
+        if after == before && record.pairing.is_some() {
+            return Ok(());
+        }
+        self.update_offer(key, now, |_, record| {
+            (record.offer.controls.settle_from, record.offer.settle_by) = after;
+            record.pairing.iter_mut().for_each(|it| it.split_at = None);
+            Ok(())
+        })
+    }
+
+    fn move_alleged_offer(
+        &mut self,
+        key: &OfferKey,
+        moves: &Moves,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(mut alleged) = ALLEGED_OFFERS.get(&self.db, key)? else { return Ok(()) };
+        let before = alleged.advice.settle_from;
+        let after = self.moved_date(before, moves)?;
+        if after == before {
+            return Ok(());
+        }
+        let terms = alleged.advice.terms.mirrored();
+        let entry = BookEntry { cash: terms.cash_amount(), serial: key.1 };
+        for field in MatchingField::ALL {
+            Book::of_alleged_offers(&terms, before, field).remove(&mut self.db, entry)?;
+            Book::of_alleged_offers(&terms, after, field).insert(&mut self.db, entry, u64::MAX)?;
+        }
+        alleged.advice.settle_from = after;
+        ALLEGED_OFFERS.put(&mut self.db, key, &alleged);
+        self.publish_offer(alleged.advice.status(key.1, now, false))
+    }
+}

@@ -1,0 +1,63 @@
+//! Answers that go by a business date, under whichever calendar its opening or its close was given.
+
+use ledger::{Controls, Offer, Offset};
+
+use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::openings;
+use crate::state::schema::{InstructionRecord, OfferRecord};
+
+impl LedgerSnapshot<'_> {
+    /// An offer that is over keeps the opening that its date had then.
+    pub(super) fn due_at(&self, settle_from: Option<Offset>, made_at: Offset) -> Answer<Offset> {
+        let present = |from| openings::present(self.db, self.context.calendar(), from);
+        Ok(settle_from.map_or(Ok(made_at), present)?)
+    }
+
+    /// The offer that is `given`, with the record's offsets for the dates that the two have in common.
+    pub(crate) fn with_dates_of(&self, record: &OfferRecord, given: &Offer) -> Answer<Offer> {
+        let (mut given, (first_deadline, first)) = (given.clone(), record.made_with);
+        let settle_from = record.offer.controls.settle_from;
+        if self.is_same_date([first.settle_from, settle_from], given.controls.settle_from)? {
+            given.controls.settle_from = settle_from;
+        }
+        let has_first_controls = given.controls == Controls { settle_from, ..first };
+        let first_deadline = has_first_controls.then_some(first_deadline);
+        let known = first_deadline.into_iter().chain([record.offer.settle_by]);
+        given.settle_by = self.same_deadline(known, given.settle_by)?.unwrap_or(given.settle_by);
+        Ok(given)
+    }
+
+    /// Whether these are the instruction's first controls or its present ones.
+    pub(crate) fn repeats_controls(
+        &self,
+        life: &InstructionRecord,
+        given: Controls,
+    ) -> Answer<bool> {
+        let first = life.control.as_ref().map(|it| it.first_controls).unwrap_or_default();
+        let known = [first, Controls { revision: 0, ..life.controls() }];
+        Ok(known.map(|it| Controls { settle_from: given.settle_from, ..it }).contains(&given)
+            && self.is_same_date(known.map(|it| it.settle_from), given.settle_from)?)
+    }
+
+    /// The first of the `known` deadlines that means the same as the one that is `given`.
+    pub(crate) fn same_deadline(
+        &self,
+        known: impl Iterator<Item = Offset>,
+        given: Offset,
+    ) -> Answer<Option<Offset>> {
+        for deadline in known {
+            if openings::is_same_deadline(self.db, deadline, given)? {
+                return Ok(Some(deadline));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_same_date(
+        &self,
+        [first, present]: [Option<Offset>; 2],
+        given: Option<Offset>,
+    ) -> Answer<bool> {
+        Ok(given == first || openings::equivalents(self.db, present)?.contains(&given))
+    }
+}

@@ -1,0 +1,235 @@
+//! A business date follows its day through every change of the calendar, and a closed day stays.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::{Protocol, Version};
+use harbourline_simulator::stage::{Stage, key, legs, offer, party};
+use ledger::InstructionState::{self, Expired, Pending, Settled, Unmatched};
+use ledger::{
+    Amendment, BusinessDay, Code, Controls, Instruction, Offer, OfferFilter, Offset, Priority,
+    Problem, Term,
+};
+use seal::Change;
+
+const SALE: (&str, &str) = ("s", "a delivers b 10 BOND for 95 EUR");
+const PURCHASE: (&str, &str) = ("p", "b receives a 10 BOND for 95 EUR");
+
+/// Its times are in seconds from its start.
+struct Market {
+    stage: Stage,
+    start: Offset,
+}
+
+impl Market {
+    fn under(protocol: Protocol) -> Self {
+        let mut stage = Stage::founded_under(protocol);
+        stage.fund("a", "10 BOND");
+        stage.fund("b", "100 EUR");
+        let mut market = Self { start: stage.now(), stage };
+        market.list(&[(10, 0, 10), (11, 20, 30), (12, 40, 50)]);
+        market
+    }
+
+    fn new() -> Self {
+        Self::under(Protocol::default())
+    }
+
+    fn at(&self, seconds: u64) -> Offset {
+        self.start.plus(Duration::from_secs(seconds))
+    }
+
+    /// Each day of the month, with its opening and its close.
+    fn list(&mut self, days: &[(u8, u64, u64)]) {
+        let days = days.iter().map(|&(day, opens, closes)| BusinessDay {
+            date: format!("2031-03-{day}"),
+            opens_at: self.at(opens),
+            cash_cut_off: self.at(closes),
+            closes_at: self.at(closes),
+        });
+        let calendar = Vec::from_iter(days).try_into().unwrap();
+        self.stage.govern(&Change::SetCalendar(calendar)).unwrap();
+    }
+
+    fn controls(&self, from: u64) -> Controls {
+        Controls {
+            settle_from: Some(self.at(from)),
+            priority: Priority::High,
+            ..Controls::default()
+        }
+    }
+
+    fn offer(&mut self, (name, text): (&str, &str), from: u64, by: u64) -> Result<(), Problem> {
+        let (controls, settle_by) = (self.controls(from), self.at(by));
+        self.stage.make_offer(Offer { controls, settle_by, ..offer(name, text) }).map(drop)
+    }
+
+    fn instruct(&mut self, side: &str, from: u64, by: u64) -> Result<(), Problem> {
+        let side = Instruction {
+            party: party(side),
+            key: key("c/t"),
+            legs: legs("b pays a 5 EUR"),
+            sides: None,
+        };
+        self.stage.instruct_with(side, Term::SettleBy(self.at(by)), self.controls(from)).map(drop)
+    }
+
+    /// One trade by offers, and one by instructions.
+    fn agree(&mut self, from: u64, by: u64) {
+        [SALE, PURCHASE].into_iter().for_each(|it| self.offer(it, from, by).unwrap());
+        ["a", "b"].into_iter().for_each(|it| self.instruct(it, from, by).unwrap());
+        self.stage.coordinate_within(Some(Duration::from_secs(99)), "c/t", &["a", "b"]).unwrap();
+    }
+
+    fn pass_to(&mut self, seconds: u64) {
+        while self.stage.now() < self.at(seconds) {
+            self.stage.pass_to(self.stage.now().plus(Duration::from_millis(250)));
+        }
+    }
+
+    fn states_at(&mut self, seconds: u64) -> [InstructionState; 2] {
+        self.pass_to(seconds);
+        [self.stage.offer("b", "p").state, self.stage.instruction("b", "c/t").unwrap().state]
+    }
+
+    #[track_caller]
+    fn assert_settles_at(&mut self, seconds: u64) {
+        assert_eq!(self.states_at(seconds - 1), [Pending; 2], "before {seconds}");
+        assert_eq!(self.states_at(seconds + 1), [Settled; 2], "after {seconds}");
+    }
+}
+
+#[test]
+fn a_trade_settles_when_its_day_opens_however_that_has_moved() {
+    let moves: [(&[_], _); 7] = [
+        (&[(10, 0, 24), (11, 26, 30)], 26),
+        (&[(10, 0, 8), (11, 12, 18)], 12),
+        (&[(10, 0, 30), (11, 40, 50), (12, 60, 70)], 40),
+        (&[(10, 0, 8), (11, 12, 18), (12, 20, 30)], 12),
+        (&[(10, 20, 30), (11, 40, 50)], 40),
+        (&[(10, 0, 24), (12, 40, 50)], 40),
+        (&[(10, 0, 8), (12, 12, 18)], 12),
+    ];
+    for (days, opening) in moves {
+        let mut market = Market::new();
+        market.agree(20, 99);
+        market.pass_to(3);
+        market.list(days);
+        market.stage.restart("b", market.stage.disk("b"));
+        market.assert_settles_at(opening);
+    }
+}
+
+#[test]
+fn a_date_that_leaves_the_calendar_and_comes_back_keeps_its_trades() {
+    let mut market = Market::new();
+    market.agree(20, 99);
+    market.list(&[(10, 0, 30)]);
+    assert_eq!(market.states_at(22), [Pending; 2]);
+    market.list(&[(10, 0, 24), (11, 26, 30)]);
+    market.assert_settles_at(26);
+}
+
+#[test]
+fn a_date_that_was_given_by_an_earlier_calendar_is_filed_and_shown_by_the_present_one() {
+    let mut market = Market::new();
+    market.list(&[(10, 0, 24), (11, 26, 30)]);
+    market.agree(20, 99);
+    market.assert_settles_at(26);
+    assert_eq!(market.stage.offer("a", "s").controls.settle_from, Some(market.at(26)));
+}
+
+#[test]
+fn what_waits_at_the_upgrade_follows_its_day_whether_that_moves_before_or_after() {
+    for moves_first in [true, false] {
+        let mut market = Market::under(Protocol::of(Version(5)));
+        market.agree(20, 99);
+        market.pass_to(3);
+        for moves in [moves_first, !moves_first] {
+            match moves {
+                true => market.list(&[(10, 0, 24), (11, 26, 30)]),
+                false => market.stage.govern(&Change::Upgrade(Protocol::default())).unwrap(),
+            }
+        }
+        market.assert_settles_at(26);
+    }
+}
+
+#[test]
+fn a_deadline_stays_when_its_day_is_extended_and_a_repeat_may_give_either_close() {
+    let mut market = Market::new();
+    market.agree(20, 30);
+    market.list(&[(10, 0, 31), (11, 32, 38)]);
+    for (from, by) in [(20, 30), (32, 38)] {
+        market.offer(SALE, from, by).unwrap();
+        market.instruct("a", from, by).unwrap();
+    }
+    assert_eq!(market.offer(SALE, 32, 37).unwrap_err().code, Code::IdConflict);
+    assert_eq!(market.instruct("a", 32, 37).unwrap_err().code, Code::IdConflict);
+    assert_eq!(market.states_at(34), [Expired; 2]);
+}
+
+#[test]
+fn an_offer_can_be_held_although_its_date_has_moved_beyond_its_deadline() {
+    let mut market = Market::new();
+    market.agree(20, 30);
+    market.list(&[(10, 0, 31), (11, 32, 38)]);
+    let hold = Amendment { hold: Some(true), ..Amendment::default() };
+    market.stage.amend_offer("a", "s", hold).unwrap();
+    assert!(market.stage.offer("a", "s").controls.is_held);
+}
+
+#[test]
+fn a_last_day_that_is_cut_short_ends_its_trades_before_the_next_opens() {
+    let mut market = Market::new();
+    market.offer(PURCHASE, 20, 30).unwrap();
+    market.instruct("b", 20, 30).unwrap();
+    market.list(&[(10, 0, 10), (11, 20, 24), (12, 26, 50)]);
+    market.offer(PURCHASE, 20, 30).unwrap();
+    assert_eq!(market.states_at(23), [Unmatched; 2]);
+    assert_eq!(market.states_at(25), [Expired; 2]);
+}
+
+#[test]
+fn offers_match_once_the_time_of_one_has_become_the_opening_of_the_others_date() {
+    for (sale, purchase) in [(20, 26), (26, 20)] {
+        let mut market = Market::new();
+        market.offer(SALE, sale, 99).unwrap();
+        market.offer(PURCHASE, purchase, 99).unwrap();
+        market.pass_to(3);
+        market.list(&[(10, 0, 10), (11, 26, 30)]);
+        market.pass_to(27);
+        assert_eq!(market.stage.offer("a", "s").state, Settled);
+    }
+}
+
+#[test]
+fn an_offer_is_listed_under_its_date_after_the_opening_has_moved_even_before_the_upgrade() {
+    for protocol in [Protocol::of(Version(5)), Protocol::default()] {
+        let mut market = Market::under(protocol);
+        market.offer(SALE, 20, 99).unwrap();
+        market.list(&[(10, 0, 24), (11, 26, 30)]);
+        for (hours, count) in [([0, 24], 0), ([26, 30], 1)] {
+            let [due_from, due_before] = hours.map(|it| Some(market.at(it)));
+            let filter = OfferFilter { due_from, due_before, ..OfferFilter::default() };
+            assert_eq!(
+                ["a", "b"].map(|it| market.stage.offers(it, filter.clone()).len()),
+                [count; 2]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_fail_stays_failing_if_a_new_calendar_omits_or_extends_its_closed_day() {
+    for days in [&[(11, 20, 31)][..], &[(10, 0, 15), (11, 20, 30)]] {
+        let mut market = Market::new();
+        market.offer(SALE, 0, 99).unwrap();
+        market.pass_to(11);
+        market.list(days);
+        assert!(market.stage.offer("a", "s").is_failing);
+        assert_eq!(market.stage.context("a").calendar().days()[0].closes_at, market.at(10));
+    }
+}
