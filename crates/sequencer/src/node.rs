@@ -123,6 +123,8 @@ pub async fn run(
     core.spawn(async move {
         let ended = node.serve(from_inside, from_members, &health, &shutdown).await;
         tasks.shutdown().await;
+        node.archiver.stop().await;
+        node.pool.stop().await;
         node.disk.stop().await;
         health.send_replace(Health::waiting("a restart"));
         ended

@@ -22,6 +22,8 @@ use super::metrics::METRICS;
 
 const MAX_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
+/// Only a thread that is stuck in a call to the system takes so long to end.
+const STOP_WITHIN: Duration = Duration::from_millis(500);
 const JUDGE_EVERY: Duration = Duration::from_millis(200);
 /// Connections leave a loop that is busy for this share of its time, in turns that take this long.
 /// A trade waits for about ten turns in all.
@@ -73,6 +75,12 @@ impl Pool {
             turns_since: 0,
             offloaded_at: None,
         })
+    }
+
+    /// Waits for the threads, since a connection that has moved to them may have a timer of the loop's runtime.
+    pub async fn stop(mut self) {
+        let Some(runtime) = self.runtime.take() else { return };
+        let _ = tokio::task::spawn_blocking(|| runtime.shutdown_timeout(STOP_WITHIN)).await;
     }
 
     pub fn offloader(&self) -> Offloader {

@@ -12,6 +12,8 @@ use shell::{DataDir, ObjectStoreConfig};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::metrics::METRICS;
 use crate::archive::{Job, Key, Session, Task};
@@ -125,6 +127,9 @@ struct Shared {
     session: Session,
     reads: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
+    /// The threads on which jobs are performed. Aborting a job does not end its thread, but `stop` does.
+    threads: TaskTracker,
+    stop: CancellationToken,
 }
 
 impl Shared {
@@ -148,8 +153,18 @@ impl Archiver {
         let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
         let session = Session::new(&config.ledger, config.replica, key);
         let (config, ledger) = (config.archive.clone(), config.ledger.clone());
-        let shared = Shared { config, ledger, is_first_start, store, session, reads, inputs };
+        let (threads, stop) = Default::default();
+        let shared =
+            Shared { config, ledger, is_first_start, store, session, reads, inputs, threads, stop };
         Self { shared: Arc::new(shared), runtime, jobs: JoinSet::new(), reads: HashMap::new() }
+    }
+
+    /// The runtime must outlast this, since a thread that polls a timer of one that has been shut down panics.
+    pub async fn stop(mut self) {
+        self.jobs.shutdown().await;
+        self.shared.stop.cancel();
+        self.shared.threads.close();
+        self.shared.threads.wait().await;
     }
 
     /// Or a member could queue any number of reads by asking and hanging up.
@@ -176,11 +191,16 @@ impl Archiver {
                     let (runtime, job_copy) = (Handle::current(), job.clone());
                     let shared = shared.clone();
                     let perform = move || {
-                        let _turn = turn;
-                        runtime.block_on(shared.session.perform(&*store, &job_copy))
+                        // One that begins only after the stop polls nothing.
+                        let _running = (turn, shared.threads.token());
+                        let work = shared.session.perform(&*store, &job_copy);
+                        runtime.block_on(shared.stop.run_until_cancelled(work))
                     };
-                    let outcome = tokio::task::spawn_blocking(perform).await;
-                    outcome.unwrap_or_else(|error| job.failed(error.to_string()))
+                    match tokio::task::spawn_blocking(perform).await {
+                        Ok(Some(outcome)) => outcome,
+                        Ok(None) => return,
+                        Err(error) => job.failed(error.to_string()),
+                    }
                 }
                 Err(error) => job.failed(error.message),
             };
@@ -199,6 +219,45 @@ mod tests {
 
     use super::*;
     use crate::Seat;
+
+    /// A thread that went on would panic at its next timer, once the runtime had been shut down.
+    #[tokio::test]
+    async fn no_job_outlives_an_archiver_that_is_stopped_while_the_store_hangs() {
+        let folder = tempfile::tempdir().unwrap();
+        let (home, credentials) = (folder.path(), tempfile::NamedTempFile::new().unwrap());
+        fs::write(&credentials, "id:secret").unwrap();
+        let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let authority = shell::Authority::generate().unwrap();
+        let config = Config {
+            replica: 0,
+            listen: String::new(),
+            replicas: Vec::new(),
+            moved_to: None,
+            tls: authority.issue_files(shell::Identity::Sequencer(0), home).unwrap(),
+            data_dir: home.join("data"),
+            ledger: "test".to_owned(),
+            archive: ObjectStoreConfig::S3 {
+                bucket: "test".to_owned(),
+                prefix: String::new(),
+                region: Some("test".to_owned()),
+                endpoint: Some(format!("http://{}", silent.local_addr().unwrap())),
+                credentials: Some(credentials.path().to_owned()),
+                proves_answers: false,
+            },
+            archive_key: home.join("archive.key"),
+            retention: Default::default(),
+        };
+        let (inputs, _outcomes) = mpsc::channel(1);
+        let mut archiver =
+            Archiver::new(&config, Key::new([7; 32]), false, inputs, Handle::current());
+        archiver.start(Job { local: Arc::default(), task: Task::FindEnd });
+        let asked = tokio::time::timeout(Duration::from_secs(60), silent.accept());
+        let _request = asked.await.unwrap().unwrap();
+        let threads = archiver.shared.threads.clone();
+        assert_eq!(threads.len(), 1);
+        archiver.stop().await;
+        assert_eq!(threads.len(), 0);
+    }
 
     /// The simulator has a shell of its own, so it cannot see this.
     #[tokio::test]
