@@ -518,10 +518,10 @@ fn showing(issue: &str, symptom: &str, seeds: &[u64]) {
     assert!(failures.is_empty(), "{issue}: {failures:#?}");
 }
 
+/// The dice have shifted since this seed failed. The sequencer's own tests stage its cause.
 #[test]
-#[should_panic(expected = "known issue 1530")]
 fn a_real_disk_that_is_put_back_among_old_ones_keeps_its_commits() {
-    showing("known issue 1530", "has lost commits that a sound disk had", &[55_001_470_166]);
+    passing([55_001_470_166], 1);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use base::version::Protocol;
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use shell::version_alarm::RaiseAlarm;
-use stream::{Batch, MemberId, StreamError, Timestamp};
+use stream::{Batch, MemberId, Run, StreamError, Timestamp};
 
 use super::kept::{Beginnings, Direction};
 use super::records::FailedRead;
@@ -69,6 +69,8 @@ pub enum Outcome {
     },
     /// Whether or not it worked. A store that fails is reported by the reviews.
     HeadNoted {
+        /// That of the head, if the note is stored.
+        run: Option<Run>,
         is_disputed: bool,
     },
 }
@@ -103,7 +105,7 @@ impl Job {
         match self.task {
             Task::Store { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
-            Task::NoteHead { .. } => Outcome::HeadNoted { is_disputed: false },
+            Task::NoteHead { .. } => Outcome::HeadNoted { run: None, is_disputed: false },
             Task::Read { connection, .. } | Task::ReadSent { connection, .. } => {
                 Outcome::Read(connection, Err(problem))
             }
@@ -196,7 +198,8 @@ impl Session {
             }
             Task::NoteHead { replica, at, head, epochs } => {
                 let is_disputed = !archive.note_head(*replica, *at, head, epochs).await?;
-                Ok(Outcome::HeadNoted { is_disputed })
+                let run = (!is_disputed).then_some(head.position.run);
+                Ok(Outcome::HeadNoted { run, is_disputed })
             }
             Task::Read { connection, member, from } => {
                 let stretch = archive.read_for(*member, Direction::Received, *from).await?;

@@ -3,3 +3,4 @@
 pub(crate) mod clock;
 pub(crate) mod clock_witnesses;
 pub(crate) mod lost_time;
+mod slew;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use stream::Policy;
+use base::Fingerprint;
+use stream::{MemberId, Policy};
 
 use super::lost_disks::running;
-use super::old_disks::{admit, copy_disks, roll_back};
+use super::old_disks::{admit, copy_disks, halts_before_anything_new, join_a_latecomer, roll_back};
 use super::sites::commits_within;
 use super::world::World;
 use crate::Retention;
@@ -83,4 +84,57 @@ fn a_late_message_from_a_cold_start_halts_nothing_once_every_witness_is_away() {
         world.run_ms(6000);
         assert!(commits_within(&mut world, Duration::from_secs(1)), "{is_a_site_lost}");
     }
+}
+
+#[test]
+fn copies_from_before_a_start_are_noticed_however_soon_after_its_first_commit_all_die() {
+    for (store_late_ms, loses_first_leader) in [(0, false), (400, false), (0, true)] {
+        let (mut world, member) = six_with_an_absent_participant();
+        (0..6).for_each(|replica| world.lose_power(replica));
+        let copies = copy_disks(&world);
+        world.machines.iter_mut().for_each(|it| it.store_late_ms = store_late_ms);
+        (0..6).for_each(|replica| world.start(replica));
+        if loses_first_leader {
+            let leader = world.leader();
+            world.machines[leader].lacks_store = true;
+            world.run_ms(300);
+            world.lose_power(leader);
+        }
+        world.say(member, "paid");
+        world.members[member].is_frozen = true;
+        roll_back(&mut world, &copies, 0..6);
+        let latecomer = join_a_latecomer(&mut world);
+        halts_before_anything_new(&mut world, latecomer);
+    }
+}
+
+#[test]
+fn a_store_that_hangs_once_it_has_vouched_holds_a_start_up_for_seconds_only() {
+    let (mut world, member) = six_with_an_absent_participant();
+    (0..6).for_each(|replica| world.restart(replica, |_, _| {}));
+    let leader = world.leader();
+    world.machines.iter_mut().for_each(|it| it.store_hangs = true);
+    let began = world.now;
+    world.run_ms(1000);
+    assert!(world.is_waiting_for(leader, "the object store to note"));
+    world.say(member, "without it");
+    assert!(world.now - began < Duration::from_secs(6));
+}
+
+#[test]
+fn a_twin_speaks_for_one_that_has_lost_its_disk_once_the_store_answers() {
+    let (mut world, member) = running(4, Retention::default());
+    let pins = [Fingerprint::default(), Fingerprint([1; 32])];
+    let certificates = [(MemberId(2), pins.into()), (MemberId(3), pins[..1].into())].into();
+    admit(&mut world, member, Policy { certificates, ..Policy::default() });
+    world.join_from_the_beginning(3, 0);
+    world.store_is_away = true;
+    world.run_ms(5000);
+    (0..4).for_each(|replica| world.restart(replica, |_, _| {}));
+    let wiped = world.join_from_the_beginning(2, 0);
+    world.members[wiped].certificate = pins[1];
+    world.run_ms(10_000);
+    assert!((0..4).all(|replica| !world.health(replica).ready));
+    world.store_is_away = false;
+    world.say(member, "with no operator");
 }

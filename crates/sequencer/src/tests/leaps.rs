@@ -71,3 +71,34 @@ fn a_veto_lasts_while_the_log_is_steered_away_from_the_participants_clocks() {
     world.run_ms(115_000);
     assert_eq!(lead_s(&mut world, member), 1);
 }
+
+#[test]
+fn a_veto_binds_a_leader_that_is_elected_long_after_it() {
+    let (mut world, member) = with_clocks(&[0; 4]);
+    set_clocks(&mut world, &[3; 4]);
+    world.run_ms(115_000);
+    let leader = world.leader();
+    world.restart(leader, |_, _| {});
+    world.run_ms(5000);
+    assert_eq!(lead_s(&mut world, member), 1);
+}
+
+/// At chrony's pace, which is one part in twelve.
+#[test]
+fn one_slewed_clock_does_not_move_the_logs_time_whether_it_leads_or_takes_over() {
+    for (count, step_us) in [(3, 1000), (4, 1000), (4, -1000), (6, 1000)] {
+        for turn in 0..count {
+            let (mut world, member) = with_clocks(&vec![0; count]);
+            let slewed = (world.leader() + turn) % count;
+            for _ in 0..1000 {
+                world.run_ms(12);
+                world.machines[slewed].slewed_us += step_us;
+            }
+            let leader = world.leader();
+            world.lose_power(leader);
+            let (paid, now) = (world.paid_at(member), world.true_time());
+            let error = paid.max(now).since(paid.min(now));
+            assert!(error < Duration::from_millis(200), "{error:?}: {count}, {step_us}, {turn}");
+        }
+    }
+}

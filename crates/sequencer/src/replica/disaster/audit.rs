@@ -10,8 +10,12 @@
 //! - The object store, if all its notes are read and sound, and reach to within [`NOTE_LAG`] of the log's end.
 //!   It was then taking notes when the disks were last written, and would know of much that followed.
 //! - All the nodes of the participants that have not left. Fewer cannot, since those may have been rolled back too.
+//!   One that has lost its disk has nothing to show, so its twins speak for it once the store has answered.
 //! - Governance, by resuming the log. That counts as a note, so the store must still answer: the disks
 //!   may be copies from just after an order that was given long ago.
+//!
+//! Disks are most often copied while the ledger is stopped, and the store would vouch for such copies until it had a note
+//! of the next run. So after a restart a leader takes no submission until it has stored one, unless the store is away.
 //!
 //! The `models` crate shows what this leaves unnoticed. A position is judged only against a head that
 //! a majority has confirmed since the position arrived, so a replica that is merely behind proves
@@ -35,6 +39,9 @@ use crate::{Now, Output};
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
+/// A store that has taken no note of a run that has lasted so long counts as away.
+const WAIT_FOR_FIRST_NOTE: Duration = Duration::from_secs(5);
+const RETRY_FIRST_NOTE: Duration = Duration::from_millis(100);
 /// In time during which the log ran. A note is due every second, and may be slow to arrive.
 const NOTE_LAG: Duration = Duration::from_secs(3);
 /// If the log ends this soon after a note was written, the store has missed none, however long commits had stalled.
@@ -65,6 +72,10 @@ pub struct Shown(BTreeMap<MemberId, BTreeSet<Fingerprint>>);
 impl Shown {
     pub fn note(&mut self, (member, certificate): (MemberId, Fingerprint), has_position: bool) {
         self.0.entry(member).or_default().extend(has_position.then_some(certificate));
+    }
+
+    fn has_any_of(&self, member: MemberId) -> bool {
+        self.0.get(&member).is_some_and(|shown| !shown.is_empty())
     }
 
     /// The participants of which some node has not shown its position.
@@ -114,6 +125,8 @@ pub struct Audit {
     claim: Option<(Position, u64)>,
     /// `None` while a job is out.
     note_at: Option<Duration>,
+    /// The run of the last note that this replica has stored.
+    noted: Option<Run>,
 }
 
 impl Audit {
@@ -133,6 +146,7 @@ impl Audit {
             check_at: None,
             claim: None,
             note_at: Some(Duration::ZERO),
+            noted: None,
         }
     }
 
@@ -195,8 +209,8 @@ impl Audit {
         (self.look_at, self.found) = (Some(now + LOOK_AGAIN), Some(end));
     }
 
-    pub fn noted(&mut self, now: Duration, is_disputed: bool) {
-        self.note_at = Some(now + NOTE_EVERY);
+    pub fn noted(&mut self, now: Duration, run: Option<Run>, is_disputed: bool) {
+        (self.note_at, self.noted) = (Some(now + NOTE_EVERY), run.or(self.noted));
         if is_disputed {
             self.has_passed = false;
             self.look_afresh(now);
@@ -317,6 +331,7 @@ impl Replica {
 
     fn ask_the_store(&mut self, now: Duration, time: Timestamp) {
         let awaits_resumption = self.has_unchecked_resumption();
+        let awaits_note = self.awaits_first_note();
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
         let must_look = !is_found
@@ -325,11 +340,14 @@ impl Replica {
             || self.candidacy.is_waiting()
             || self.consensus.halt().is_some()
             || self.archiving.problem().is_some();
-        let may_note = is_found && audit.check_at.is_none() && self.leader.is_some();
+        // A note of the run that is ending would only hold up the one that is awaited.
+        let is_early = awaits_note && audit.has_doubted(self.history.head.position.run);
+        let may_note = is_found && audit.check_at.is_none() && self.leader.is_some() && !is_early;
+        let sooner = if awaits_note { NOTE_EVERY - RETRY_FIRST_NOTE } else { Duration::ZERO };
         let task = if must_look && audit.look_at.take_if(|at| now >= *at).is_some() {
             audit.was_store_present = self.archiving.is_store_present();
             Task::FindEnd
-        } else if may_note && audit.note_at.take_if(|at| now >= *at).is_some() {
+        } else if may_note && audit.note_at.take_if(|at| now + sooner >= *at).is_some() {
             let replica = self.consensus.seat().replica;
             let (head, epochs) = (self.history.head.into(), self.history.epochs().to_vec());
             Task::NoteHead { replica, at: time, head, epochs }
@@ -337,6 +355,20 @@ impl Replica {
             return;
         };
         self.connections.outputs.push(Output::Archive(self.history.archive_job(task)));
+    }
+
+    /// Whether it leads, and the store might still vouch for copies of the disks from before this run.
+    pub(crate) fn awaits_first_note(&self) -> bool {
+        let (audit, head) = (&self.audit, &self.history.head);
+        let is_young = || {
+            lineage::time_since_restart(self.history.epochs(), head)
+                .is_some_and(|it| it < WAIT_FOR_FIRST_NOTE)
+        };
+        self.leader.is_some()
+            && matches!(audit.found, Some(Ok(_)))
+            && head.epoch_count > 1
+            && (audit.has_doubted(head.position.run)
+                || (audit.noted != Some(head.position.run) && is_young()))
     }
 
     /// For its whole log, of which a candidate may have applied little.
@@ -385,7 +417,8 @@ impl Replica {
             // A node with an empty disk knows nothing of the log, unless that has never had a leader.
             let knows = position != Position::default() || self.history.head.epoch_count <= 1;
             if let Some(node) = self.connections.node(connection) {
-                hearing.shown.note(node, knows);
+                let has_store = matches!(audit.found, Some(Ok(_)));
+                hearing.shown.note(node, knows || (has_store && hearing.shown.has_any_of(node.0)));
             }
             if audit.claim.is_none()
                 && let Placement::Missing { .. } = self.history.place(position)

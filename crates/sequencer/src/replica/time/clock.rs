@@ -3,7 +3,8 @@
 //! **Invariant.** While the log is alive, time runs within one per cent of real speed, whatever any one
 //! wall clock says. It holds because a leader counts on from the last timestamp that it saw, on its
 //! monotonic clock, and a replica that starts is told the time by those that [vouch](crate::consensus::rollback::quorum).
-//! Wall clocks only steer, by their median. Time jumps in three cases alone: after
+//! Wall clocks only steer, by their median, and further by as much as the monotonic clock is [slewed](super::slew).
+//! Time jumps in three cases alone: after
 //! every replica has been down, to a time that all their clocks agree has passed; when they have all got
 //! [ahead of it](crate::replica::time::lost_time); and when an operator resumes the log.
 //! A long jump also needs [witnesses](crate::replica::time::clock_witnesses).
@@ -13,6 +14,7 @@ use std::time::Duration;
 use stream::Timestamp;
 
 use crate::consensus::rollback::quorum::ClockLeads;
+use crate::replica::time::slew::Slew;
 use crate::{Now, Seat};
 
 const STEERING_DIVISOR: u32 = 100;
@@ -67,6 +69,7 @@ pub struct Clock {
     promptest: Vec<Option<Reading>>,
     /// By peer, a much earlier time than its reading, and how many messages in a row have kept to that.
     set_back: Vec<Option<(Reading, u32)>>,
+    slew: Slew,
     /// How the clocks stood when this replica last had every commit, which was at `complete_at`.
     pub usual_leads: ClockLeads,
     complete_at: Option<Duration>,
@@ -77,7 +80,8 @@ impl Clock {
         let count = seat.replica_count.into();
         let (peers, promptest) = (vec![None; count], vec![None; count]);
         let (log, own, usual_leads, complete_at) = Default::default();
-        Self { log, own, peers, promptest, set_back: vec![None; count], usual_leads, complete_at }
+        let (set_back, slew) = (vec![None; count], Slew::new(count));
+        Self { log, own, peers, promptest, set_back, slew, usual_leads, complete_at }
     }
 
     /// Takes the peers' clocks for usual, if this replica has had every commit since the last call.
@@ -113,6 +117,7 @@ impl Clock {
     /// A message that was long on its way looks like one from a clock that has been set back. So an
     /// earlier time is believed only once the peer has kept to it for a while.
     pub fn heard(&mut self, now: Now, peer: u8, wall_clock: Timestamp) {
+        self.slew.hear(now.monotonic, peer, wall_clock);
         let Some(reading) = self.peers.get_mut(usize::from(peer)) else { return };
         let new = Reading { time: wall_clock, at: now.monotonic };
         let set_back = &mut self.set_back[usize::from(peer)];
@@ -147,9 +152,16 @@ impl Clock {
 
     /// A leader's entry arrived, or an answer that vouches. One that was long on its way does not set the clock back.
     pub fn saw(&mut self, now: Now, time: Timestamp) {
-        let slowest = |log: Reading| log.projected(now).minus(log.elapsed(now) / STEERING_DIVISOR);
-        let time = time.max(self.log.map_or(time, slowest));
+        let time = time.max(self.log.map_or(time, |log| self.steerable(now, log).0));
         self.log = Some(Reading { time, at: now.monotonic });
+    }
+
+    /// The earliest and the latest time to which the count from `log` may have been steered.
+    fn steerable(&self, now: Now, log: Reading) -> (Timestamp, Timestamp) {
+        let (time, elapsed) = (log.projected(now), log.elapsed(now));
+        let leeway = elapsed / STEERING_DIVISOR;
+        let earliest = time.minus(leeway + self.slew.gained_in(elapsed));
+        (earliest, time.plus(leeway + self.slew.lost_in(elapsed)))
     }
 
     /// In ascending order.
@@ -196,8 +208,8 @@ impl Clock {
     pub fn read(&mut self, now: Now, last: Timestamp) -> Timestamp {
         let walls = self.walls(now);
         let time = self.log.map_or(walls[0], |log| {
-            let (time, leeway) = (log.projected(now), log.elapsed(now) / STEERING_DIVISOR);
-            walls[(walls.len() - 1) / 2].clamp(time.minus(leeway), time.plus(leeway))
+            let (earliest, latest) = self.steerable(now, log);
+            walls[(walls.len() - 1) / 2].clamp(earliest, latest)
         });
         let is_stale = self.log.is_none_or(|log| log.elapsed(now) >= COUNT_ON_AFTER);
         if last.since(time) >= COUNT_ON_AFTER {

@@ -34,6 +34,8 @@ pub struct LostTime {
     /// They have found that the replicas' clocks are wrong. Only most of all the participants can take that
     /// back, so that the few who are left in a partition cannot.
     is_refuted: bool,
+    /// Since when another leader has stamped, although every clock is ahead of the log.
+    ignored_since: Option<Duration>,
     /// Some replica's clock has jumped since this one last heard the witnesses.
     pub is_unaudited: bool,
 }
@@ -44,8 +46,22 @@ impl Replica {
         let (lost, origin) = (&mut self.lost_time, now.wall.minus(now.monotonic));
         if lost.origin.replace(origin).is_some_and(|it| origin.since(it) > LEAST_GAP) {
             lost.settling_until = now.monotonic + SETTLES_WITHIN;
-            (lost.asking_since, lost.is_refuted) = (None, false);
+            (lost.asking_since, lost.ignored_since, lost.is_refuted) = (None, None, false);
         }
+    }
+
+    /// For a follower that has been sent a new entry. A leader that leaves a gap open for longer than it takes to ask
+    /// the members has been refused by them, and that binds its successor too.
+    pub(crate) fn infer_veto(&mut self, now: Now) {
+        let Some(counted) = self.clock.counted(now) else { return };
+        let is_ahead = |wall: &Timestamp| wall.since(counted) > LEAST_GAP;
+        let has_gap =
+            is_ahead(&now.wall) && self.clock.walls_heard_lately(now).iter().all(is_ahead);
+        let lost = &mut self.lost_time;
+        lost.ignored_since = has_gap.then(|| lost.ignored_since.unwrap_or(now.monotonic));
+        lost.is_refuted = lost.ignored_since.is_some_and(|since| {
+            lost.is_refuted || now.monotonic >= since + SETTLES_WITHIN + WAIT_FOR_OTHERS
+        });
     }
 
     /// For a leader that a majority has confirmed since any step. Returns whether it may stamp.

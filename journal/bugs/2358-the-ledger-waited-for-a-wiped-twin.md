@@ -1,0 +1,13 @@
+# Bug 2358: the ledger waited for ever for a wiped twin's word
+
+**Found by** an independent, model-run test of clients' records against the promises, at `85bf3a9d`. The object store was away for 6 s, all nodes died, and one twin lost its disk. With every node up again, the ledger stayed halted.
+
+**Cause.** The participants vouched only once each node had shown a position, and a node with an empty disk has none.
+
+**Fix.** Such a node counts as heard if it has connected, a twin of it has shown a position, and the store has answered. The store must answer because its notes may know what the lost disk knew. No other fix was tried.
+
+**Test.** `a_twin_speaks_for_one_that_has_lost_its_disk_once_the_store_answers`, in `sequencer/src/tests/cold_starts.rs`, failed without the fix.
+
+**Cost.** No format changes. Old disks now go on without an operator if the only witness against them was the disk that is lost.
+
+**What is left.** If the store's notes are stale and a member has lost the disks of all its nodes, the ledger still waits for `govern resume-log`.
