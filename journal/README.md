@@ -257,6 +257,27 @@ Each sentence says what was decided at the time. A *current* decision still hold
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Those that are still open are among the
 [README's known issues](../README.md#known-issues).
 
+**Found at `85bf3a9d` or since.**
+
+- 1532: [a participant on an old disk deleted its anchor](bugs/1532-an-old-disk-deleted-its-anchor.md)
+- 2011: [spaces hid a comma within an amount](bugs/2011-spaces-hid-a-comma-within-an-amount.md)
+- 2015: [a new leader forgot the participants' veto of a leap](bugs/2015-a-new-leader-forgot-the-veto-of-a-leap.md)
+- 2041: [`govern upgrade` went ahead past sequencers that did not answer](bugs/2041-an-upgrade-went-past-silent-sequencers.md)
+- 2090: [copies from before a restart went unnoticed](bugs/2090-copies-from-before-a-restart-went-unnoticed.md)
+- 2111: [one slewed clock made the ledger's time leap](bugs/2111-one-slewed-clock-made-time-leap.md)
+- 2305: [a cancellation that came after an expiry was not kept](bugs/2305-a-cancellation-after-an-expiry-was-not-kept.md)
+- 2311: [a sequencer panicked when it was stopped](bugs/2311-a-sequencer-panicked-when-it-was-stopped.md)
+- 2353: [a store that was away vouches for old disks](bugs/2353-a-store-that-was-away-vouches-for-old-disks.md)
+- 2358: [the ledger waited for ever for a wiped twin's word](bugs/2358-the-ledger-waited-for-a-wiped-twin.md)
+- 2506: [`update-bundle` brought a replaced key back](bugs/2506-an-update-brought-a-replaced-key-back.md)
+- [2607. Twins diverge, and a cancelled offer settles](bugs/2607-twins-diverge-and-a-cancelled-offer-settles.md)
+- 2650: [a twin that was busy repeating was taken for absent](bugs/2650-a-busy-twin-was-taken-for-absent.md)
+- 2651: [a revocation was confirmed before it had a copy](bugs/2651-a-revocation-was-confirmed-before-it-had-a-copy.md)
+- 2652: [a change of mandates was refused after it had revoked everything](bugs/2652-a-change-of-mandates-was-refused-after-it-had-revoked.md)
+- 2800: [a stray quote dropped rows of an import](bugs/2800-a-stray-quote-dropped-rows.md)
+- 2802: [a fund's units were imported a thousand times too small](bugs/2802-units-with-decimals.md)
+- 2811: [a negative tolerance paid any price](bugs/2811-a-negative-tolerance-paid-any-price.md)
+
 **A confirmed commit or a key was lost or contradicted.**
 
 - 101: [a head was taken for a commit](bugs/101-a-head-taken-for-a-commit.md)

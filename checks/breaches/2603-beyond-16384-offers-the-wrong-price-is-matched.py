@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""Once a member has 16,384 unmatched offers at a node, an offer is matched at the wrong price, and its twin never settles.
+
+Promise (docs/integrate/offers.md): "The receiver's node takes the closest amount, and then the oldest offer, so identical trades
+pair one to one." And under Limits: "A node shows 16,384 alleged offers from one member [...]. Any others still match."
+
+What happens: bank-b has two trades of 100 bonds with bank-a, for 9,950 and for 9,952, which are the first and the last of a file
+of 16,400 offers to deliver. bank-a then offers to receive for 9,952 with a tolerance of 2, and for 9,950 with none. No fault is
+involved. The first settles against the offer for 9,950, although one for exactly its amount has stood for seconds. The other two
+offers never match.
+
+Cause: `keep_alleged_offer` in participant/src/core/offer/advices.rs has dropped the closer offer. `pair_with_closest` there pairs
+at once with the best of those that were kept, although `dropped_until` says that the book is not whole. It asks the deliverer's
+node only if nothing that was kept is within the tolerance.
+
+CONTROL=1 has a file of 12,000 offers.
+"""
+import asyncio
+
+from harness import *
+
+OTHERS = 12000 if os.environ.get("CONTROL") else 16400
+
+
+def many(c, party, path, bodies, links=200):
+    """Makes the calls side by side, repeats those that may be retried, and returns the answers in order."""
+    token, (host, port) = c.setting(f"clients/{party}.toml", "token"), c.api_at[party][0].split(":")
+    head = f"POST /v1/{path} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {token}\r\n"
+    work, answers = enumerate(bodies), {}
+
+    async def one_link():
+        reader, writer = await asyncio.open_connection(host, int(port), ssl=c.tls)
+        for place, body in work:
+            data = json.dumps(body)
+            for _ in range(300):
+                writer.write((f"{head}content-length: {len(data)}\r\n\r\n{data}").encode())
+                length = re.search(rb"content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"), re.I)
+                answers[place] = json.loads(await reader.readexactly(int(length.group(1))))
+                if not answers[place].get("error", {}).get("retryable"):
+                    break
+                await asyncio.sleep(0.2)
+            assert "error" not in answers[place], answers[place]
+        writer.close()
+
+    async def all_links():
+        await asyncio.gather(*[one_link() for _ in range(min(links, len(bodies)))])
+
+    asyncio.run(all_links())
+    return [answers[place] for place in sorted(answers)]
+
+
+def offer(party, reference, quantity, cash, **more):
+    direction, other = ("DIRECTION_DELIVER", "bank-a") if party == "bank-b" else ("DIRECTION_RECEIVE", "bank-b")
+    terms = {"instrument": "XS1", "quantity": quantity, "currency": "EUR", "cash_amount": cash, "settle_by": FAR}
+    return dict(terms, party=party, reference=reference, direction=direction, counterparty=other, **more)
+
+
+def scenario():
+    c = Cluster({"central-bank": 1, "registrar": 1, "bank-a": 1, "bank-b": 1}, sequencers=4)
+    c.up()
+    c.fund("bank-a", 10**6)
+    c.fund("bank-b", 10**6, "XS1", "registrar")
+    many(c, "bank-b", "make-offer", [offer("bank-b", "cheap", 100, 9950)])
+    later = FAR - 3600 * 10**6
+    many(c, "bank-b", "make-offer", [offer("bank-b", f"other-{n}", 1000 + n, 7, settle_from=later) for n in range(OTHERS)])
+    many(c, "bank-b", "make-offer", [offer("bank-b", "dear", 100, 9952)])
+    time.sleep(3)
+    many(c, "bank-a", "make-offer", [offer("bank-a", "dear", 100, 9952, tolerance=2)])
+    many(c, "bank-a", "make-offer", [offer("bank-a", "cheap", 100, 9950)])
+
+    shown = lambda reference: c.call("bank-a", "offer", party="bank-a", reference=reference)
+    if not until(lambda: [shown(it)["settled_cash"] for it in ("dear", "cheap")] == ["9952", "9950"], 30):
+        raise Broken(
+            "the offer for 9952 has paid {}, though one for just 9952 stood, and the offer for 9950 is {}".format(shown("dear")["settled_cash"], shown("cheap")["state"])
+        )
+    return "each offer has settled at its own price"
+
+
+run(scenario)

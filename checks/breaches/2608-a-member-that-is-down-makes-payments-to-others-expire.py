@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""While one member is down, a bank's funded payments to a healthy member expire, behind those that wait for the absent one.
+
+Promise (docs/concepts/guarantees.md): "While a member is down, the trades that need it wait or are refused, and the others go on."
+
+What happens: bank-a has ample cash, and 40,000 payments for one settlement date that bank-b coordinates. bank-b's node is down when
+the date comes, which is the only fault. Ten seconds later a payment from bank-a to bank-c falls due, with 40 s to settle. It needs
+nothing of bank-b, and the ledger is nearly idle. It never gets an attempt.
+
+Cause: dated instructions get their turns in the order of their dates, whether or not their coordinator is silent (`next_turn` in
+participant/src/scheduler/waitlists.rs). Each turn sends a release to bank-b, for which the sequencer takes 512 envelopes a second
+(sequencer/src/replica/flow_control.rs). `Look::act` in participant/src/scheduler/look.rs parks only an attempt that needs a silent
+member, and not a release. One that the link refuses goes back to its old place in the waitlist, and the late ones narrow the
+window of turns. So all that is behind them waits until the last has gone out.
+
+CONTROL=1 leaves bank-b's node up.
+"""
+import asyncio
+
+from harness import *
+
+PAYMENTS = 40000
+
+
+def many(c, party, path, bodies, links=200):
+    """Makes the calls side by side, repeats those that may be retried, and returns the answers in order."""
+    token, (host, port) = c.setting(f"clients/{party}.toml", "token"), c.api_at[party][0].split(":")
+    head = f"POST /v1/{path} HTTP/1.1\r\nhost: {host}\r\nauthorization: Bearer {token}\r\n"
+    work, answers = enumerate(bodies), {}
+
+    async def one_link():
+        reader, writer = await asyncio.open_connection(host, int(port), ssl=c.tls)
+        for place, body in work:
+            data = json.dumps(body)
+            for _ in range(300):
+                writer.write((f"{head}content-length: {len(data)}\r\n\r\n{data}").encode())
+                length = re.search(rb"content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"), re.I)
+                answers[place] = json.loads(await reader.readexactly(int(length.group(1))))
+                if not answers[place].get("error", {}).get("retryable"):
+                    break
+                await asyncio.sleep(0.2)
+            assert "error" not in answers[place], answers[place]
+        writer.close()
+
+    async def all_links():
+        await asyncio.gather(*[one_link() for _ in range(min(links, len(bodies)))])
+
+    asyncio.run(all_links())
+    return [answers[place] for place in sorted(answers)]
+
+
+def scenario():
+    c = Cluster({"central-bank": 1, "bank-a": 1, "bank-b": 1, "bank-c": 1}, sequencers=4)
+    c.up()
+    c.fund("bank-a", 10**12)
+    now = lambda: int(c.call("bank-a", "offset")["now"])
+    due = now() + 45 * 10**6
+    side = {"party": "bank-a", "coordinator": "bank-b", "legs": [leg("bank-a", "bank-b", 100)], "settle_from": due, "settle_by": FAR}
+    many(c, "bank-a", "instruct", [dict(side, trade_id=f"t{number:05d}") for number in range(PAYMENTS)])
+    terms = {"coordinator": "bank-c", "trade_id": "other", "settle_by": due + 50 * 10**6}
+    for bank in "bank-a", "bank-c":
+        many(c, bank, "instruct", [dict(terms, party=bank, legs=[leg("bank-a", "bank-c", 100)], settle_from=due + 10 * 10**6)])
+    many(c, "bank-c", "coordinate", [dict(terms, sides=["bank-a", "bank-c"])])
+    assert now() < due - 3 * 10**6, "the machine is too slow"
+
+    assert until(lambda: now() > due - 3 * 10**6, 60)
+    if not os.environ.get("CONTROL"):
+        c.kill("bank-b")
+    shown = lambda: c.call("bank-c", "instruction", party="bank-c", coordinator="bank-c", trade_id="other")
+    assert until(lambda: shown()["state"] in ("STATE_SETTLED", "STATE_EXPIRED", "STATE_FAILED"), 80)
+    last = shown()
+    if last["state"] != "STATE_SETTLED":
+        raise Broken("the payment to bank-c was due and funded for 40 s, had {} attempts, and is {}".format(len(last["attempts"]), last["state"]))
+    return "the payment to bank-c settled {:.1f} s after it fell due".format((int(last["attempts"][-1]["offset"]) - due) / 10**6 - 10)
+
+
+run(scenario)
