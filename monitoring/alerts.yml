@@ -67,6 +67,13 @@ groups:
           summary: "Somebody else approves trades with the keys of {{ $labels.instance }}."
           runbook: docs/operate/runbook.md#keys_stolen
 
+      - alert: OFFERS_DIFFER
+        expr: harbourline_alarm{code="OFFERS_DIFFER"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A twin of {{ $labels.instance }} has matched or settled an offer otherwise."
+          runbook: docs/operate/runbook.md#offers_differ
+
       - alert: BOOKS_DIFFER
         expr: harbourline_alarm{code="BOOKS_DIFFER"} == 1
         labels: { severity: critical }

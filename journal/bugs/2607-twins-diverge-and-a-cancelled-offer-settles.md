@@ -13,10 +13,26 @@ then had different room for alleged offers, which share their numbers with a par
 the order alone was rejected: format 5 ends tied offers oldest first whenever they fit the cache, so twins on different builds
 would have differed from two offers on. The queue of timers therefore reads a tie whole, and takes its oldest.
 
+**Fix of the name.** From format 6, a change or an advice names its offer by party and reference, and so does its tag.
+
+**Repair.** While format 5 is in force, the new build strands no more timers and leaves those that are stranded. Ending them
+at a start would make twins differ that so far agree. At the upgrade's offset every overdue timer ends, and each replica logs
+a digest of its offers (`core/offer/census.rs`). If two digests differ, all replicas number their own offers afresh, forget the
+alleged ones, and merge their holds, cancellations and deadlines through the log (`restatements.rs`). An offer that one twin
+has matched or settled otherwise is held, and `OFFERS_DIFFER` names it.
+
 **Tests.** `crates/simulator/tests/timers.rs` left 787 of 1,300 timers without the fix, and passes with it, across restarts and
 under both formats. `state/table/tests.rs` compares the order of keys with that of their bytes, and a property test in
-`expiries.rs` draws restarts with caches of 1, 3 and 512.
+`expiries.rs` draws restarts with caches of 1, 3 and 512. `crates/simulator/tests/twins.rs` has the name, the repair and
+the disputed offer, on disks that the test has altered to what the bug leaves.
 
 **Cost.** One more scan for each tie, and its serials in memory while it ends. The order changes no format.
+Names and the repair need format 6, with four notices and five tables. Renumbering is one batch, however many offers there are.
+A member whose twins had drifted sees a forgotten alleged offer again only when it is next alleged, though it still matches.
+Its offers to receive are alleged at once from then on. Merging takes the stricter side, so a release or an extension that only
+one twin has read must be made again.
 
-**Still open.** Changes name their offers by number, and stores that are already affected are not repaired.
+**Not repaired.** Twins that have drifted can still miss a change until the upgrade, and until both have run after it. Changes
+from before the repair keep the offsets and numbers that each twin gave them. A cancellation that no replica's store has any
+more, as at a lone node that replayed it against other numbers, is neither made again nor named. The feed's view `offers` tells
+offers apart by number, so it keeps the last row under a renumbered offer's old one.

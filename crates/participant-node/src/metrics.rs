@@ -1,11 +1,13 @@
 //! What a participant tells its operator: counts as things happen, and its vitals now and then.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use ledger::{Code, Offset, Outcome, Problem};
 use participant::Participant;
 use participant::snapshot::submissions::admission::code_of;
+use participant::state::schema::OfferKey;
 use shell::Alarm;
 use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;
@@ -86,9 +88,24 @@ pub fn count_stop(shut: &AdmissionError) {
 pub struct Vitals {
     due_at: Offset,
     mediators_silent_since: Option<Offset>,
+    logged_disputes: BTreeSet<OfferKey>,
 }
 
 impl Vitals {
+    /// Logs each disputed offer once, and returns the alarm for those that are open.
+    fn name_disputes(&mut self, core: &Participant) -> Result<Option<String>, StoreError> {
+        let mut open = 0;
+        for (key, is_open) in core.disputed_offers()? {
+            open += usize::from(is_open);
+            if self.logged_disputes.insert(key.clone()) {
+                let (code, party, number) = (Alarm::OffersDiffer.code(), key.0, key.1.0);
+                tracing::error!(code, %party, number, is_open, "a twin has dealt with an offer otherwise");
+            }
+        }
+        Ok((open > 0)
+            .then(|| format!("open offers that differ at a twin: {open}; the log names them")))
+    }
+
     pub fn take_if_due(
         &mut self,
         core: &Participant,
@@ -109,11 +126,13 @@ impl Vitals {
         let theft = core.keys_stolen_by()?.map(|requested_at| {
             format!("somebody else approved the request at {requested_at} with this member's keys; rotate them")
         });
+        let disputes = self.name_disputes(core)?;
         shared.note(|health| {
             health.lag_ms = Some(link.lag(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
             health.set_alarm(Alarm::NodeSlow, link.limp().map(|limp| limp.to_string()));
             health.set_alarm(Alarm::KeysStolen, theft);
+            health.set_alarm(Alarm::OffersDiffer, disputes);
             // The alarm outlasts this link, so only word of a mediator clears it.
             if alarm.is_some() || is_silent == Some(false) {
                 health.set_alarm(Alarm::NoMediator, alarm);

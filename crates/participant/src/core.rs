@@ -66,7 +66,8 @@ use crate::scheduler::{FollowUps, Scheduler};
 use crate::state::cache::Cache;
 use crate::state::directory::StoredDirectory;
 use crate::state::schema::{
-    HIGH_NEEDS, KeyFate, LAST_THEFT, PENDING_REQUESTS, POSITION, PendingRequest, read_roster,
+    HIGH_NEEDS, KeyFate, LAST_THEFT, OfferKey, PENDING_REQUESTS, POSITION, PendingRequest,
+    read_roster,
 };
 use crate::{CommitOffsets, Context, Pruning, State, Statement, Topic};
 
@@ -370,6 +371,11 @@ impl Participant {
         let db = self.state.snapshot();
         let is_over = recovery::theft::has_rotated_since(&*db, self.context.me(), requested_at)?;
         Ok((!is_over).then_some(requested_at))
+    }
+
+    /// The offers that a twin has matched, settled or ended otherwise, and whether each is still open here.
+    pub fn disputed_offers(&self) -> Result<Vec<(OfferKey, bool)>, StoreError> {
+        offer::restatements::disputes(&*self.state.snapshot())
     }
 
     pub fn is_pruning(&self) -> bool {

@@ -5,7 +5,10 @@ use seal::Release;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
-use crate::state::schema::{Advice, Disclosure, OFFER_ALLOWANCES, OfferId, OfferKey, OfferRecord};
+use crate::state::schema::{
+    Advice, Census, Disclosure, OFFER_ALLOWANCES, OfferFate, OfferId, OfferKey, OfferName,
+    OfferRecord,
+};
 use crate::{Context, Notice};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -13,15 +16,36 @@ pub enum OfferNotice {
     /// From a party's host to itself. An offer to deliver goes with its advice, unless this node hosts the
     /// counterparty too, and with its contribution if it has a release.
     Made { offer: Offer, id: OfferId, release: Option<Release> },
-    /// From a party's host to itself. `told` is what the advice that goes with it discloses.
-    /// It also serves as its call's read barrier.
+    /// Format 5's form of [`Self::ChangedByName`].
     Changed { key: OfferKey, change: OfferChange, told: Option<Disclosure>, barrier: Option<u64> },
     /// From a party's host to its counterparty's. With `asks`, it wants the matching offer alleged again.
     Advice { advice: Advice, asks: bool },
-    /// From a party's host to itself, with an advice that it owed.
+    /// Format 5's form of [`Self::AdvisedByName`].
     Advised { key: OfferKey, told: Disclosure },
     /// From a deliverer's host to itself and to the receiver's, with its contribution for that quantity.
     Part { from: Party, key: TradeKey, quantity: u64, release: Release },
+    /// From a party's host to itself. `told` is what the advice that goes with it discloses.
+    /// It also serves as its call's read barrier.
+    ChangedByName {
+        name: OfferName,
+        change: OfferChange,
+        told: Option<Disclosure>,
+        barrier: Option<u64>,
+    },
+    /// From a party's host to itself, with an advice that it owed.
+    AdvisedByName { name: OfferName, told: Disclosure },
+    /// From a replica to its member, after the upgrade from format 5.
+    Census(Census),
+    /// The same, if two of those have differed.
+    Restated(Vec<Restatement>),
+}
+
+/// How an offer stands at one replica.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Restatement {
+    pub name: OfferName,
+    pub standing: OfferChange,
+    pub fate: OfferFate,
 }
 
 impl From<OfferNotice> for Notice {
@@ -39,11 +63,14 @@ pub struct OfferChange {
 }
 
 impl OfferChange {
+    pub(crate) fn standing(record: &OfferRecord) -> Self {
+        let Offer { controls, settle_by, .. } = record.offer;
+        Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested }
+    }
+
     /// `None` if the offer is like that already. Lifting the hold withdraws a request to cancel.
     pub(crate) fn new(record: &OfferRecord, amendment: &Amendment, cancels: bool) -> Option<Self> {
-        let Offer { controls, settle_by, .. } = record.offer;
-        let standing =
-            Self { controls, settle_by, is_cancel_requested: record.is_cancel_requested };
+        let standing @ Self { controls, settle_by, .. } = Self::standing(record);
         let hold = cancels || amendment.hold.unwrap_or(controls.is_held);
         let priority = amendment.priority.unwrap_or(controls.priority);
         let change = Self {

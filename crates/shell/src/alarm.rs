@@ -26,6 +26,8 @@ pub enum Alarm {
     /// A mediator's or a participant's link, disk or processor is much slower than most members'.
     NodeSlow,
     NoMediator,
+    /// A twin has matched, settled or ended an offer otherwise, and it is still open here.
+    OffersDiffer,
     /// A member's backups have long kept the archive from being pruned.
     PruningHeld,
     /// A member has used more than half of the burst that its quota allows.
@@ -39,7 +41,7 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
@@ -52,6 +54,7 @@ impl Alarm {
         Self::LogLost,
         Self::NodeSlow,
         Self::NoMediator,
+        Self::OffersDiffer,
         Self::PruningHeld,
         Self::QuotaLow,
         Self::VersionMismatch,
@@ -73,6 +76,7 @@ impl Alarm {
             Self::LogLost => "LOG_LOST",
             Self::NodeSlow => "NODE_SLOW",
             Self::NoMediator => "NO_MEDIATOR",
+            Self::OffersDiffer => "OFFERS_DIFFER",
             Self::PruningHeld => "PRUNING_HELD",
             Self::QuotaLow => "QUOTA_LOW",
             Self::VersionMismatch => base::version::Mismatch::CODE,

@@ -6,13 +6,14 @@
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs`, `reminders.rs` and `lost_history.rs` |
-//! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs` and `parts.rs` |
+//! | a notice about an offer | `offer/life_cycle.rs`, and from there `advices.rs`, `parts.rs`, `census.rs` and `restatements.rs` |
 //! | the end of an instruction's time | `expiries.rs`, and `shared_expiry.rs` for the others that need it |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use base::version::Feature;
 use commit::Message;
 use commit::codec::decode;
 use envelope::PublicKeys;
@@ -141,7 +142,12 @@ impl Step<'_> {
             Ok(Message::Notice) if delivery.is_copied() => self.on_mandates(delivery)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
             _ if delivery.sender == MemberId::GOVERNANCE => {
-                self.on_amendment(delivery, governance)?
+                let is_stable = |step: &Self| step.context.protocol().allows(Feature::StableOffers);
+                let was_stable = is_stable(self);
+                self.on_amendment(delivery, governance)?;
+                if is_stable(self) && !was_stable {
+                    self.take_census(delivery.timestamp)?;
+                }
             }
             Ok(Message::Vote | Message::KeyClaim) | Err(_) => {}
         }

@@ -6,6 +6,7 @@
 mod accounts;
 mod controls;
 mod directory;
+mod drift;
 mod instructions;
 mod mandates;
 mod names;
@@ -38,6 +39,7 @@ pub use self::controls::{ControlRecord, HighNeeds, Lane, Rank, SumsByHours, Timi
 pub use self::directory::{
     INSTRUMENT_TABLES, PARTY_TABLES, SectionTables, all_parties, hosted_parties, write_details,
 };
+pub use self::drift::{Census, OfferFate, OfferName};
 pub use self::instructions::{
     Alleged, Expiry, InstructionKey, InstructionRecord, Kept, Role, Shortfall, Side, Timer,
 };
@@ -237,6 +239,16 @@ pub const ALLEGED_OFFERS: Table<OfferKey, AllegedOffer> = Table::new(b'3');
 /// The same, by that party and then the other.
 pub const ALLEGED_OFFER_SERIALS: Table<(Party, Party, OfferId), Serial> = Table::new(b'4');
 pub const OFFER_ALLOWANCES: Table<MemberId, OfferAllowance> = Table::new(b'5');
+/// This replica's census, until the log has it.
+pub const UNLOGGED_CENSUS: Table<(), Census> = Table::new(0x01);
+/// The different ones that the log has, each with the last number that reading it left in use.
+pub const LOGGED_CENSUSES: Table<(), Vec<Census>> = Table::new(0x02);
+/// How offers stood here when the replicas were last found to differ.
+pub const OFFER_FATES: Table<OfferName, OfferFate> = Table::new(0x03);
+/// Those that this replica has yet to restate.
+pub const UNSTATED_OFFERS: Table<OfferName, ()> = Table::new(0x04);
+/// Those that a twin has matched, settled or ended otherwise.
+pub const DISPUTED_OFFERS: Table<OfferName, ()> = Table::new(0x05);
 /// The offers that are open or alleged.
 pub const OPEN_OFFERS: Table<OfferKey, ()> = Table::new(b'6');
 /// Those that owe their counterparties an advice.

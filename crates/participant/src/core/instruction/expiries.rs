@@ -131,18 +131,32 @@ impl Step<'_> {
                 return Ok(());
             }
             EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
-            match timer {
-                Timer::InstructionRecord => self.on_time_up(&case, at)?,
-                Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
-                Timer::Contribution => self.expire_contribution(&case, at)?,
-                Timer::HeldCoordination => self.forget_held_coordination(&case, end),
-                Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,
-                Timer::AllegedOffer(serial) => {
-                    _ = self.remove_alleged_offer(&(case.0, serial), at)?
-                }
-            }
-            self.review_offers(at)?;
+            self.end_timer((end, case, timer), at)?;
         }
+    }
+
+    /// Ends all the timers from before `now`, even those that an earlier release has passed over. It bypasses the
+    /// bucket and then empties it, so that replicas go on alike however many each had.
+    pub(crate) fn end_overdue_timers(&mut self, now: Offset) -> Result<(), StoreError> {
+        let least = EXPIRIES.with_prefix(&self.db, &()).next().transpose()?;
+        *self.expiries = Expiries::new(least.map(|(least, ())| least));
+        while let Some(expiry) = self.expiries.next_due(&self.db, |end| end < now)? {
+            self.end_timer(expiry, now)?;
+        }
+        EXPIRY_CLOCK.delete(&mut self.db, &());
+        Ok(())
+    }
+
+    fn end_timer(&mut self, (end, case, timer): Expiry, at: Offset) -> Result<(), StoreError> {
+        match timer {
+            Timer::InstructionRecord => self.on_time_up(&case, at)?,
+            Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
+            Timer::Contribution => self.expire_contribution(&case, at)?,
+            Timer::HeldCoordination => self.forget_held_coordination(&case, end),
+            Timer::Offer(serial) => self.on_offer_timer(&(case.0, serial), at)?,
+            Timer::AllegedOffer(serial) => _ = self.remove_alleged_offer(&(case.0, serial), at)?,
+        }
+        self.review_offers(at)
     }
 }
 

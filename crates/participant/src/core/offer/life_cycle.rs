@@ -17,7 +17,7 @@ use ledger::{
     TradeKey,
 };
 use seal::Release;
-use store::StoreError;
+use store::{Read, StoreError};
 use stream::Delivery;
 
 use crate::Topic;
@@ -26,8 +26,8 @@ use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
 use crate::state::schema::{
     Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
-    OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferRecord,
-    Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
+    OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName,
+    OfferRecord, Pairing, REFERENCES, Serial, Stance, Timer, UNTOLD_OFFERS,
 };
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
@@ -65,6 +65,22 @@ impl Step<'_> {
             }
             OfferNotice::Part { from, key, quantity, release } if speaks_for(from) => {
                 self.on_part(from, key, *quantity, *release, now)
+            }
+            _ if !self.context.protocol().allows(Feature::StableOffers) => Ok(()),
+            OfferNotice::ChangedByName { name, change, told, barrier } if is_own(&name.0) => {
+                let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
+                let (change, told, barrier) = (*change, *told, *barrier);
+                self.on_offer_notice(&OfferNotice::Changed { key, change, told, barrier }, delivery)
+            }
+            OfferNotice::AdvisedByName { name, told } if is_own(&name.0) => {
+                let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
+                self.on_offer_notice(&OfferNotice::Advised { key, told: *told }, delivery)
+            }
+            OfferNotice::Census(census) if delivery.sender == self.context.me() => {
+                self.on_census(census, now)
+            }
+            OfferNotice::Restated(all) if delivery.sender == self.context.me() => {
+                all.iter().try_for_each(|it| self.on_restatement(it, now))
             }
             _ => Ok(()),
         }
@@ -340,7 +356,7 @@ impl Step<'_> {
     }
 
     /// Every change that a party can see is written here, with the book, the timer and the outbox that follow from it.
-    fn save_offer(
+    pub(super) fn save_offer(
         &mut self,
         key: &OfferKey,
         before: Option<&OfferRecord>,
@@ -408,6 +424,10 @@ impl Step<'_> {
     }
 }
 
+pub(crate) fn offer_key(db: &dyn Read, name: &OfferName) -> Result<Option<OfferKey>, StoreError> {
+    Ok(REFERENCES.get(db, name)?.map(|serial| (name.0.clone(), serial)))
+}
+
 pub(super) fn case_of(record: &OfferRecord) -> Option<InstructionKey> {
     record.trade_key().map(|key| (record.offer.terms.party.clone(), key))
 }
@@ -435,7 +455,7 @@ fn is_in_book(record: &OfferRecord) -> bool {
     record.seeks_match() && (record.allege_at.is_some() || !record.offer.terms.delivers())
 }
 
-fn next_timer(record: &OfferRecord) -> Option<Offset> {
+pub(super) fn next_timer(record: &OfferRecord) -> Option<Offset> {
     let own = record.pairing.as_ref().map_or(Some(record.offer.settle_by), |it| it.split_at);
     let times = own.into_iter().chain(record.allege_at.filter(|_| record.seeks_match()));
     times.min().filter(|_| !record.state.is_final())

@@ -10,7 +10,9 @@ use crate::matching::{MatchState, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::high_needs;
-use crate::state::schema::{HOLDINGS, OFFERS, OfferId, OfferKey, OfferRecord, Resource, Timing};
+use crate::state::schema::{
+    HOLDINGS, OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Resource, Timing,
+};
 
 impl LedgerSnapshot<'_> {
     pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), Problem> {
@@ -71,7 +73,11 @@ impl LedgerSnapshot<'_> {
         change.controls.revision = revision.ok_or_else(worn_out)?;
         let mut changed = record.clone();
         change.apply_to(&mut changed);
-        let notice = |told| OfferNotice::Changed { key: key.clone(), change, told, barrier }.into();
+        let name = self.stable_name(record);
+        let notice = |told| match name.clone() {
+            Some(name) => OfferNotice::ChangedByName { name, change, told, barrier }.into(),
+            None => OfferNotice::Changed { key: key.clone(), change, told, barrier }.into(),
+        };
         let told = changed.owes_advice().then(|| changed.disclosure());
         let others = match told {
             Some(_) => vec![self.advice(&changed)?],
@@ -80,7 +86,7 @@ impl LedgerSnapshot<'_> {
         };
         let whole = self.notices(
             [(self.context.me(), notice(told))].into_iter().chain(others),
-            &("offer change", key, revision),
+            &("offer change", subject(key, &name), revision),
             record.offer.settle_by,
         )?;
         match change.retraction(record) {
@@ -127,9 +133,20 @@ impl LedgerSnapshot<'_> {
             return Ok(None);
         };
         let told = record.disclosure();
-        let own = (self.context.me(), OfferNotice::Advised { key: key.clone(), told }.into());
-        let subject = ("advice", key, record.told_at, told);
+        let name = self.stable_name(&record);
+        let own = match name.clone() {
+            Some(name) => OfferNotice::AdvisedByName { name, told },
+            None => OfferNotice::Advised { key: key.clone(), told },
+        };
+        let own = (self.context.me(), own.into());
+        let subject = ("advice", subject(key, &name), record.told_at, told);
         Ok(Some(self.notices([own, self.advice(&record)?], &subject, Offset::MAX)?))
+    }
+
+    /// `None` while the protocol names an offer by its number.
+    fn stable_name(&self, OfferRecord { offer, .. }: &OfferRecord) -> Option<OfferName> {
+        let is_allowed = self.context.protocol().allows(Feature::StableOffers);
+        is_allowed.then(|| (offer.terms.party.clone(), offer.reference.clone()))
     }
 
     fn advice(&self, record: &OfferRecord) -> Answer<(MemberId, Notice)> {
@@ -164,6 +181,17 @@ impl LedgerSnapshot<'_> {
         notices.push(self.contribute(&side, (life.term, life.controls()), rng)?);
         Ok(Some(notices))
     }
+}
+
+/// What stands for an offer in a tag, so that twins give one message one tag.
+fn subject<'a>(key: &'a OfferKey, name: &'a Option<OfferName>) -> impl serde::Serialize {
+    #[derive(serde::Serialize)]
+    #[serde(untagged)]
+    enum Subject<'a> {
+        Number(&'a OfferKey),
+        Name(&'a OfferName),
+    }
+    name.as_ref().map_or(Subject::Number(key), Subject::Name)
 }
 
 /// Rival offers of one party and reference have one subject, so that only one is sequenced.

@@ -1,20 +1,24 @@
 //! The messages that tell other nodes of cancellations and revocations for which they had no room,
-//! and of expiries that they cannot see for themselves.
+//! and of expiries that they cannot see for themselves. Others tell the node's twins how its offers stand.
 
 use std::collections::BTreeMap;
 
 use ledger::{Instrument, Offset, Party, Revocation};
 use stream::{MemberId, Submission};
 
-use crate::Notice;
+use crate::core::offer::restatements::restatement;
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS};
+use crate::state::schema::{
+    UNLOGGED_CENSUS, UNSTATED_OFFERS, UNTOLD_CANCELLATIONS, UNTOLD_EXPIRIES, UNTOLD_REVOCATIONS,
+};
 use crate::state::table::{Key, Row, Table};
+use crate::{Notice, OfferNotice};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: usize = 16;
 const MAX_EXPIRIES: usize = 32;
 const MAX_REVOCATIONS: usize = 256;
+const MAX_RESTATEMENTS: usize = 64;
 
 /// A member, and the first of its rows.
 type Owed<K, V> = (MemberId, Vec<(K, V)>);
@@ -61,7 +65,24 @@ impl LedgerSnapshot<'_> {
                 reminders.push(self.notices(notices, &("expiry", row, since), Offset::MAX)?);
             }
         }
+        for notice in self.owed_to_twins()? {
+            reminders
+                .push(self.note_to_self(notice.clone().into(), &notice, Offset::MAX)?.urgent());
+        }
         Ok(reminders)
+    }
+
+    fn owed_to_twins(&self) -> Answer<Vec<OfferNotice>> {
+        let mut stated = Vec::new();
+        for row in UNSTATED_OFFERS.with_prefix(self.db, &()).take(MAX_RESTATEMENTS) {
+            let ((party, reference), ()) = row?;
+            if let Some((_, record)) = self.find_offer(&party, &reference)? {
+                stated.push(restatement(self.db, &record)?);
+            }
+        }
+        let stated = (!stated.is_empty()).then_some(OfferNotice::Restated(stated));
+        let census = UNLOGGED_CENSUS.get(self.db, &())?.map(OfferNotice::Census);
+        Ok(census.into_iter().chain(stated).collect())
     }
 
     fn first_rows<K: Key, V: Row>(

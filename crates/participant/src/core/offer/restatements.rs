@@ -1,0 +1,113 @@
+//! Replicas that [have drifted apart](super::census) tell each other how their offers stand.
+//!
+//! **Invariant:** no hold, request to cancel or earlier settle-by time that one of them has is lost. Each merges
+//! what it reads into its own row, field by field and towards the stricter, and owes a restatement until the log
+//! has one with all that it has. Merging only goes one way, so this ends, and in any order with the same controls.
+//!
+//! A match or a settlement cannot be merged. An offer that differs in those is *disputed*, and is put on hold.
+
+use ledger::{Controls, Offset};
+use store::{Read, StoreError};
+
+use crate::core::Step;
+use crate::core::offer::life_cycle::{case_of, offer_key};
+use crate::offer_notice::{OfferChange, Restatement};
+use crate::state::schema::{
+    DISPUTED_OFFERS, OFFER_FATES, OFFERS, OPEN_OFFERS, OfferFate, OfferKey, OfferRecord,
+    UNSTATED_OFFERS,
+};
+
+impl Step<'_> {
+    /// For the offset at which the replicas are found to differ. Their fates are compared as of there.
+    pub(super) fn owe_restatement(&mut self, record: &OfferRecord) {
+        if !record.state.is_final() || record.offer.controls.revision > 0 {
+            let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
+            OFFER_FATES.put(&mut self.db, &name, &OfferFate::of(record));
+            UNSTATED_OFFERS.put(&mut self.db, &name, &());
+            self.reminders.wake();
+        }
+    }
+
+    pub(super) fn on_restatement(
+        &mut self,
+        stated: &Restatement,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let name = &stated.name;
+        let Some(key) = offer_key(&self.db, name)? else { return Ok(()) };
+        self.update_offer(&key, now, |step, record| step.merge(record, stated.standing, now))?;
+        let Some(record) = OFFERS.get(&self.db, &key)? else { return Ok(()) };
+        let own = restatement(&self.db, &record)?;
+        let has_ended_alike =
+            record.state.is_final() && record.delivered() == stated.fate.delivered;
+        let is_new_dispute = own.fate != stated.fate
+            && !has_ended_alike
+            && DISPUTED_OFFERS.get(&self.db, name)?.is_none();
+        if is_new_dispute {
+            DISPUTED_OFFERS.put(&mut self.db, name, &());
+            if !record.state.is_final() {
+                let mut held = own.standing;
+                held.controls.is_held = true;
+                self.update_offer(&key, now, |step, record| step.merge(record, held, now))?;
+            }
+        }
+        if is_new_dispute || merged(stated.standing, own.standing) != stated.standing {
+            UNSTATED_OFFERS.put(&mut self.db, name, &());
+        } else if own.fate == stated.fate {
+            UNSTATED_OFFERS.delete(&mut self.db, name);
+        }
+        self.reminders.wake();
+        Ok(())
+    }
+
+    fn merge(
+        &mut self,
+        record: &mut OfferRecord,
+        other: OfferChange,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let own = OfferChange::standing(record);
+        let change = merged(own, other);
+        let is_news = change != own && !record.state.is_final();
+        if let Some(retraction) = change.retraction(record).filter(|_| is_news) {
+            self.effects.note_offer_change(&record.offer, retraction, now);
+        }
+        change.apply_to(record);
+        match case_of(record).filter(|_| is_news) {
+            Some(case) => self.on_controls_amended(&case, &change.amendment(), now),
+            None => Ok(()),
+        }
+    }
+}
+
+fn merged(own: OfferChange, other: OfferChange) -> OfferChange {
+    OfferChange {
+        controls: Controls {
+            is_held: own.controls.is_held || other.controls.is_held,
+            priority: own.controls.priority.min(other.controls.priority),
+            revision: own.controls.revision.max(other.controls.revision),
+            ..own.controls
+        },
+        settle_by: own.settle_by.min(other.settle_by),
+        is_cancel_requested: own.is_cancel_requested || other.is_cancel_requested,
+    }
+}
+
+pub(crate) fn restatement(db: &dyn Read, record: &OfferRecord) -> Result<Restatement, StoreError> {
+    let name = (record.offer.terms.party.clone(), record.offer.reference.clone());
+    // An offer without a row had ended by then.
+    let fate = OFFER_FATES.get(db, &name)?.unwrap_or(OfferFate::of(record));
+    Ok(Restatement { name, standing: OfferChange::standing(record), fate })
+}
+
+/// The disputed offers, and whether each is open.
+pub(crate) fn disputes(db: &dyn Read) -> Result<Vec<(OfferKey, bool)>, StoreError> {
+    let mut found = Vec::new();
+    for row in DISPUTED_OFFERS.with_prefix(db, &()) {
+        if let Some(key) = offer_key(db, &row?.0)? {
+            let is_open = OPEN_OFFERS.get(db, &key)?.is_some();
+            found.push((key, is_open));
+        }
+    }
+    Ok(found)
+}
