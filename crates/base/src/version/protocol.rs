@@ -41,6 +41,10 @@ pub enum Feature {
     UniquePartNames,
     /// Twins name an offer by what is the same at both.
     StableOffers,
+    /// Two nodes come to agree on an instruction or an offer, whatever either has dropped or has read too late.
+    AgreeingEnds,
+    /// A part of an offer goes by what its deliverer holds now, and not by what it held at its release.
+    CurrentParts,
     /// The log decides whether a change takes effect: at most once, and never over one that its caller had not seen.
     OrderedChanges,
     /// A business date follows its day when the calendar changes, and a closed day stays as it was.
@@ -64,6 +68,8 @@ impl Feature {
             Self::SharedExpiry => Version(5),
             Self::SuspensionObstacles => Version(5),
             Self::StableOffers => Version(6),
+            Self::AgreeingEnds => Version(6),
+            Self::CurrentParts => Version(6),
             Self::OrderedChanges => Version(6),
             Self::BusinessDates => Version(6),
         }
