@@ -738,3 +738,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 1322: [an overloaded counterparty settled far less than it could](bugs/1322-an-overloaded-counterparty-collapsed.md)
 - 1395: [a call that waited for its partner outlived its token](bugs/1395-a-paired-call-outlived-its-token.md), from [a second reading of speculation and the new threads](reviews/review-speculation-and-threads.md)
 - 1290: [a caller's own calls in progress shut out its cancellations](bugs/1290-a-held-batch-shuts-out-retractions.md)
+- 2708: [a missing reference swallowed the hold](bugs/2708-a-missing-reference-swallowed-the-hold.md)
+- 2900: [an import at a lagging twin issued a hundredth of a position](bugs/2900-an-import-issued-a-hundredth.md)
+- 2901: [a sealed trade told its node the names in its hidden legs](bugs/2901-a-sealed-trade-named-its-hidden-legs.md)
+- 2905: [fresh keys from a lagging twin refuted a genuine receipt](bugs/2905-fresh-keys-refuted-a-genuine-receipt.md)
+- 3010: [a lagging twin said that an issuer issues nothing](bugs/3010-a-lagging-twin-said-that-an-issuer-issues-nothing.md)

@@ -1,11 +1,14 @@
 //! The registry: looking names up, and the cache of them with which a client seals.
+//!
+//! **Invariant: sealing names nothing to the node,** which may not know who trades what in a hidden leg.
+//! So the cache is filled with the whole directory, whichever names a trade has.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use api::v1;
 use futures::{Stream, TryStreamExt, stream};
-use ledger::{Code, Problem, Trade};
+use ledger::{Code, Instrument, Party, Problem};
 use parking_lot::RwLock;
 use seal::{NameQuery, Registry};
 
@@ -13,14 +16,11 @@ use crate::Client;
 use crate::client::rpc;
 
 /// A registry of this age is still used, while the next is fetched behind the caller's back. It can
-/// do no harm: a new name is looked up afresh, and a node turns away what is sealed for retired keys.
+/// do no harm: a new name has it fetched afresh, and a node turns away what is sealed for retired keys.
 const RENEW_AFTER: Duration = Duration::from_secs(60);
-/// A small directory comes whole with the first fetch, so that no trade waits for a look-up.
 const NAMES_PER_PAGE: u32 = 10_000;
-/// A cache that has this many names, which take some 20 MiB, is begun afresh.
-const MAX_CACHED_NAMES: usize = 100_000;
 
-/// The roster, and the names that a client has met.
+/// The roster and the whole directory.
 pub(crate) struct KnownNames {
     registry: Registry,
     /// A number can come to mean another name only when the log is resumed.
@@ -30,27 +30,31 @@ pub(crate) struct KnownNames {
 
 impl Client {
     /// The members of the consortium, with whichever of these parties and instruments it has, and their issuers.
-    /// Before it leaves any out, the node reads all that was sequenced before the call.
+    /// The node first reads all that was sequenced before the call, so the answer may decide what you send.
     pub async fn look_up(&self, query: &NameQuery) -> Result<Registry, Problem> {
-        let request = v1::GetRegistryRequest::from(query);
-        let found = Registry::try_from(self.call(request.clone(), rpc!(get_registry)).await?)?;
+        self.get_registry(v1::GetRegistryRequest { catch_up: true, ..query.into() })
+            .await?
+            .try_into()
+    }
+
+    /// The same, for showing what the node has read, which needs no sequencer. It catches up only before it
+    /// leaves a name out, so decimals and identifiers may be out of date.
+    pub async fn look_up_as_read(&self, query: &NameQuery) -> Result<Registry, Problem> {
+        let found = Registry::try_from(self.get_registry(query.into()).await?)?;
         if query.is_answered_by(&found.directory) {
             return Ok(found);
         }
-        let request = v1::GetRegistryRequest { catch_up: true, ..request };
-        self.call(request, rpc!(get_registry)).await?.try_into()
+        self.look_up(query).await
+    }
+
+    /// Who issues an instrument. The node does not learn which one was meant, so it may be that of a hidden leg.
+    pub async fn issuer_of(&self, instrument: &Instrument) -> Result<Party, Problem> {
+        self.with_names(|registry| registry.directory.issuer(instrument)).await
     }
 
     /// The registry with one page of its names after another: the parties in alphabetical order, and then the instruments.
     pub fn registry_pages(&self) -> impl Stream<Item = Result<Registry, Problem>> + use<> {
-        stream::try_unfold((self.clone(), Some(Default::default())), async |(client, token)| {
-            let Some(page_token) = token else { return Ok(None) };
-            let request =
-                v1::GetRegistryRequest { limit: NAMES_PER_PAGE, page_token, ..Default::default() };
-            let answer = client.call(request, rpc!(get_registry)).await?;
-            let next = Some(answer.next_page_token.clone()).filter(|it| !it.is_empty());
-            Ok(Some((answer.try_into()?, (client, next))))
-        })
+        self.pages_of_names(false).map_ok(|page| page.registry)
     }
 
     /// All members, parties and instruments of the consortium, from a cache that renews itself.
@@ -68,7 +72,7 @@ impl Client {
 
     /// Asks the node for the whole registry, and caches it.
     pub async fn refresh_registry(&self) -> Result<Arc<Registry>, Problem> {
-        self.shared.registry.refresh(self.clone().fetch_first_page()).await?;
+        self.shared.registry.refresh(self.clone().fetch_names(true)).await?;
         Ok(self.shared.whole_registry.refresh(self.clone().fetch_whole()).await?.0)
     }
 
@@ -81,14 +85,10 @@ impl Client {
         own.map(|it| it.name).ok_or_else(|| Code::NotReady.into())
     }
 
-    /// Returns once the node has read all that was sequenced before the call.
+    /// Returns once the node has read all that was sequenced before the call. No later read is from before that,
+    /// even if the twin answers it.
     pub async fn catch_up(&self) -> Result<(), Problem> {
-        let request = v1::GetRegistryRequest {
-            catch_up: true,
-            without_members: true,
-            ..(&NameQuery::default()).into()
-        };
-        self.call(request, rpc!(get_registry)).await.map(drop)
+        self.get_registry(outline(true)).await.map(drop)
     }
 
     /// Fetches what sealing begins with, so that the first trade need not wait for it.
@@ -96,72 +96,105 @@ impl Client {
         self.known_names().await.map(drop)
     }
 
-    /// Calls `seal` with a registry that has the trade's names, if the ledger has them.
-    pub(crate) async fn with_names_of<T>(
+    /// Calls `work` with a registry that has the names which it needs, if the ledger has them.
+    pub(crate) async fn with_names<T>(
         &self,
-        trade: &Trade,
-        seal: impl Fn(&Registry) -> Result<T, Problem>,
+        work: impl Fn(&Registry) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         let mut known = self.known_names().await?;
-        // The first look-up may go to a replica that lags.
-        for catch_up in [false, true] {
-            let sealed = seal(&known.read().registry);
+        // The first refresh may join a fetch that began before the name was added.
+        for _ in 0..2 {
+            let done = work(&known.read().registry);
             if !matches!(
-                sealed,
+                done,
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
             ) {
-                return sealed;
+                return done;
             }
-            known = self.learn(known, &NameQuery::of(trade), catch_up).await?;
+            let present = KnownNames::of(self.get_registry(outline(true)).await?)?;
+            if known.read().has_all_of(&present) {
+                return done;
+            }
+            known = self.shared.registry.refresh(self.clone().fetch_names(true)).await?;
         }
-        seal(&known.read().registry)
+        work(&known.read().registry)
     }
 
     async fn known_names(&self) -> Result<Arc<RwLock<KnownNames>>, Problem> {
         let Some(known) = self.shared.registry.get() else {
-            return self.shared.registry.refresh(self.clone().fetch_first_page()).await;
+            return self.shared.registry.refresh(self.clone().fetch_names(false)).await;
         };
         if known.read().checked_at.elapsed() >= RENEW_AFTER {
             known.write().checked_at = Instant::now();
-            let (client, known) = (self.clone(), known.clone());
-            tokio::spawn(async move { client.learn(known, &NameQuery::default(), false).await });
+            tokio::spawn(self.clone().forget_if_outdated(known.clone()));
         }
         Ok(known)
     }
 
-    /// Returns a cache that has whatever the node has of these names. It is `known`, unless that has gone out of date.
-    async fn learn(
-        &self,
-        known: Arc<RwLock<KnownNames>>,
-        query: &NameQuery,
-        catch_up: bool,
-    ) -> Result<Arc<RwLock<KnownNames>>, Problem> {
-        let request = v1::GetRegistryRequest { catch_up, ..query.into() };
-        let brief = v1::GetRegistryRequest { without_members: true, ..request.clone() };
-        let found = KnownNames::of(self.call(brief, rpc!(get_registry)).await?)?;
-        let is_current = known.write().absorb(&found);
-        if !is_current || known.read().registry.directory.held_count() > MAX_CACHED_NAMES {
+    async fn forget_if_outdated(self, known: Arc<RwLock<KnownNames>>) -> Result<(), Problem> {
+        let found = KnownNames::of(self.get_registry(outline(false)).await?)?;
+        if known.read().generation() == found.generation() {
+            known.write().registry.directory.absorb(&found.registry.directory);
+        } else {
             self.shared.registry.forget_if(|it| Arc::ptr_eq(it, &known));
         }
-        if is_current {
-            return Ok(known);
-        }
-        Ok(Arc::new(KnownNames::of(self.call(request, rpc!(get_registry)).await?)?.into()))
+        Ok(())
     }
 
-    async fn fetch_first_page(self) -> Result<Arc<RwLock<KnownNames>>, Problem> {
-        let request = v1::GetRegistryRequest { limit: NAMES_PER_PAGE, ..Default::default() };
-        Ok(Arc::new(KnownNames::of(self.call(request, rpc!(get_registry)).await?)?.into()))
+    async fn fetch_names(self, catch_up: bool) -> Result<Arc<RwLock<KnownNames>>, Problem> {
+        Ok(Arc::new(self.all_names(catch_up).await?.into()))
     }
 
     async fn fetch_whole(self) -> Result<(Arc<Registry>, Instant), Problem> {
-        let mut pages = Box::pin(self.registry_pages());
+        Ok((Arc::new(self.all_names(true).await?.registry), Instant::now()))
+    }
+
+    async fn all_names(&self, catch_up: bool) -> Result<KnownNames, Problem> {
+        let mut pages = Box::pin(self.pages_of_names(catch_up));
         let mut whole = pages.try_next().await?.expect("there is always a first page");
         while let Some(page) = pages.try_next().await? {
-            whole.directory.absorb(&page.directory);
+            whole.registry.directory.absorb(&page.registry.directory);
         }
-        Ok((Arc::new(whole), Instant::now()))
+        Ok(whole)
     }
+
+    fn pages_of_names(
+        &self,
+        catch_up: bool,
+    ) -> impl Stream<Item = Result<KnownNames, Problem>> + use<> {
+        stream::try_unfold(
+            (self.clone(), Some(Default::default())),
+            move |(client, token)| async move {
+                let Some(page_token) = token else { return Ok(None) };
+                let request = v1::GetRegistryRequest {
+                    catch_up,
+                    limit: NAMES_PER_PAGE,
+                    page_token,
+                    ..Default::default()
+                };
+                let answer = client.get_registry(request).await?;
+                let next = Some(answer.next_page_token.clone()).filter(|it| !it.is_empty());
+                Ok(Some((KnownNames::of(answer)?, (client, next))))
+            },
+        )
+    }
+
+    async fn get_registry(
+        &self,
+        request: v1::GetRegistryRequest,
+    ) -> Result<v1::GetRegistryResponse, Problem> {
+        let catches_up = request.catch_up;
+        let answer = self.call(request, rpc!(get_registry)).await?;
+        if catches_up {
+            self.observe(answer.offset);
+        }
+        Ok(answer)
+    }
+}
+
+/// Asks for the registry's edition and size, without members or names.
+fn outline(catch_up: bool) -> v1::GetRegistryRequest {
+    v1::GetRegistryRequest { catch_up, without_members: true, ..(&NameQuery::default()).into() }
 }
 
 impl KnownNames {
@@ -170,14 +203,14 @@ impl KnownNames {
         Ok(Self { registry: answer.try_into()?, resumptions, checked_at: Instant::now() })
     }
 
-    /// Returns false, and takes nothing, if the members or the meanings of numbers may have changed.
-    fn absorb(&mut self, found: &Self) -> bool {
-        let generation =
-            |it: &Self| (it.resumptions, it.registry.roster.edition, it.registry.roster.protocol());
-        let is_current = generation(self) == generation(found);
-        if is_current {
-            self.registry.directory.absorb(&found.registry.directory);
-        }
-        is_current
+    /// It changes when the members or the meanings of numbers may have.
+    fn generation(&self) -> impl PartialEq + use<> {
+        (self.resumptions, self.registry.roster.edition, self.registry.roster.protocol())
+    }
+
+    /// Within a generation, names are only added, so it is enough to count them.
+    fn has_all_of(&self, later: &Self) -> bool {
+        self.generation() == later.generation()
+            && self.registry.directory.held_count() >= later.registry.directory.size()
     }
 }

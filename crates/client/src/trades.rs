@@ -321,7 +321,7 @@ impl Client {
             }
             draft.encrypt(registry, channels, rng).map(|it| it.encode())
         };
-        self.with_names_of(trade, seal).await.map(Bytes::from)
+        self.with_names(seal).await.map(Bytes::from)
     }
 
     /// Hands in what [`seal`](Self::seal) made. After [`Code::StaleRegistry`], seal it again.

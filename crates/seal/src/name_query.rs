@@ -1,6 +1,6 @@
 //! What a client asks a node to look up in the directory.
 
-use ledger::{Bic, Instrument, Isin, Party, Trade};
+use ledger::{Bic, Instrument, Isin, Party};
 use rustc_hash::FxHashSet;
 
 use crate::Directory;
@@ -16,15 +16,6 @@ pub struct NameQuery {
 impl NameQuery {
     /// The most names and identifiers in one.
     pub const MAX_NAMES: usize = 10_000;
-
-    /// All that it takes to seal the trade, since an instrument brings its issuer along.
-    pub fn of(Trade { key, legs }: &Trade) -> Self {
-        let sides = legs.iter().flat_map(|leg| [&leg.sender, &leg.receiver]);
-        Self {
-            parties: sides.chain([&key.submitter]).cloned().collect(),
-            ..Self::of_instruments(legs.iter().map(|leg| leg.instrument.clone()))
-        }
-    }
 
     pub fn of_parties(parties: impl IntoIterator<Item = Party>) -> Self {
         Self { parties: parties.into_iter().collect(), ..Self::default() }

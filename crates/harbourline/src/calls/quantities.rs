@@ -47,7 +47,8 @@ impl Quantities {
         let unknown =
             BTreeSet::from_iter(instruments.into_iter().filter(|it| !self.0.contains_key(*it)));
         for names in Vec::from_iter(unknown.into_iter().cloned()).chunks(NameQuery::MAX_NAMES) {
-            let found = client.look_up(&NameQuery::of_instruments(names.to_vec())).await?.directory;
+            let found =
+                client.look_up_as_read(&NameQuery::of_instruments(names.to_vec())).await?.directory;
             self.0.extend(names.iter().map(|it| (it.clone(), found.details.decimals(it))));
         }
         Ok(())

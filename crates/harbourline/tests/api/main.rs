@@ -26,6 +26,7 @@ mod instructions;
 mod instruments;
 mod lagging;
 mod mandates;
+mod names;
 mod net_funding;
 mod netting;
 mod offers;

@@ -77,11 +77,13 @@ pub async fn get_calendar(
     shared.ask(|snapshot| Ok(snapshot.context().calendar().into()))
 }
 
+/// Keys from before a rotation would refute a genuine receipt, so it catches up first.
 pub async fn get_public_keys(
     shared: &Arc<Shared>,
     caller: Caller,
     body: v1::GetPublicKeysRequest,
 ) -> Result<v1::PublicKeys, Problem> {
+    shared.catch_up().await?;
     let read = move |snapshot: &LedgerSnapshot, _| match body.without_names {
         true => Ok(snapshot.keys_without_names()?.into()),
         false => Ok(snapshot.public_keys()?.into()),

@@ -29,7 +29,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     arguments.caller.call(async |connection| {
         let report = connection.client.reconciliation_report(connection.party()?).await?;
-        print(&report, &connection.client.look_up(&Default::default()).await?, output)?;
+        print(&report, &connection.client.look_up_as_read(&Default::default()).await?, output)?;
 
         let differing = report.comparisons.iter().filter(|it| !it.agrees);
         let differing = BTreeSet::from_iter(differing.map(|it| it.instrument.as_str()));

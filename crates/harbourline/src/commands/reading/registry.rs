@@ -43,7 +43,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let mut pages = match query == NameQuery::default() {
             true => connection.client.registry_pages().boxed_local(),
             false => {
-                let found = connection.client.look_up(&query).await?;
+                let found = connection.client.look_up_as_read(&query).await?;
                 check_has_all(&found, &query)?;
                 stream::iter([Ok(found)]).boxed_local()
             }

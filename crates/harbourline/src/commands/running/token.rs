@@ -125,7 +125,7 @@ async fn hosted_as_registered(
     let mut hosted = Vec::new();
     for parties in parties.chunks(NameQuery::MAX_NAMES) {
         let query = NameQuery::of_parties(parties.iter().map(|&it| it.clone()));
-        let directory = client.look_up(&query).await.ok()?.directory;
+        let directory = client.look_up_as_read(&query).await.ok()?.directory;
         let found = directory.parties.iter().filter(|(_, host)| *host == config.member);
         hosted.extend(found.map(|(party, _)| party.to_string()));
     }

@@ -61,7 +61,7 @@ struct Details {
     #[arg(long = "for", value_parser = cash, value_name = "CASH")]
     cash: Option<(Instrument, Amount)>,
     /// Your own name for the offer, which no other member learns. Each can be used once
-    #[arg(long, allow_hyphen_values = true)]
+    #[arg(long)]
     reference: Reference,
     /// By how much the deliverer's cash may differ from yours. The deliverer's is paid
     #[arg(long, default_value_t = 0, value_name = "AMOUNT")]

@@ -43,12 +43,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { amount, instrument, from, lot, memo, trade, caller } = arguments;
     caller.call(async |connection| {
         let sender = from.unwrap_or(connection.party()?.clone());
-        let receiver = connection
-            .client
-            .look_up(&client::NameQuery::of_instruments([instrument.clone()]))
-            .await?
-            .directory
-            .issuer(&instrument)?;
+        let receiver = connection.client.issuer_of(&instrument).await?;
         let (kind, memo) = (LegKind::Redeem, memo.unwrap_or_default());
         let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
         trade.send(vec![leg], false, &connection, output).await

@@ -1,0 +1,64 @@
+//! What a client asks its node about the registry, and when it takes the answer for the present.
+
+use std::time::Duration;
+
+use client::NameQuery;
+use cluster::Supervisor;
+
+use crate::command_line::command;
+use crate::helpers::*;
+use crate::support::{failure, success};
+
+/// A client that can seal for any name once its node is dead has not asked for particular ones.
+#[tokio::test]
+async fn sealing_fetches_every_name_and_so_singles_out_none() {
+    let test = market().await;
+    let (early, late) = (test.client("bank-a").await, test.client("bank-a").await);
+    early.prepare_to_seal().await.unwrap();
+    let rows = Vec::from_iter((0..10_100).map(|n| format!("B{n:05},bond,registrar")));
+    let file = test.dir().join("bonds.csv");
+    std::fs::write(&file, format!("name,kind,issuer\n{}\n", rows.join("\n"))).unwrap();
+    success(command(&test, "govern add-instruments", &[]).arg(file));
+    let expiry = early.expiry().await.unwrap();
+    let hidden = |bond| trade("bank-a", "t1", vec![leg("bank-b", "bank-c", bond, 1)]);
+    for client in [&early, &late] {
+        client.seal(&hidden("B10050"), expiry).await.unwrap();
+        assert_eq!(failed(client.seal(&hidden("NONE"), expiry).await), Code::UnknownInstrument);
+    }
+    test.nodes.kill("bank-a").unwrap();
+    for client in [&early, &late] {
+        client.seal(&hidden("B10051"), expiry).await.unwrap();
+        assert_eq!(client.issuer_of(&"B10052".parse().unwrap()).await, Ok(party("registrar")));
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_hears_nothing_from_the_log_decides_nothing() {
+    let test = market().await;
+    let client = test.client("bank-a").await.with_timeout(Duration::from_secs(2));
+    let euro = NameQuery::of_instruments(["EUR".parse().unwrap()]);
+    let file = test.dir().join("positions.csv");
+    std::fs::write(&file, "owner,instrument,amount\nbank-c,EUR,1500\n").unwrap();
+    sequencers(&test, Supervisor::pause);
+    let code =
+        |words, rest: &[&str]| failure(&mut command(&test, words, rest)).0.parse::<Code>().unwrap();
+    let answers = [client.look_up(&euro).await.map(drop), client.public_keys().await.map(drop)];
+    assert_eq!(answers.map(|it| it.map_err(|it| it.retryable())), [Err(true); 2]);
+    assert!(code("balances --as-issuer --as bank-a --timeout 2s", &[]).retryable());
+    let consent = "import --consent --check --as bank-c --timeout 2s";
+    assert!(code(consent, &[file.to_str().unwrap()]).retryable());
+
+    sequencers(&test, Supervisor::resume);
+    eventually("the name is looked up", async || client.look_up(&euro).await.ok()).await;
+}
+
+#[test]
+fn a_flag_is_not_taken_for_the_name_of_an_offer() {
+    let words = "offer deliver 1 XS0001 --to bank-a --settle-within 1h --reference --hold";
+    let output = crate::support::harbourline().args(words.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && said.contains("value is required for '--reference"),
+        "{said}"
+    );
+}
