@@ -1,4 +1,4 @@
-//! One connection to PostgreSQL, on which every transaction is a compare-and-set of the feed's offset.
+//! One connection to PostgreSQL, on which every transaction is a compare-and-set of the feed's offset and parties.
 //!
 //! A pooler may give each transaction to another session. So no setting, lock or prepared statement
 //! outlasts its transaction.
@@ -23,6 +23,9 @@ const LOCK: &str = "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'))";
 /// The tables that grow with the party's history.
 const HISTORY: [&str; 7] =
     ["trades", "legs", "receipts", "instruction_changes", "offer_changes", "movements", "gaps"];
+/// The tables to which `schema.sql` gives a primary key.
+const KEYED: [&str; 7] =
+    ["progress", "trades", "legs", "receipts", "instruction_changes", "movements", "balances"];
 
 pub struct Database {
     connection: Connection,
@@ -35,20 +38,22 @@ pub struct Database {
 }
 
 impl Database {
-    /// Creates the tables if they are not there. `founded` tells this ledger from any other.
-    /// It always tries to write, and so fails on a standby.
+    /// Creates the tables if they are not there, unless the feed `has_seen_tables`. `founded` tells this ledger
+    /// from any other. It always tries to write, and so fails on a standby.
     pub async fn open(
         mut connection: Connection,
         feed: &str,
         founded: Offset,
+        has_seen_tables: bool,
     ) -> Result<Self, FeedError> {
         let transaction = begin(&mut connection).await?;
-        prepare_tables(&transaction).await?;
+        prepare_tables(&transaction, has_seen_tables).await?;
         let holds_batches = prepare_for_batches(&transaction).await?;
         let (party, founded) = (feed.to_owned(), column(founded));
         let first = "INSERT INTO progress VALUES ($1, $2, 0) ON CONFLICT DO NOTHING";
         transaction.execute_typed(first, &[text(&party), bigint(&founded)]).await?;
-        let progress = "SELECT ledger_founded, ledger_offset FROM progress WHERE party = $1";
+        let progress =
+            "SELECT ledger_founded, ledger_offset FROM progress WHERE party = $1 FOR UPDATE";
         let progress = transaction.query_typed_one(progress, &[text(&party)]).await?;
         if progress.try_get::<_, i64>(0)? != founded {
             let why = format!("it holds the history of {party} on another ledger");
@@ -64,7 +69,14 @@ impl Database {
             Err(_) => {
                 let listed = "SELECT party FROM shared_feeds WHERE feed = $1";
                 let rows = transaction.query_typed(listed, &[text(&party)]).await?;
-                rows.iter().filter_map(|row| row.try_get::<_, &str>(0).ok()?.parse().ok()).collect()
+                let names =
+                    rows.iter().map(|it| it.try_get(0)).collect::<Result<Vec<&str>, _>>()?;
+                let is_doubled = "SELECT FROM gaps GROUP BY party, after_offset, ledger_offset HAVING count(*) > 1";
+                if !transaction.query_typed(is_doubled, &[]).await?.is_empty() {
+                    let repair = include_str!("repair.sql");
+                    transaction.execute_typed(repair, &[texts(&&names[..])]).await?;
+                }
+                names.iter().filter_map(|it| it.parse().ok()).collect()
             }
         };
         transaction.commit().await?;
@@ -145,18 +157,33 @@ impl Database {
     }
 
     /// Takes back all that came after `offset`, and keeps a copy of it in `abandoned`.
-    pub async fn undo_after(&mut self, offset: Offset) -> Result<(), FeedError> {
-        // A gap is one movement, so the tables cannot stand at an offset within it.
-        let whole = "SELECT least(min(after_offset), $2) FROM gaps WHERE party = ANY($1) AND ledger_offset > $2";
-        let offset = column(offset.min(self.offset));
+    pub async fn undo_after(mut self, offset: Offset) -> Result<(), FeedError> {
+        let offset = offset.min(self.offset);
         let parties = Vec::from_iter(self.parties.iter().cloned());
         let names = &Vec::from_iter(parties.iter().map(Party::as_str))[..];
+        let cut = "SELECT party, min(after_offset) FROM gaps
+                   WHERE party = ANY($1) AND ledger_offset > $2 GROUP BY party";
         let transaction = begin(&mut self.connection).await?;
-        let whole = transaction.query_typed_one(whole, &[texts(&names), bigint(&offset)]).await?;
+        let cut = transaction.query_typed(cut, &[texts(&names), bigint(&column(offset))]).await?;
         transaction.commit().await?;
-        let offset = Offset(whole.try_get::<_, i64>(0)?.cast_unsigned());
+        // A gap is one movement, so a party's rows cannot stand at an offset within it. A party that is left with
+        // no rows at all is taken on anew, so that the others keep theirs.
+        let (mut offset, mut emptied) = (offset, Vec::new());
+        for gap in &cut {
+            match Offset(gap.try_get::<_, i64>(1)?.cast_unsigned()) {
+                Offset::ZERO => emptied.push(gap.try_get::<_, &str>(0)?),
+                start => offset = offset.min(start),
+            }
+        }
+        if !emptied.is_empty() && emptied.len() == parties.len() {
+            (offset, emptied) = (Offset::ZERO, Vec::new());
+        }
         self.move_to(offset, &parties, async |transaction, parties| {
             add_to_balances(transaction, parties, offset, -1).await?;
+            if !emptied.is_empty() {
+                let release = "DELETE FROM shared_feeds WHERE party = ANY($1)";
+                transaction.execute_typed(release, &[texts(&&emptied[..])]).await?;
+            }
             for table in HISTORY {
                 let undo = format!(
                     "WITH gone AS (DELETE FROM {table} WHERE party = ANY($1) AND ledger_offset > $2 RETURNING *)
@@ -182,6 +209,14 @@ impl Database {
         let values = [text(&self.feed), bigint(&from), bigint(&to)];
         if transaction.execute_typed(set, &values).await? == 0 {
             return Err(FeedError::Interrupted("another feed writes this party's rows".into()));
+        }
+        if self.feed.parse::<Party>().is_err() {
+            // Taking a party on leaves the offset as it is. At one offset parties are only added, so their number tells.
+            let count = "SELECT count(*) FROM shared_feeds WHERE feed = $1";
+            let count = transaction.query_typed_one(count, &[text(&self.feed)]).await?;
+            if usize::try_from(count.try_get::<_, i64>(0)?) != Ok(self.parties.len()) {
+                return Err(FeedError::Interrupted("another feed has taken a party on".into()));
+            }
         }
         let new = Vec::from_iter(
             parties.iter().filter(|it| !self.parties.contains(it)).map(Party::as_str),
@@ -237,7 +272,10 @@ fn bigint(value: &i64) -> Parameter<'_> {
     (value, Type::INT8)
 }
 
-async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> {
+async fn prepare_tables(
+    transaction: &Transaction<'_>,
+    has_seen_tables: bool,
+) -> Result<(), FeedError> {
     transaction.batch_execute(LOCK).await?;
     let facts = "SELECT current_setting('server_encoding'), ARRAY (
         SELECT tablename::text FROM pg_tables WHERE schemaname = 'harbourline')";
@@ -247,6 +285,9 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
         return Err(FeedError::Refused("its encoding is not UTF8".into()));
     }
     let tables: Vec<&str> = facts.try_get(1)?;
+    if has_seen_tables || tables.iter().any(|it| KEYED.contains(it)) {
+        check_restored(transaction).await?;
+    }
     for (table, script) in [
         ("version", include_str!("schema.sql")),
         ("offer_changes", include_str!("offers.sql")),
@@ -262,6 +303,19 @@ async fn prepare_tables(transaction: &Transaction<'_>) -> Result<(), FeedError> 
             "its tables are of version {other}, and this build writes version {SCHEMA_VERSION}"
         ))),
     }
+}
+
+/// A restore adds its rows to any that it finds, and makes the keys last. So nothing is written until those are there.
+async fn check_restored(transaction: &Transaction<'_>) -> Result<(), FeedError> {
+    let lacking = "SELECT name FROM unnest($1) AS name WHERE NOT EXISTS (
+        SELECT FROM pg_index WHERE indrelid = to_regclass('harbourline.' || name) AND indisprimary)";
+    let lacking = transaction.query_typed(lacking, &[texts(&&KEYED[..])]).await?;
+    let Some(row) = lacking.first() else { return Ok(()) };
+    let table: &str = row.try_get(0)?;
+    Err(FeedError::Interrupted(format!(
+        "harbourline.{table} or its primary key is missing, so the feed waits for a restore (to \
+         begin afresh, drop the schema and start the feed again)"
+    )))
 }
 
 /// Returns whether the tables have `trade_number` now. Only their owner can add it, and only a batch needs it.

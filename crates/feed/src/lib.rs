@@ -2,7 +2,7 @@
 //!
 //! **Invariant.** The tables hold everything up to the offset in `progress`, once, and nothing later.
 //! That holds because rows and offset are written in one transaction, which first checks that the
-//! offset is the one from which the rows were read. The feed keeps nothing else. After any doubt it
+//! offset and the parties are those for which the rows were read. The feed keeps nothing else. After any doubt it
 //! asks the database where it stands, so a crash, a second feed or a database that was restored from
 //! a backup all come to the same.
 
@@ -72,10 +72,10 @@ impl Feed {
     /// Outlasts any outage of the node or the database, and ends only with what no retry can cure.
     pub async fn run(&self) -> Result<Infallible, FeedError> {
         let (mut last_complaint, mut patience) = (String::new(), Patience::default());
-        let mut first_host = 0;
+        let mut last_host = None;
         let mut profile = Profile::load(&self.profile_file)?;
         loop {
-            let Err(error) = self.copy(&profile, &mut first_host, &mut patience).await;
+            let Err(error) = self.copy(&profile, &mut last_host, &mut patience).await;
             // A file that is being replaced may be unreadable for a moment.
             let renewed = Profile::load(&self.profile_file).ok().filter(|it| *it != profile);
             let complaint = match error {
@@ -98,7 +98,7 @@ impl Feed {
     async fn copy(
         &self,
         profile: &Profile,
-        first_host: &mut usize,
+        last_host: &mut Option<usize>,
         patience: &mut Patience,
     ) -> Result<Infallible, FeedError> {
         // A client remembers the offsets that it has seen, which the ledger may since have given up.
@@ -111,7 +111,7 @@ impl Feed {
             Some(party) => party.to_string(),
             None => format!("*{}", source.client.participant().await?),
         };
-        let mut database = self.open(&feed, founded, first_host, patience).await?;
+        let mut database = self.open(&feed, founded, last_host, patience).await?;
         loop {
             tracing::info!(party = feed, after = %database.offset(), "feeding");
             let Err(error) =
@@ -139,26 +139,29 @@ impl Feed {
         }
     }
 
-    /// Opens the first server that can be used. It moves `first_host` past that one, so that a server
+    /// Opens the first server that can be used. It begins after the one that it opened last, so that a server
     /// which lets the feed in and then fails does not keep it from the others.
     async fn open(
         &self,
         feed: &str,
         founded: Offset,
-        first_host: &mut usize,
+        last_host: &mut Option<usize>,
         patience: &mut Patience,
     ) -> Result<Database, FeedError> {
         let (hosts, mut failures) = (self.database.hosts(), Vec::new());
-        for (index, host) in hosts.iter().enumerate().cycle().skip(*first_host).take(hosts.len()) {
+        let (first_host, has_seen_tables) = (last_host.map_or(0, |it| it + 1), last_host.is_some());
+        for (index, host) in hosts.iter().enumerate().cycle().skip(first_host).take(hosts.len()) {
             let servers = host.resolve().await.map_err(|error| failures.push((host, error)));
             for server in servers.unwrap_or_default() {
                 let opening = async {
                     let connection = self.database.connect(&server).await?;
-                    patience.wait_for(Database::open(connection, feed, founded)).await
+                    patience
+                        .wait_for(Database::open(connection, feed, founded, has_seen_tables))
+                        .await
                 };
                 match opening.await {
                     Ok(database) => {
-                        *first_host = index + 1;
+                        *last_host = Some(index);
                         return Ok(database);
                     }
                     Err(error) => failures.push((host, error)),

@@ -3,6 +3,7 @@
 
 mod connecting;
 mod postgres;
+mod recovering;
 #[path = "../support/mod.rs"]
 mod support;
 

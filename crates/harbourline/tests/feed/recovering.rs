@@ -1,0 +1,112 @@
+//! Parties that are taken on late, second feeds, and restores.
+
+use std::fs;
+use std::process::Command;
+
+use crate::support::disaster::resume_from_the_last_replica;
+use crate::support::trading::fund;
+use crate::support::{consortium, eventually};
+use crate::{BackOffice, Feed};
+
+impl BackOffice {
+    /// A feed with `--all`, whose token reads `bank-b` alone unless it `is_wide`.
+    fn shared(&self, is_wide: bool) -> Command {
+        let (cluster, mut command) = (self.test.cluster(), self.command("bank-b"));
+        command.args(["--all", "--accept-gaps", "--profile"]).arg(match is_wide {
+            true => cluster.participant_profile("custodian"),
+            false => cluster.party_profile("bank-b"),
+        });
+        command
+    }
+
+    async fn feed_up_to_now(&self, is_wide: bool) {
+        let _feed = Feed(self.shared(is_wide).spawn().unwrap());
+        let id = format!("now-{}", rand::random::<u64>());
+        self.has_reached("*custodian", self.pay(&id, 1).await).await;
+    }
+
+    fn balance_and_gaps_of_the_fund(&self) -> String {
+        self.database.query(
+            "SELECT amount, (SELECT count(*) FROM gaps) FROM balances WHERE party = 'pension-fund'",
+        )
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_is_taken_on_once_by_feeds_that_race_for_it() {
+    let office = BackOffice::open(&consortium(3)).await;
+    fund(office.test.cluster(), "pension-fund", "EUR", 2).await;
+    office.feed_up_to_now(false).await;
+    // Opening takes so long that the other feeds are in line before the first goes on. The offset stands still.
+    office.database.query(
+        "CREATE SEQUENCE writes; CREATE SEQUENCE moves;
+         CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM FROM progress FOR UPDATE; PERFORM pg_sleep(1); RETURN NEW; END $$;
+         CREATE TRIGGER slow BEFORE INSERT ON progress FOR EACH ROW EXECUTE FUNCTION slow();
+         CREATE FUNCTION counted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM nextval('writes'); RETURN NEW; END $$;
+         CREATE TRIGGER counted BEFORE INSERT ON gaps FOR EACH ROW EXECUTE FUNCTION counted();
+         CREATE FUNCTION still() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM nextval('moves'); RETURN NULL; END $$;
+         CREATE TRIGGER still BEFORE UPDATE ON progress FOR EACH ROW
+             WHEN (NEW.ledger_offset > OLD.ledger_offset) EXECUTE FUNCTION still()",
+    );
+    let _feeds = [(); 2].map(|()| Feed(office.shared(true).spawn().unwrap()));
+    let have_tried = async || office.database.query("SELECT last_value > 2 FROM moves") == "t";
+    eventually("the feeds try to go on", async || have_tried().await.then_some(())).await;
+    assert_eq!(office.balance_and_gaps_of_the_fund(), "2|1");
+    assert_eq!(office.database.query("SELECT last_value FROM writes"), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_balance_that_two_feeds_of_an_earlier_release_doubled_is_repaired() {
+    let office = BackOffice::open(&consortium(3)).await;
+    fund(office.test.cluster(), "pension-fund", "EUR", 2).await;
+    office.feed_up_to_now(false).await;
+    office.feed_up_to_now(true).await;
+    office.database.query("INSERT INTO gaps SELECT * FROM gaps; UPDATE balances SET amount = 4");
+    office.feed_up_to_now(true).await;
+    assert_eq!(office.balance_and_gaps_of_the_fund(), "2|1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_was_taken_on_in_lost_history_costs_the_others_no_row() {
+    let office = BackOffice::open(&consortium(3)).await;
+    fund(office.test.cluster(), "pension-fund", "EUR", 2).await;
+    fund(office.test.cluster(), "bank-b", "EUR", 1).await;
+    office.feed_up_to_now(false).await;
+    office.test.kill_once_it_has("sequencer-2", office.pay("kept", 1).await).await;
+    fund(office.test.cluster(), "bank-b", "XS0001", 5).await;
+    office.feed_up_to_now(false).await;
+    office.feed_up_to_now(true).await;
+    resume_from_the_last_replica(&office.test).await;
+
+    office.feed_up_to_now(true).await;
+    let void = "SELECT content ->> 'instrument' FROM abandoned WHERE from_table = 'movements'
+                AND party = 'bank-b'";
+    assert_eq!(office.database.query(void), "XS0001");
+    assert_eq!(office.balance_and_gaps_of_the_fund(), "2|1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_whose_tables_are_gone_waits_for_their_restore() {
+    let office = BackOffice::open(&consortium(3)).await;
+    let (log, mut command) = (office.test.dir().join("feed.log"), office.command("bank-c"));
+    command.env("HARBOURLINE_LOG", "warn").stderr(fs::File::create(&log).unwrap());
+    let _feed = Feed(command.spawn().unwrap());
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+    office.database.query(
+        "SELECT pg_advisory_xact_lock(hashtext('harbourline feed'));
+         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+         WHERE backend_type = 'client backend' AND pid <> pg_backend_pid();
+         ALTER SCHEMA harbourline RENAME TO backup",
+    );
+    eventually("it waits", async || {
+        assert_eq!(office.database.try_query("SELECT count(*) FROM progress"), None);
+        fs::read_to_string(&log).unwrap().contains("waits for a restore").then_some(())
+    })
+    .await;
+    office.database.query("ALTER SCHEMA backup RENAME TO harbourline");
+    office.has_reached("bank-c", office.pay("second", 1).await).await;
+    office.assert_balances_are_the_nodes("bank-c").await;
+}
