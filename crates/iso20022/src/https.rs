@@ -2,7 +2,7 @@
 
 use std::collections::BinaryHeap;
 use std::convert::Infallible;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use ledger::{Code, Party, Problem};
 use shell::{ApiTls, Visit};
 use tokio::sync::watch;
 
+use crate::folder::Folder;
 use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
 use crate::requests::tasks_of;
 use crate::session::Session;
@@ -98,12 +99,19 @@ impl Caller {
         Ok(StatusCode::ACCEPTED.into_response())
     }
 
-    fn file(&self, name: &str) -> Result<PathBuf, Problem> {
-        let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
-        match is_plain && name.ends_with(".xml") && name.len() < 64 {
-            true => Ok(self.session.gateway.outbox(Some(&self.party)).join(name)),
-            false => Err(Problem::new(Code::InvalidName, "Give a name that the outbox has listed")),
-        }
+    async fn in_outbox<T: Send + 'static>(
+        self,
+        work: impl FnOnce(Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        blocking(move || work(self.session.gateway.outbox(Some(&self.party))?)).await
+    }
+}
+
+fn check_name(name: &str) -> Result<(), Problem> {
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b".-".contains(&it));
+    match is_plain && name.ends_with(".xml") && name.len() < 64 {
+        true => Ok(()),
+        false => Err(Problem::new(Code::InvalidName, "Give a name that the outbox has listed")),
     }
 }
 
@@ -135,18 +143,15 @@ async fn ask_for_statements(
 }
 
 async fn list(caller: Caller) -> Result<Response, Refusal> {
-    let folder = caller.session.gateway.outbox(Some(&caller.party));
-    let oldest = blocking(move || {
+    let oldest = caller.in_outbox(|folder| {
         let mut names = BinaryHeap::new();
-        for entry in
-            folder.try_exists()?.then(|| folder.read_dir()).transpose()?.into_iter().flatten()
-        {
-            names.extend(entry?.file_name().into_string().ok().filter(|it| it.ends_with(".xml")));
+        for name in folder.names()? {
+            names.extend(name?.into_string().ok().filter(|it| it.ends_with(".xml")));
             if names.len() > NAMES_PER_LISTING {
                 names.pop();
             }
         }
-        std::io::Result::Ok(names.into_sorted_vec())
+        Ok(names.into_sorted_vec())
     });
     Ok(Json(serde_json::json!({ "messages": oldest.await? })).into_response())
 }
@@ -155,7 +160,8 @@ async fn fetch(
     caller: Caller,
     Path((_, name)): Path<(String, String)>,
 ) -> Result<Response, Refusal> {
-    match tokio::fs::read(caller.file(&name)?).await {
+    check_name(&name)?;
+    match caller.in_outbox(|it| io::read_to_string(it.file(name)?)).await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let problem = Problem::new(Code::InvalidName, "The outbox has no such message");
             Ok((StatusCode::NOT_FOUND, Refusal(problem)).into_response())
@@ -168,7 +174,8 @@ async fn acknowledge(
     caller: Caller,
     Path((_, name)): Path<(String, String)>,
 ) -> Result<StatusCode, Refusal> {
-    match tokio::fs::remove_file(caller.file(&name)?).await {
+    check_name(&name)?;
+    match caller.in_outbox(|it| it.remove(name)).await {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(StatusCode::NO_CONTENT),
     }

@@ -6,17 +6,16 @@
 //! XML with one root is whole once that root has ended. So a file that reads well is taken at once, and any other
 //! only once it has stopped changing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
-use std::ffi::OsString;
-use std::fs::{self, File};
+use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind, Read};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use ledger::Party;
-use rustix::fs::{Mode, OFlags};
 
+use crate::folder::{Folder, Stamp};
 use crate::read::{MAX_MESSAGE_BYTES, Unreadable};
 use crate::requests::tasks_of;
 use crate::session::Session;
@@ -30,9 +29,6 @@ const FILES_PER_CLAIM: usize = 1024;
 const FILES_PER_THREAD: usize = 64;
 const CLAIM: &str = ".claim-";
 const STATEMENTS: &str = ".statements";
-
-/// A file's time of change and its length.
-type Stamp = (SystemTime, u64);
 
 /// A file's name, and what it asks for.
 type Taken = (String, Result<Vec<Task>, Unreadable>);
@@ -54,107 +50,126 @@ impl Inbox {
         Self { folder, party, patience: gateway.patience, unfinished: HashMap::new() }
     }
 
-    fn list_into(&self, files: &mut HashMap<OsString, Stamp>) -> io::Result<()> {
-        for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            let text = name.to_string_lossy();
-            let is_draft = text.starts_with('.')
-                || [".tmp", ".part", ".filepart"].iter().any(|it| text.ends_with(it));
-            if is_draft || files.contains_key(&name) {
-                continue;
-            }
-            match entry.metadata() {
-                Ok(file) if !file.is_dir() => {
-                    _ = files.insert(name, (file.modified()?, file.len()))
-                }
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// A listing may miss a file that appears meanwhile, and yet show a later one. A second listing finds it.
     fn list(&mut self) -> io::Result<Vec<(Stamp, OsString)>> {
-        let mut files = HashMap::new();
-        self.list_into(&mut files)?;
-        self.unfinished.retain(|name, _| files.contains_key(name));
-        let Some(newest) = files.values().map(|it| it.0).max() else { return Ok(Vec::new()) };
-        self.list_into(&mut files)?;
-        let files = files.into_iter().map(|(name, stamp)| (stamp, name));
-        let mut files = Vec::from_iter(files.filter(|((changed_at, _), _)| *changed_at <= newest));
-        files.sort_by(|one, other| (one.0.0, &one.1).cmp(&(other.0.0, &other.1)));
+        let files = list(&Folder::open(&self.folder)?)?;
+        let names = HashSet::<_>::from_iter(files.iter().map(|it| &it.1));
+        self.unfinished.retain(|name, _| names.contains(name));
         Ok(files)
     }
 
-    fn is_ready(&mut self, stamp: Stamp, name: &OsString) -> bool {
+    fn is_ready(&mut self, inbox: &Folder, stamp: Stamp, name: &OsString) -> bool {
         if let Some((_, since)) = self.unfinished.get(name).filter(|it| it.0 == stamp) {
-            let now = fs::symlink_metadata(self.folder.join(name))
-                .and_then(|it| Ok((it.modified()?, it.len())));
-            return since.elapsed() >= self.patience && now.is_ok_and(|it| it == stamp);
+            return since.elapsed() >= self.patience
+                && inbox.stamp(name).is_ok_and(|it| it == Some(stamp));
         }
-        let is_whole = name.to_string_lossy().ends_with(STATEMENTS)
-            || self.read(&self.folder.join(name)).1.is_ok();
+        let is_whole =
+            name.to_string_lossy().ends_with(STATEMENTS) || self.read(inbox, name).1.is_ok();
         if !is_whole {
             self.unfinished.insert(name.clone(), (stamp, Instant::now()));
         }
         is_whole
     }
 
-    /// It follows no link, since the gateway may be able to read files that the inbox's writer may not.
-    fn read(&self, file: &Path) -> Taken {
+    fn read(&self, folder: &Folder, name: &OsStr) -> Taken {
         let read = || {
-            let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            let (file, mut bytes) =
-                (rustix::fs::open(file, flags, Mode::empty())?, Vec::with_capacity(4096));
-            File::from(file)
-                .take(MAX_MESSAGE_BYTES as u64 + 1)
-                .read_to_end(&mut bytes)
-                .map(|_| bytes)
+            let (file, mut bytes) = (folder.file(name)?, Vec::with_capacity(4096));
+            file.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
         };
         let bytes = read().map_err(|error| Unreadable {
             id: None,
             why: format!("It is no readable file: {error}"),
         });
-        let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        (name, bytes.and_then(|it| tasks_of(&it, self.party.as_ref())))
+        let tasks = bytes.and_then(|it| tasks_of(&it, self.party.as_ref()));
+        (name.to_string_lossy().into_owned(), tasks)
     }
 
-    fn claim(&mut self, files: &[(Stamp, OsString)], claim: &Path) -> io::Result<()> {
-        let ready =
-            Vec::from_iter(files.iter().filter(|(stamp, name)| self.is_ready(*stamp, name)));
+    /// It gets the first number after `last` whose name is free. There is none if no file is ready.
+    fn claim(&mut self, files: &[(Stamp, OsString)], last: u64) -> io::Result<Option<Claim>> {
+        let (inbox, mut number) = (Folder::open(&self.folder)?, last.wrapping_add(1));
+        let ready = Vec::from_iter(files.iter().filter(|it| self.is_ready(&inbox, it.0, &it.1)));
         if ready.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
-        fs::create_dir(claim)?;
+        while !inbox.make_folder(&claim_name(number))? {
+            number = number.wrapping_add(1);
+        }
+        // A move could otherwise reach the disk without the name of the folder that it leads to.
+        inbox.sync()?;
+        let folder = inbox.folder(claim_name(number))?;
         for (_, name) in ready {
-            match fs::rename(self.folder.join(name), claim.join(name)) {
+            match inbox.rename(name, &folder, name) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 moved => moved?,
             }
         }
-        File::open(claim)?.sync_all()?;
-        File::open(&self.folder)?.sync_all()
+        folder.sync()?;
+        inbox.sync()?;
+        Ok(Some(Claim { number, folder }))
     }
 
-    /// The files of a claim, in the order in which they were found.
-    fn contents(&self, claim: &Path) -> io::Result<Vec<Taken>> {
-        let (folder, party) = (claim.into(), self.party.clone());
-        let mut claimed = Self { folder, party, unfinished: HashMap::new(), ..*self };
-        Ok(claimed.list()?.iter().map(|(_, name)| self.read(&claim.join(name))).collect())
+    /// The claims that an earlier session has not deleted. The one that the state took last comes first, since
+    /// only its number tells that it was taken.
+    fn claims_left(&self, last_taken: Option<u64>) -> io::Result<Vec<Claim>> {
+        let (inbox, mut claims) = (Folder::open(&self.folder)?, Vec::new());
+        for name in inbox.names()? {
+            let name = name?;
+            let number = name.to_str().and_then(|it| it.strip_prefix(CLAIM)?.parse().ok());
+            if let Some(number) = number.filter(|it| name == *claim_name(*it))
+                && inbox.stamp(&name)?.is_none()
+            {
+                claims.push(Claim { number, folder: inbox.folder(name)? });
+            }
+        }
+        claims.sort_by_key(|it| (Some(it.number) != last_taken, it.number));
+        Ok(claims)
+    }
+
+    /// On some disks, deleting a file that has been synced waits for a millisecond. Several threads overlap those waits.
+    fn delete(&self, claim: &Claim, files: &[(Stamp, OsString)]) -> io::Result<()> {
+        let remove = |share: &[(_, _)]| share.iter().try_for_each(|it| claim.folder.remove(&it.1));
+        std::thread::scope(|scope| {
+            let shares = files.chunks_exact(FILES_PER_THREAD);
+            let rest = shares.remainder();
+            let threads = Vec::from_iter(shares.map(|it| scope.spawn(move || remove(it))));
+            remove(rest)?;
+            threads.into_iter().try_for_each(|it| it.join().expect("work on files does not panic"))
+        })?;
+        Folder::open(&self.folder)?.remove_empty_folder(&claim_name(claim.number))
     }
 }
 
-/// On some disks, deleting a file that has been synced waits for a millisecond. Several threads overlap those waits.
-fn delete(claim: &Path) -> io::Result<()> {
-    let files = fs::read_dir(claim)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-    std::thread::scope(|scope| {
-        for share in files.chunks_exact(FILES_PER_THREAD) {
-            scope.spawn(|| share.iter().try_for_each(fs::remove_file));
+struct Claim {
+    number: u64,
+    folder: Folder,
+}
+
+fn claim_name(number: u64) -> String {
+    format!("{CLAIM}{number}")
+}
+
+fn list_into(folder: &Folder, files: &mut HashMap<OsString, Stamp>) -> io::Result<()> {
+    for name in folder.names()? {
+        let name = name?;
+        let text = name.to_string_lossy();
+        let is_draft = text.starts_with('.')
+            || [".tmp", ".part", ".filepart"].iter().any(|it| text.ends_with(it));
+        if !is_draft && !files.contains_key(&name) {
+            files.extend(folder.stamp(&name)?.map(|stamp| (name, stamp)));
         }
-    });
-    fs::remove_dir_all(claim)
+    }
+    Ok(())
+}
+
+/// A listing may miss a file that appears meanwhile, and yet show a later one. A second listing finds it.
+fn list(folder: &Folder) -> io::Result<Vec<(Stamp, OsString)>> {
+    let mut files = HashMap::new();
+    list_into(folder, &mut files)?;
+    let Some(newest) = files.values().map(|it| it.0).max() else { return Ok(Vec::new()) };
+    list_into(folder, &mut files)?;
+    let files = files.into_iter().map(|(name, stamp)| (stamp, name));
+    let mut files = Vec::from_iter(files.filter(|((changed_at, _), _)| *changed_at <= newest));
+    files.sort_by(|one, other| (one.0.0, &one.1).cmp(&(other.0.0, &other.1)));
+    Ok(files)
 }
 
 impl Session {
@@ -162,41 +177,32 @@ impl Session {
         &self,
         mut inbox: HeldInbox,
     ) -> Result<Infallible, GatewayError> {
-        // A claim's number must differ from that of the last one taken, even if that was by another state.
-        let mut number = self.state.place().claim.unwrap_or_default();
-        for entry in fs::read_dir(&inbox.folder)? {
-            let name = entry?.file_name();
-            if let Some(left) = name.to_str().and_then(|it| it.strip_prefix(CLAIM)?.parse().ok()) {
-                (inbox, number) =
-                    (self.take_claim(inbox, left, Vec::new()).await?, number.max(left));
-            }
+        for claim in inbox.claims_left(self.state.place().claim)? {
+            inbox = self.take_claim(inbox, claim).await?;
         }
         loop {
             let files;
             (files, inbox) = blocking(move || (inbox.list(), inbox)).await;
-            for files in files?.chunks(FILES_PER_CLAIM) {
+            for files in files?.chunks(FILES_PER_CLAIM).map(<[_]>::to_vec) {
                 self.wait_for_room().await;
-                number += 1;
-                inbox = self.take_claim(inbox, number, files.to_vec()).await?;
+                let last = self.state.place().claim.unwrap_or_default();
+                let claim;
+                (claim, inbox) = blocking(move || (inbox.claim(&files, last), inbox)).await;
+                let Some(claim) = claim? else { continue };
+                inbox = self.take_claim(inbox, claim).await?;
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn take_claim(
-        &self,
-        mut inbox: HeldInbox,
-        number: u64,
-        files: Vec<(Stamp, OsString)>,
-    ) -> Result<HeldInbox, GatewayError> {
-        let claim = inbox.folder.join(format!("{CLAIM}{number}"));
-        let fill = move || {
-            inbox.claim(&files, &claim)?;
-            let contents = claim.try_exists()?.then(|| inbox.contents(&claim)).transpose()?;
-            io::Result::Ok((contents, claim, inbox))
+    async fn take_claim(&self, inbox: HeldInbox, claim: Claim) -> Result<HeldInbox, GatewayError> {
+        let number = claim.number;
+        let read = move || {
+            let files = list(&claim.folder)?;
+            let contents = Vec::from_iter(files.iter().map(|it| inbox.read(&claim.folder, &it.1)));
+            io::Result::Ok((contents, files, claim, inbox))
         };
-        let (contents, claim, inbox) = blocking(fill).await?;
-        let Some(contents) = contents else { return Ok(inbox) };
+        let (contents, files, claim, inbox) = blocking(read).await?;
         let (mut tasks, mut orders, mut receipts) = (Vec::new(), Vec::new(), Vec::new());
         for (name, asked) in contents {
             let taken = match name.strip_suffix(STATEMENTS) {
@@ -216,7 +222,7 @@ impl Session {
             Ok(())
         });
         take.await?;
-        Ok(blocking(move || delete(&claim).map(|()| inbox)).await?)
+        Ok(blocking(move || inbox.delete(&claim, &files).map(|()| inbox)).await?)
     }
 
     /// A file's name is `DATE.statements`, or `PARTY.DATE.statements`.

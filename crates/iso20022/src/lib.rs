@@ -8,6 +8,7 @@
 //! `statements` follow the ledger. `write` makes the messages, and `outbox` publishes them.
 
 mod directory;
+mod folder;
 mod https;
 mod inbox;
 mod outbox;
@@ -21,6 +22,8 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,9 +79,8 @@ pub struct Gateway {
 impl Gateway {
     /// Outlasts any outage of the node, and ends only with what no retry can cure.
     pub async fn run(self) -> Result<Infallible, GatewayError> {
-        for name in ["inbox", "outbox"] {
-            std::fs::create_dir_all(self.folder.join(name))?;
-        }
+        std::fs::create_dir_all(self.folder.join("inbox"))?;
+        DirBuilder::new().recursive(true).mode(0o700).create(self.folder.join("outbox"))?;
         let lock = shell::DataDir::lock(self.folder.join("state"))?;
         let file = lock.path().join("gateway.redb");
         let (state, writer) = State::open(&file)?;

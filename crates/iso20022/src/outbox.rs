@@ -4,8 +4,8 @@
 //! is queued at a start may have been published before, and is marked as a possible duplicate.
 
 use std::convert::Infallible;
-use std::fs::{self, File};
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use std::time::Duration;
 use ledger::Party;
 use tokio::sync::watch;
 
+use crate::folder::Folder;
 use crate::state::State;
 use crate::write::Outgoing;
 use crate::{Gateway, GatewayError, blocking};
@@ -24,9 +25,12 @@ const SYNC_EVERY: Duration = Duration::from_secs(1);
 
 impl Gateway {
     /// A gateway of several parties has a folder for each.
-    pub(crate) fn outbox(&self, party: Option<&Party>) -> PathBuf {
-        let own = party.filter(|_| self.party.is_none());
-        self.folder.join("outbox").join(own.map_or("", Party::as_str))
+    pub(crate) fn outbox(&self, party: Option<&Party>) -> io::Result<Folder> {
+        let outbox = Folder::open(&self.folder.join("outbox"))?;
+        match party.filter(|_| self.party.is_none()) {
+            Some(party) => outbox.folder_or_new(party.as_str()),
+            None => Ok(outbox),
+        }
     }
 
     /// Making a file is slow, so several threads write drafts. The files still appear in the order of their messages.
@@ -36,10 +40,9 @@ impl Gateway {
             let start = |(writer, share)| (share, scope.spawn(move || self.draft(writer, share)));
             for (share, drafts) in Vec::from_iter(shares.enumerate().map(start)) {
                 let drafts = drafts.join().expect("work on files does not panic")?;
-                for (message, draft) in share.iter().zip(drafts) {
-                    let folder = self.outbox(message.to.as_ref());
-                    let rename = || fs::rename(&draft, folder.join(message.file_name()));
-                    rename().or_else(|_| fs::create_dir_all(&folder).and_then(|()| rename()))?;
+                for (place, message) in share.iter().enumerate() {
+                    let folder = self.outbox(message.to.as_ref())?;
+                    drafts.rename(place.to_string(), &folder, message.file_name())?;
                 }
             }
             Ok(())
@@ -47,14 +50,14 @@ impl Gateway {
     }
 
     /// Each writer has its own folder, since a folder is locked while a file is made in it.
-    fn draft(&self, writer: usize, messages: &[Outgoing]) -> io::Result<Vec<PathBuf>> {
-        let folder = self.outbox(None).join(format!(".drafts/{writer}"));
-        fs::create_dir_all(&folder)?;
-        let write = |(place, message): (usize, &Outgoing)| {
-            let draft = folder.join(place.to_string());
-            fs::write(&draft, message.to_xml(self.bic.as_ref())).map(|()| draft)
-        };
-        messages.iter().enumerate().map(write).collect()
+    fn draft(&self, writer: usize, messages: &[Outgoing]) -> io::Result<Folder> {
+        let drafts = self.outbox(None)?.folder_or_new(".drafts")?;
+        let folder = drafts.folder_or_new(&writer.to_string())?;
+        for (place, message) in messages.iter().enumerate() {
+            let xml = message.to_xml(self.bic.as_ref());
+            folder.new_file(&place.to_string())?.write_all(xml.as_bytes())?;
+        }
+        Ok(folder)
     }
 }
 
@@ -82,7 +85,7 @@ pub async fn keep_publishing(
     };
     tokio::select! {
         error = publish => error,
-        error = keep_syncing(gateway.outbox(None), state, unsynced) => error,
+        error = keep_syncing(gateway.folder.join("outbox"), state, unsynced) => error,
     }
 }
 

@@ -131,6 +131,10 @@ impl Bank {
     pub fn restart(&mut self) {
         self.kill();
         self.collect();
+        self.start_again();
+    }
+
+    pub fn start_again(&mut self) {
         self.process = self.command.spawn().expect("a gateway");
     }
 

@@ -6,6 +6,7 @@
 mod bank;
 mod calendar;
 mod faults;
+mod folders;
 mod https;
 mod refusing;
 mod settling;
