@@ -743,3 +743,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2901: [a sealed trade told its node the names in its hidden legs](bugs/2901-a-sealed-trade-named-its-hidden-legs.md)
 - 2905: [fresh keys from a lagging twin refuted a genuine receipt](bugs/2905-fresh-keys-refuted-a-genuine-receipt.md)
 - 3010: [a lagging twin said that an issuer issues nothing](bugs/3010-a-lagging-twin-said-that-an-issuer-issues-nothing.md)
+- 2401: [a link in the inbox deleted other files](bugs/2401-a-link-in-the-inbox-deleted-other-files.md)
+- 2407: [two feeds doubled a balance](bugs/2407-two-feeds-doubled-a-balance.md)
+- 2413: [a power cut lost claimed files](bugs/2413-a-power-cut-lost-claimed-files.md)
+- 3022: [a lost second took all history out of the feed](bugs/3022-a-lost-second-took-all-history-out-of-the-feed.md)
+- 3026: [a feed that ran during a restore doubled the books](bugs/3026-a-feed-that-ran-during-a-restore-doubled-the-books.md)
