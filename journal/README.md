@@ -748,3 +748,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2413: [a power cut lost claimed files](bugs/2413-a-power-cut-lost-claimed-files.md)
 - 3022: [a lost second took all history out of the feed](bugs/3022-a-lost-second-took-all-history-out-of-the-feed.md)
 - 3026: [a feed that ran during a restore doubled the books](bugs/3026-a-feed-that-ran-during-a-restore-doubled-the-books.md)
+- 2010: [a retried release lifted a later hold](bugs/2010-a-retried-release-lifted-a-later-hold.md)
+- 2012: [lowering a mandate brought back a revoked one](bugs/2012-lowering-a-mandate-brought-back-a-revoked-one.md)
+- 2300: [a release that took effect was answered as refused](bugs/2300-a-release-that-took-effect-was-answered-as-refused.md)
+- 2309: [amending a mandate refilled its total](bugs/2309-amending-a-mandate-refilled-its-total.md)
+- 2415: [a hold took effect again after its release](bugs/2415-a-hold-took-effect-again-after-its-release.md)
+- 2450: [a release that was given up lifted a later hold](bugs/2450-a-release-that-was-given-up-lifted-a-later-hold.md)
+- 2451: [the Java exchange retried a release over a later hold](bugs/2451-the-java-exchange-retried-a-release-over-a-later-hold.md)
+- 2452: [a retried request to cancel undid its withdrawal](bugs/2452-a-retried-request-to-cancel-undid-its-withdrawal.md)
+- 2454: [a release that was in force was sent again over a later hold](bugs/2454-a-release-that-was-in-force-was-sent-again-over-a-later-hold.md)
+- 3023: [a resent release lifted a later hold after a lost state](bugs/3023-a-resent-release-lifted-a-later-hold-after-a-lost-state.md)

@@ -40,7 +40,10 @@ class Consent:
             self.expiries[mandate] = int((time.time() + 86400) * 1e6)
         rights = rng.choice([[], ["RECEIVE"], RIGHTS, RIGHTS, rng.sample(RIGHTS, 2), rng.sample(RIGHTS, 3)])
         limits = {"limit": rng.choice([100, 1000, 1000]), "total_limit": rng.choice([0, 120, 300])}
-        return {"rights": rights, "expires_at": self.expiries[mandate]} | limits | fixed
+        terms = {"rights": rights, "expires_at": self.expiries[mandate]} | limits | fixed
+        if not (terms["total_limit"] or self.api.cluster.has_new_format):
+            del self.expiries[mandate]  # The old format ends a count here, and the new one does not.
+        return terms
 
     def trade(self, rng, grantee, legs):
         """Returns whether it committed, once it has ended."""

@@ -14,7 +14,7 @@ class _Mandate:
     def __init__(self, terms, before):
         self.rights, self.limit = set(terms["rights"] or ["RECEIVE", "SEND"]), terms["limit"]
         self.total, self.expires_at = terms["total_limit"], terms["expires_at"]
-        keeps = before and before.total and self.total and before.expires_at == self.expires_at
+        keeps = before and before.expires_at == self.expires_at
         self.users = before.users if keeps else []
 
     def used(self, books, direction, offset):
@@ -53,7 +53,8 @@ class _Judged:
         self.shares = [(in_force[w], direction, amount) for (w, direction), amount in amounts.items() if w in in_force]
         self.entitled = not any(self.lacks.values()) and all(amount <= m.limit for m, _, amount in self.shares)
         for mandate, direction, amount in self.shares:
-            mandate.users.append((self.key, direction, amount))
+            if mandate.total:
+                mandate.users.append((self.key, direction, amount))
 
     def exceeds(self, offset, in_flight=False):
         """Whether it is more than a total limit had left at that offset."""

@@ -229,12 +229,7 @@ class Client:
     ) -> InstructionStatus:
         """Holds or releases an instruction, or changes its priority or this party's deadline."""
         request = self._amendment(hold, priority, settle_by, if_revision)
-        request |= {"party": self.party, "coordinator": coordinator, "trade_id": trade_id}
-        answer = _amend_once(
-            request,
-            lambda: self._ask("/v1/instruction", 0, coordinator=coordinator, trade_id=trade_id),
-            lambda it: self.call("/v1/amend-instruction", **it),
-        )
+        answer = self._amend("/v1/amend-instruction", request, coordinator=coordinator, trade_id=trade_id)
         return parse(InstructionStatus, answer)
 
     def instruction(
@@ -310,16 +305,13 @@ class Client:
     ) -> Offer:
         """Changes what is given. Lifting the hold also withdraws this party's request to cancel."""
         request = self._amendment(hold, priority, settle_by, if_revision)
-        answer = _amend_once(
-            request,
-            lambda: self._ask("/v1/offer", 0, reference=reference),
-            lambda it: self._ask("/v1/amend-offer", 0, reference=reference, **it),
-        )
+        answer = self._amend("/v1/amend-offer", request, reference=reference)
         return parse(Offer, answer)
 
     def cancel_offer(self, reference: str) -> Offer:
         """Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too."""
-        return parse(Offer, self._ask("/v1/cancel-offer", 0, reference=reference))
+        request = {"party": self.party, "reference": reference}
+        return parse(Offer, self._call_tied("/v1/cancel-offer", request, "change_id", uuid.uuid4().hex))
 
     def offer(self, reference: str, *, at_least: int = 0) -> Offer:
         return parse(Offer, self._ask("/v1/offer", at_least, reference=reference))
@@ -639,9 +631,43 @@ class Client:
             **({} if if_revision is None else {"if_revision": if_revision}),
         }
 
+    def _amend(self, path: str, amendment: Json, **name: str) -> Json:
+        """Every try has one id and, unless it is a hold, one revision, by which the log decides."""
+        name["party"] = self.party
+        if "if_revision" not in amendment and amendment["hold"] != "HOLD_ON":
+            try:
+                revision = self._call_tied(path.replace("amend-", ""), name, "before_change", True)["revision"]
+            except Problem as problem:
+                if problem.code not in ("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER"):
+                    raise
+                revision = 0  # It may be on its way to the log.
+            amendment = amendment | {"if_revision": revision}
+        return self._call_tied(path, amendment | name, "change_id", uuid.uuid4().hex)
+
     def _set_mandates(self, **change: list[Json]) -> int:
+        as_of = self._offset_before_change() if "grant" in change else 0
         once = {"change_id": uuid.uuid4().hex, "expires_at": self.offset(LIFETIME)}
-        return int(self.call("/v1/set-mandates", grantor=self.party, **change, **once)["offset"])
+        request = {"grantor": self.party, **change, **once}
+        return int(self._call_tied("/v1/set-mandates", request, "as_of", as_of)["offset"])
+
+    def _offset_before_change(self) -> int:
+        request = {"grantor": self.party, "grantee": self.party}
+        try:
+            return int(self._call_tied("/v1/mandates", request, "before_change", True)["offset"])
+        except Problem as problem:
+            # The change itself will be denied too, unless the node is of a release that has no `as_of`.
+            if problem.code != "PERMISSION_DENIED":
+                raise
+            return 0
+
+    def _call_tied(self, path: str, request: Json, field: str, value: object) -> Json:
+        """Adds a field by which the log orders changes. A node that does not know it is asked without."""
+        try:
+            return self.call(path, **request, **{field: value})
+        except Problem as problem:
+            if problem.code != "INVALID_REQUEST" or f"`{field}` is not one of its fields" not in problem.message:
+                raise
+            return self.call(path, **request)
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
         return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)
@@ -671,36 +697,6 @@ class Client:
         if "min_offset" not in request:
             return request
         return InColumns(request, min_offset=max(request["min_offset"], self._seen))
-
-
-def _amend_once(request: Json, read: Callable[[], Json], send: Callable[[Json], Json]) -> Json:
-    """Ties an amendment other than a hold to a revision, so that no retry undoes a later one."""
-    if "if_revision" in request or request["hold"] == "HOLD_ON":
-        return send(request)
-    try:
-        revision = read()["revision"]
-    except Problem as problem:
-        if problem.code == "PERMISSION_DENIED":
-            return send(request)
-        if problem.code not in ("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER"):
-            raise
-        revision = 0
-    while True:
-        try:
-            return send(request | {"if_revision": revision})
-        except Problem as problem:
-            if problem.code != "ID_CONFLICT":
-                raise
-            status = read()
-            is_met = (
-                not (request["hold"] == "HOLD_OFF" and status["hold"])
-                and request["priority"] in ("PRIORITY_UNSPECIFIED", status["priority"])
-                and request["settle_by"] in (0, int(status["settle_by"]))
-            )
-            # It takes two revisions for an amendment to be made and undone.
-            passed, revision = status["revision"] - revision, status["revision"]
-            if not (passed == 1 or (passed > 1 and is_met)):
-                raise
 
 
 def _given(**fields: Any) -> Json:

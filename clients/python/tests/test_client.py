@@ -353,9 +353,9 @@ class ClientTest(unittest.TestCase):
                 raise unavailable("The answer was lost")
             yield from lines
 
-        with mock.patch.object(Transport, "lines", lossy), self.assertRaises(Problem) as caught:
-            sender.amend_instruction(*name, hold=False)
-        self.assertEqual((caught.exception.code, sender.instruction(*name).hold), ("ID_CONFLICT", True))
+        with mock.patch.object(Transport, "lines", lossy):
+            answer = sender.amend_instruction(*name, hold=False)
+        self.assertEqual((answer.revision, answer.hold, sender.instruction(*name).hold), (2, True, True))
         self.assertFalse(sender.amend_instruction(*name, hold=False).hold)
 
     def test_an_offer_takes_real_dates_and_is_amended_followed_and_cancelled(self) -> None:

@@ -3,13 +3,13 @@
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use ledger::{Amendment, Calendar, InstructionStatus, Offset, Party, Problem, Term, TradeKey};
+use ledger::{Amendment, Calendar, InstructionStatus, Party, Problem, TradeKey};
 
+use crate::amend::tie;
 use crate::client::rpc;
 use crate::doubt::Doubt;
-use crate::{AsOf, Client, amend_once};
+use crate::{AsOf, Client, new_change_id};
 
 /// Which of a party's instructions to list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +71,7 @@ impl Client {
         key: &TradeKey,
     ) -> Result<InstructionStatus, Problem> {
         let request = v1::GetInstructionRequest {
+            before_change: false,
             party: party.to_string(),
             coordinator: key.submitter.to_string(),
             trade_id: key.id.to_string(),
@@ -89,19 +90,15 @@ impl Client {
         key: &TradeKey,
         amendment: Amendment,
     ) -> Result<InstructionStatus, Problem> {
-        let read = || {
-            self.instruction(party, key)
-                .map_ok(|it| (it.controls, it.term.map_or(Offset::ZERO, Term::end)))
+        let read = v1::GetInstructionRequest {
+            party: party.to_string(),
+            coordinator: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+            before_change: true,
         };
-        amend_once(amendment, read, |it| self.send_amendment(party, key, it)).await
-    }
-
-    async fn send_amendment(
-        &self,
-        party: &Party,
-        key: &TradeKey,
-        amendment: Amendment,
-    ) -> Result<InstructionStatus, Problem> {
+        let revision = async { Ok(self.call(read, rpc!(get_instruction)).await?.revision) };
+        let amendment = tie(amendment, revision).await?;
         let request = v1::AmendInstructionRequest {
             party: party.to_string(),
             coordinator: key.submitter.to_string(),
@@ -110,6 +107,7 @@ impl Client {
             priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
             settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
             if_revision: amendment.if_revision,
+            change_id: new_change_id(),
         };
         let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
         let status =

@@ -52,7 +52,7 @@ mod selection;
 mod span;
 mod trades;
 
-pub use crate::amend::amend_once;
+pub use crate::amend::new_change_id;
 pub use api::ReadAt;
 pub use client::Client;
 pub use clock::DEFAULT_LIFETIME;

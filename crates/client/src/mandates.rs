@@ -7,7 +7,7 @@ use ledger::{Code, Mandate, MandateStatus, Offset, Party, Problem, Revocation};
 
 use crate::client::rpc;
 use crate::doubt::Doubt;
-use crate::{AsOf, Client};
+use crate::{AsOf, Client, new_change_id};
 
 /// How long after a call begins its change can still take effect.
 const CHANGE_LIFETIME: Duration = Duration::from_secs(10);
@@ -16,9 +16,22 @@ impl Client {
     /// Grants, replaces or revokes. The change holds for every trade that is sequenced after the
     /// offset returned. At most [`ledger::MAX_MANDATE_CHANGES`] pairs are named in one call.
     ///
-    /// One call takes effect at most once, and not later than ten seconds after it began.
+    /// One call takes effect at most once, and not later than ten seconds after it began. It fails with
+    /// [`IdConflict`](Code::IdConflict) if a mandate that it grants is changed or revoked in that time.
     pub async fn set_mandates(
         &self,
+        grantor: &Party,
+        grant: &[Mandate],
+        revoke: &[Revocation],
+    ) -> Result<Offset, Problem> {
+        self.set_mandates_as_of(None, grantor, grant, revoke).await
+    }
+
+    /// The same for grants that were decided on [a listing](Self::mandates) with this offset. Any later change of
+    /// those mandates is a conflict.
+    pub async fn set_mandates_as_of(
+        &self,
+        as_of: Option<Offset>,
         grantor: &Party,
         grant: &[Mandate],
         revoke: &[Revocation],
@@ -27,12 +40,17 @@ impl Client {
         if grant.iter().any(|mandate| mandate.terms.rights.is_empty()) {
             return Err(Problem::new(Code::InvalidRequest, "A mandate needs at least one right"));
         }
-        let (id, expires_at) = (rand::random::<u128>(), self.now().await?.plus(CHANGE_LIFETIME));
+        let as_of = match as_of {
+            None if !grant.is_empty() => self.offset_before_change(grantor).await?,
+            given => given.unwrap_or_default(),
+        };
+        let (id, expires_at) = (new_change_id(), self.now().await?.plus(CHANGE_LIFETIME));
         let request = v1::SetMandatesRequest {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
             revoke: convert_all(revoke.iter().cloned()),
-            change_id: id.to_string(),
+            change_id: id.clone(),
+            as_of: as_of.0,
             expires_at: expires_at.0,
         };
         let doubt = Doubt::default();
@@ -50,6 +68,20 @@ impl Client {
                 );
                 Err(doubt.explain(last, subject))
             }
+        }
+    }
+
+    async fn offset_before_change(&self, grantor: &Party) -> Result<Offset, Problem> {
+        let request = v1::ListMandatesRequest {
+            grantor: grantor.to_string(),
+            grantee: grantor.to_string(),
+            before_change: true,
+            ..Default::default()
+        };
+        match self.call(request, rpc!(list_mandates)).await {
+            // The change itself will be denied too, unless the node is of a release that has no `as_of`.
+            Err(Problem { code: Code::PermissionDenied, .. }) => Ok(Offset::ZERO),
+            answer => Ok(self.observe(answer?.offset)),
         }
     }
 
@@ -84,6 +116,7 @@ impl Client {
             grantee,
             min_offset,
             as_issuer,
+            before_change: false,
         };
         let answer = self.call(request, rpc!(list_mandates)).await?;
         Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.mandates)? })

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use api::v1::exchange_request::Call;
 use api::{try_convert_all, v1};
-use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Amendment, Offer, OfferFilter, OfferStatus, Offset, Party, Problem, Reference};
 
+use crate::amend::tie;
 use crate::client::rpc;
 use crate::doubt::Doubt;
 use crate::span::{has_span, mark};
-use crate::{AsOf, Client, Wait, amend_once};
+use crate::{AsOf, Client, Wait, new_change_id};
 
 impl Client {
     /// Answers once the offer is in the log, or with [`Wait::ForOutcome`] once it has ended. It is safe to
@@ -47,6 +47,7 @@ impl Client {
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
+            before_change: false,
         };
         let offer = self.call(request, rpc!(get_offer)).await?;
         self.observe(offer.offset);
@@ -94,7 +95,18 @@ impl Client {
         party: &Party,
         reference: &Reference,
     ) -> Result<OfferStatus, Problem> {
+        self.cancel_offer_as(&new_change_id(), party, reference).await
+    }
+
+    /// The same under an id that you have stored. All calls with that id take effect once.
+    pub async fn cancel_offer_as(
+        &self,
+        change_id: &str,
+        party: &Party,
+        reference: &Reference,
+    ) -> Result<OfferStatus, Problem> {
         let request = v1::CancelOfferRequest {
+            change_id: change_id.into(),
             party: party.to_string(),
             reference: reference.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
@@ -110,12 +122,30 @@ impl Client {
         reference: &Reference,
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
-        let read = || self.offer(party, reference).map_ok(|it| (it.controls, it.settle_by));
-        amend_once(amendment, read, |it| self.send_offer_amendment(party, reference, it)).await
+        let amendment = self.tie_to_offer(party, reference, amendment).await?;
+        self.amend_offer_as(&new_change_id(), party, reference, amendment).await
     }
 
-    async fn send_offer_amendment(
+    /// Gives an amendment other than a hold the offer's present revision, so that it can undo no later change.
+    pub async fn tie_to_offer(
         &self,
+        party: &Party,
+        reference: &Reference,
+        amendment: Amendment,
+    ) -> Result<Amendment, Problem> {
+        let read = v1::GetOfferRequest {
+            party: party.to_string(),
+            reference: reference.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+            before_change: true,
+        };
+        tie(amendment, async { Ok(self.call(read, rpc!(get_offer)).await?.revision) }).await
+    }
+
+    /// Sends a [tied](Self::tie_to_offer) amendment that you have stored with its id. All such calls take effect once.
+    pub async fn amend_offer_as(
+        &self,
+        change_id: &str,
         party: &Party,
         reference: &Reference,
         amendment: Amendment,
@@ -128,6 +158,7 @@ impl Client {
             priority: v1::Priority::from(amendment.priority.unwrap_or_default()).into(),
             settle_by: amendment.settle_by.map_or(0, |it| it.0.max(1)),
             if_revision: amendment.if_revision,
+            change_id: change_id.into(),
         };
         let doubt = Doubt::default();
         self.accept_offer(self.hand_in(Call::AmendOffer(request), &doubt).await, &doubt)

@@ -9,6 +9,9 @@ import { useEffect, useMemo, useState } from "./vendor/hooks.js";
 
 const REPEAT_AFTER_MS = 1000;
 
+/** @returns {string} The `change_id` under which all copies of one change take effect once. */
+export const newChangeId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /**
  * `send(prepare)` sends the request that `prepare` makes, and resolves to the answer if it succeeds.
  *

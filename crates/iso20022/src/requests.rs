@@ -35,6 +35,7 @@ pub fn tasks_of(bytes: &[u8], party: Option<&Party>) -> Result<Vec<Task>, Unread
         index,
         offer: None,
         revision: None,
+        change_id: client::new_change_id(),
     };
     Ok((0..count).map(task).collect())
 }

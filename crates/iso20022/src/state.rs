@@ -57,6 +57,9 @@ pub struct Task {
     pub offer: Option<String>,
     /// The revision that a modification was tied to before it was sent. So a restart cannot apply it to a later one.
     pub revision: Option<u32>,
+    /// Every try of a modification or a cancellation gives this, so that it takes effect once.
+    #[serde(default = "client::new_change_id")]
+    pub change_id: String,
 }
 
 /// A date's statements that are owed to a party. They have a queue of their own, so that they hold up no request.

@@ -6,6 +6,7 @@
 //! shows both that the rule is needed and that the model can see what it is for.
 
 pub mod batch;
+pub mod changes;
 mod check;
 pub mod cold_start;
 pub mod commit;

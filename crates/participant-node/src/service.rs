@@ -3,6 +3,7 @@
 //! Each is answered by the function of the same name in one of the modules here, which checks what
 //! the token allows, parses the request, and takes it to the ledger snapshot.
 
+mod changes;
 mod consortium;
 mod dispatch;
 mod history;
@@ -319,7 +320,10 @@ impl Ledger for Service {
     }
 
     async fn get_offer(&self, request: Request<v1::GetOfferRequest>) -> Reply<v1::Offer> {
-        self.answer(request, offers::get_offer).await
+        match request.get_ref().before_change {
+            true => self.answer(as_retraction(request), offers::get_revision).await,
+            false => self.answer(request, offers::get_offer).await,
+        }
     }
 
     async fn list_offers(
@@ -348,7 +352,10 @@ impl Ledger for Service {
         &self,
         request: Request<v1::GetInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        self.answer(request, instructions::get_instruction).await
+        match request.get_ref().before_change {
+            true => self.answer(as_retraction(request), instructions::get_revision).await,
+            false => self.answer(request, instructions::get_instruction).await,
+        }
     }
 
     async fn cancel_instruction(

@@ -12,8 +12,10 @@
 mod amendment;
 mod barrier;
 mod cancellation;
+mod change_call;
 mod mandates;
 mod offers;
+mod revising;
 mod submit;
 
 use std::time::Duration;
@@ -25,6 +27,7 @@ use stream::{AdmissionError, DedupKey, MemberId, Submission, Work};
 pub use self::amendment::Amend;
 pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
+pub use self::change_call::ChangeCall;
 pub use self::mandates::ChangeMandates;
 pub use self::offers::{ChangeOffer, MakeOffer};
 pub use self::submit::{SubmitCommand, SubmitResult};

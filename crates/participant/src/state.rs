@@ -8,6 +8,7 @@
 
 pub(crate) mod book;
 pub(crate) mod cache;
+pub(crate) mod change_log;
 pub(crate) mod changes;
 pub(crate) mod context;
 pub(crate) mod contract_prefetch;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use base::version::Protocol;
+use base::version::{Protocol, Version};
 use harbourline_simulator::stage::{Stage, key, legs, member, offer, party};
 use ledger::InstructionState::{self, Expired, Pending, Settled};
 use ledger::Priority::{High, Low, Normal, Unspecified};
@@ -169,7 +169,20 @@ fn a_release_that_has_taken_effect_does_not_lift_a_later_hold_as_well() {
 /// Each release has taken effect, but its call looks again only once the node has forgotten its barrier.
 #[test]
 fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_hold() {
-    let mut stage = Stage::default();
+    let format_5 = Protocol::of(Version(5));
+    assert_eq!(sleep_through_amendments(format_5), [[None; 2], [Some(Err(Code::Unavailable)); 2]]);
+    assert_eq!(sleep_through_amendments(Protocol::default()), [[Some(Ok(())); 2]; 2]);
+}
+
+/// What the two calls answer at each of two looks.
+fn sleep_through_amendments(protocol: Protocol) -> [[Option<Result<(), Code>>; 2]; 2] {
+    fn answer<T>(polled: Result<Poll<T>, Problem>) -> Option<Result<(), Code>> {
+        polled
+            .map(|it| matches!(it, Poll::Ready(_)).then_some(()))
+            .map_err(|it| it.code)
+            .transpose()
+    }
+    let mut stage = Stage::founded_under(protocol);
     let held = Controls { is_held: true, ..NONE };
     agree(&mut stage, "c/t", PAYMENT, held);
     agree(&mut stage, "c/other", PAYMENT, held);
@@ -179,15 +192,15 @@ fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_ho
     let mut of_trade = PendingCommand::new(Amend::new(party("a"), key("c/t"), RELEASE), now);
     let mut of_offer =
         PendingCommand::new(ChangeOffer::amend(party("a"), "s".parse().unwrap(), RELEASE), now);
-    let mut errors = |stage: &mut Stage| {
-        let problems = [
-            stage.poll_at(host, &mut of_trade, now).err(),
-            stage.poll_at(host, &mut of_offer, now).err(),
+    let mut answers = |stage: &mut Stage| {
+        let answers = [
+            answer(stage.poll_at(host, &mut of_trade, now)),
+            answer(stage.poll_at(host, &mut of_offer, now)),
         ];
         pass(stage, SECOND);
-        problems.map(|it| it.map(|problem| problem.code))
+        answers
     };
-    assert_eq!(errors(&mut stage), [None; 2]);
+    assert_eq!(answers(&mut stage), [None; 2]);
     let again = Amendment { if_revision: Some(1), ..HOLD };
     assert!(stage.amend("a", "c/t", again).unwrap());
     assert!(stage.amend_offer("a", "s", again).unwrap().is_some());
@@ -196,11 +209,11 @@ fn a_release_that_sleeps_through_hundreds_of_amendments_does_not_lift_a_later_ho
     }
     stage.fund("a", "10 EUR");
     pass(&mut stage, SECOND);
-    // Each call sends a new barrier before it answers.
-    let errors = [errors(&mut stage), errors(&mut stage)];
+    // Until format 6, each call sends a new barrier before it answers.
+    let answers = [answers(&mut stage), answers(&mut stage)];
     let is_offer_held = stage.offer("a", "s").controls.is_held;
     assert_eq!((states(&stage, "c/t"), is_offer_held), ([Pending; 3], true));
-    assert_eq!(errors, [[None; 2], [Some(Code::IdConflict); 2]]);
+    answers
 }
 
 /// The node lags, so the deadline that it sends has passed by the time that it is sequenced.

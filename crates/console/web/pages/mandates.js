@@ -7,7 +7,7 @@ import { AmountInput, NameInput, digitsOf } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
-import { SendProblem, useSend } from "../sending.js";
+import { SendProblem, newChangeId, useSend } from "../sending.js";
 import { useMemo, useRef, useState } from "../vendor/hooks.js";
 
 const SHOWN_ROWS = 200;
@@ -28,13 +28,12 @@ const after = (now, seconds) => String(Number(now) + seconds * 1e6);
 
 /** `change(make)` sends what `make` returns, given the log's time. It takes effect at most once. */
 function useChange(api, party, onChanged) {
-  const sending = useSend(api, "set-mandates", ["EXPIRED"]);
+  const sending = useSend(api, "set-mandates", ["EXPIRED", "ID_CONFLICT"]);
   const change = async (make) => {
     const answer = await sending.send(async () => {
       const { now } = await api.call("offset");
       const expires_at = after(now, CHANGE_WITHIN_SECONDS);
-      const change_id = crypto.getRandomValues(new Uint32Array(4)).join("-");
-      return { grantor: party, change_id, expires_at, ...(await make(now)) };
+      return { grantor: party, change_id: newChangeId(), expires_at, ...(await make(now)) };
     });
     onChanged();
     return answer;
@@ -150,7 +149,7 @@ function Grant({ api, party, registry, mandates, onChanged }) {
       total_limit: digitsOf(fields.total_limit, instrument) || "0",
       expires_at: seconds === SAME_EXPIRY ? fields.expires_at : after(now, seconds),
     };
-    return { grant: [mandate] };
+    return { grant: [mandate], as_of: latest.offset };
   };
   const grant = async (event) => {
     event.preventDefault();

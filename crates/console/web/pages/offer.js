@@ -6,7 +6,7 @@ import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Heading, Loaded, Movements, Table, TradeLink, html, useFollowed } from "../parts.js";
-import { SendProblem, useSend } from "../sending.js";
+import { SendProblem, newChangeId, useSend } from "../sending.js";
 import { useState } from "../vendor/hooks.js";
 import { OfferState, legsOf, obstaclesOf } from "./offers.js";
 
@@ -85,14 +85,16 @@ function Progress({ offer }) {
 }
 
 /**
- * Every change names the revision that the user saw, so that it cannot undo a colleague's.
+ * Every change but a hold names the revision that the user saw, so that it cannot undo a colleague's.
  *
  * @param {Offer} offer
  * @param {Sender} amending
- * @param {object} change
+ * @param {{hold?: string, priority?: string, settle_by?: string}} change
  */
 function amend({ party, reference, revision, offset }, amending, change) {
-  amending.send(() => ({ party, reference, if_revision: revision, min_offset: offset, ...change }));
+  const if_revision = change.hold === "HOLD_ON" ? undefined : revision;
+  const tie = { change_id: newChangeId(), if_revision, min_offset: offset };
+  amending.send(() => ({ party, reference, ...tie, ...change }));
 }
 
 /** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
@@ -151,7 +153,8 @@ function Actions({ offer, amending, cancelling }) {
       question="Cancel this offer? If it has matched, it stays on hold until ${counterparty} cancels too."
       answers=${["Yes, cancel it", "Keep it"]}
       disabled=${disabled || cancel_requested}
-      onPress=${() => cancelling.send(() => ({ party, reference, min_offset: offset }))}
+      onPress=${() =>
+        cancelling.send(() => ({ party, reference, change_id: newChangeId(), min_offset: offset }))}
     >
       Cancel offer
     <//>

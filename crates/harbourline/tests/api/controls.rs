@@ -132,3 +132,35 @@ async fn json_holds_amends_and_releases_an_instruction_and_refuses_what_cannot_b
     assert_eq!(post("instruct", retry).await.ok()["status"], "STATUS_COMMITTED");
     assert_eq!(post(amend, json!({ "hold": "HOLD_ON" })).await.error().1, "TOO_LATE");
 }
+
+#[tokio::test]
+async fn a_token_that_may_only_act_ties_its_release_and_learns_nothing_else() {
+    use api::token::{Claims, Parties};
+
+    let test = market().await;
+    let instruct = "instruct --as bank-b --coordinator bank-a --id t1 --settle-within 1h --hold";
+    success(&mut command(&test, instruct, PAYMENT));
+    let curl_with = |read, act| {
+        let claims = Claims::new(read, act, std::time::Duration::from_secs(3600));
+        let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+        Curl::of(&test, "bank-b").with_token(token)
+    };
+    let actor = curl_with(Parties::Only([].into()), Parties::All);
+    let post = async |curl: &Curl, call: &str, mut body: Value| {
+        for (field, value) in [("party", "bank-b"), ("coordinator", "bank-a"), ("trade_id", "t1")] {
+            body[field] = value.into();
+        }
+        curl.post(&format!("/v1/{call}"), &body).await
+    };
+    let (hold, before) = (json!({ "hold": "HOLD_ON" }), json!({ "before_change": true }));
+    post(&actor, "amend-instruction", hold.clone()).await.ok();
+    let seen = post(&actor, "instruction", before.clone()).await.ok();
+    assert!(seen["revision"] == 1 && !seen.to_string().contains("EUR"), "{seen}");
+    let stranger = curl_with(Parties::Only([].into()), Parties::Only([].into()));
+    assert_eq!(post(&stranger, "instruction", before).await.error().1, "PERMISSION_DENIED");
+
+    let release = json!({ "hold": "HOLD_OFF", "if_revision": 1, "change_id": "once" });
+    assert_eq!(post(&actor, "amend-instruction", release.clone()).await.ok()["hold"], false);
+    post(&actor, "amend-instruction", hold).await.ok();
+    assert_eq!(post(&actor, "amend-instruction", release).await.ok()["hold"], true);
+}

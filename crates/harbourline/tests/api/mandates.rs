@@ -75,8 +75,14 @@ async fn changes_that_one_grantor_makes_at_once_each_take_effect_once() {
     let test = market().await;
     let (client, grantor) = (test.client("bank-a").await, party("bank-a"));
     let change = async |limit| {
-        let offset = client.set_mandates(&grantor, &[mandate(limit, Offset::MAX)], &[]).await;
-        (offset.unwrap(), limit)
+        // Each conflict is with another of the twenty, which has taken effect.
+        for _ in 0..20 {
+            match client.set_mandates(&grantor, &[mandate(limit, Offset::MAX)], &[]).await {
+                Err(problem) if problem.code == Code::IdConflict => {}
+                offset => return (offset.unwrap(), limit),
+            }
+        }
+        panic!("it has met more conflicts than there are changes");
     };
     let changes = std::collections::BTreeMap::from_iter(
         futures::future::join_all((1..=20).map(change)).await,
@@ -128,6 +134,7 @@ async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
             revoke: Vec::new(),
             change_id: change_id.into(),
             expires_at: expires_at.0,
+            as_of: 0,
         };
         raw.stub().set_mandates(raw.request(request)).await
     };

@@ -1,8 +1,6 @@
 //! Cancels and modifies offers.
 
-use futures::TryFutureExt;
-use ledger::{Amendment, Code, Controls, InstructionState, OfferStatus, Problem};
-use parking_lot::Mutex;
+use ledger::{Amendment, Code, InstructionState, OfferStatus, Problem};
 
 use super::{Case, Stop};
 use crate::directory::Holder;
@@ -37,6 +35,11 @@ fn repeat_key(case: &Case, request: &Request, owner: &Holder, asked: &str) -> Op
     Some(blake3::hash(format!("{party}\0{id}\0{index}\0{reference}\0{asked}").as_bytes()).into())
 }
 
+/// A message's own id names its change to the ledger too, so a repeat is known even if the gateway's state is lost.
+fn change_id(case: &Case, repeat_key: Option<[u8; 32]>) -> String {
+    repeat_key.map_or_else(|| case.task.change_id.clone(), |it| blake3::Hash::from(it).to_string())
+}
+
 impl Session {
     pub(super) async fn cancel(
         &self,
@@ -51,7 +54,9 @@ impl Session {
         }
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
         self.check_meant(&self.latest(request, owner).await?, meant).await?;
-        let mut offer = match self.persist(|| self.client.cancel_offer(party, reference)).await {
+        let id = change_id(case, key);
+        let cancel = || self.client.cancel_offer_as(&id, party, reference);
+        let mut offer = match self.persist(cancel).await {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
         };
@@ -95,18 +100,13 @@ impl Session {
         if self.answer_again(case, key).await? {
             return Ok(());
         }
-        let noted = &Mutex::new(case.task.revision);
-        let read = || {
-            self.latest(request, owner).map_ok(|it| {
-                let revision = noted.lock().take().unwrap_or(it.controls.revision);
-                (Controls { revision, ..it.controls }, it.settle_by)
-            })
-        };
-        let send = |it: Amendment| async move {
-            self.note_revision(case, it.if_revision).await?;
-            self.persist(move || self.client.amend_offer(&owner.party, reference, it)).await
-        };
-        let verdict = match client::amend_once(amendment, read, send).await {
+        let noted = Amendment { if_revision: case.task.revision, ..amendment };
+        let tied =
+            self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
+        self.note_revision(case, tied.if_revision).await?;
+        let id = change_id(case, key);
+        let send = || self.client.amend_offer_as(&id, &owner.party, reference, tied);
+        let verdict = match self.persist(send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 too_late(self.latest(request, owner).await?.state)
             }
@@ -121,14 +121,12 @@ impl Session {
         Ok(finish.await?)
     }
 
-    /// It fails only if the disk has, which ends the gateway.
-    async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Problem> {
-        if revision.is_none() {
+    async fn note_revision(&self, case: &Case, revision: Option<u32>) -> Result<(), Stop> {
+        if revision == case.task.revision {
             return Ok(());
         }
         let (number, task) = (case.number, Task { revision, ..case.task.clone() });
-        let noted = self.state.change(move |tables| tables.tasks.put(number, &task)).await;
-        noted.map_err(|error| Problem::new(Code::Unavailable, error.to_string()))
+        Ok(self.state.change(move |tables| tables.tasks.put(number, &task)).await?)
     }
 
     /// If the request has been carried out before, this ends the task with the same answer.

@@ -6,6 +6,7 @@ use api::{ReadAt, convert_all, v1};
 use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
 use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Retraction, Topic};
 
+use crate::service::changes::Arrival;
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -53,6 +54,21 @@ pub async fn get_instruction(
     Ok(status)
 }
 
+/// It answers with the revision alone, since the token need not read the party.
+pub async fn get_revision(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetInstructionRequest,
+) -> Result<v1::InstructionStatus, Problem> {
+    let party = caller.acting_for(&body.party)?;
+    let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+    caller.while_live(shared.catch_up()).await?;
+    reach(shared, &caller, body.min_offset).await?;
+    let status = shared.ask(|it| it.instruction(&party, &key, &|_| false))?;
+    let (revision, offset) = (status.controls.revision, status.offset.0);
+    Ok(v1::InstructionStatus { revision, offset, ..Default::default() })
+}
+
 pub async fn cancel_instruction(
     shared: &Arc<Shared>,
     caller: Caller,
@@ -76,8 +92,14 @@ pub async fn amend_instruction(
     let v1::AmendInstructionRequest { hold, priority, settle_by, if_revision, .. } = body;
     let amendment =
         api::parse_amendment(hold, priority, settle_by, if_revision, shared.timeline()?)?;
+    let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &key).await;
-    let call = shared.run(&caller.account, Amend::new(party.clone(), key.clone(), amendment));
+    let command = Amend::new(party.clone(), key.clone(), amendment).for_call(arrival.into_call(
+        shared,
+        body.change_id,
+        0,
+    ));
+    let call = shared.run(&caller.account, command);
     shared
         .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, Some(amendment)))
         .await

@@ -24,7 +24,9 @@ pub async fn set_mandates(
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
-    let offset = shared.run(&caller.account, ChangeMandates::new(change)).await?;
+    let as_of = timeline.lower_bound("`as_of`", Offset(body.as_of))?;
+    let command = ChangeMandates::new(change).as_of(Some(as_of).filter(|it| *it != Offset::ZERO));
+    let offset = shared.run(&caller.account, command).await?;
     shared.keep_retractions().await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
@@ -34,6 +36,12 @@ pub async fn list_mandates(
     caller: Caller,
     body: v1::ListMandatesRequest,
 ) -> Result<v1::ListMandatesResponse, Problem> {
+    if body.before_change {
+        caller.acting_for(&body.grantor)?;
+        caller.while_live(shared.catch_up()).await?;
+        let offset = shared.ask(|it| Ok(it.offset()))?.0;
+        return Ok(v1::ListMandatesResponse { offset, mandates: Vec::new() });
+    }
     let (grantor, grantee) = match body.as_issuer {
         true => (body.grantor.parse()?, Some(caller.reading(&body.grantee)?)),
         false => (caller.reading(&body.grantor)?, optional(&body.grantee)?),

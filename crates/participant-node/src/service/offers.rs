@@ -9,6 +9,7 @@ use participant::{
 };
 
 use crate::deferred_calls::Subject;
+use crate::service::changes::Arrival;
 use crate::service::paging::{PageSizes, page_start, page_token};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
@@ -40,6 +41,23 @@ pub async fn get_offer(
     reach(shared, &caller, body.min_offset).await?;
     let status = shared.ask(|it| it.offer(&party, &reference, &|it| shared.is_silent(it)))?;
     report(shared, status).await
+}
+
+/// It answers with the revision alone, since the token need not read the party.
+pub async fn get_revision(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetOfferRequest,
+) -> Result<v1::Offer, Problem> {
+    let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
+    caller.while_live(shared.catch_up()).await?;
+    reach(shared, &caller, body.min_offset).await?;
+    let status = shared.ask(|it| it.offer(&party, &reference, &|_| false))?;
+    Ok(v1::Offer {
+        revision: status.controls.revision,
+        offset: status.offset.0,
+        ..Default::default()
+    })
 }
 
 pub async fn list_offers(
@@ -74,9 +92,11 @@ pub async fn cancel_offer(
     body: v1::CancelOfferRequest,
 ) -> Result<OfferStatus, Problem> {
     let (party, reference) = (caller.acting_for(&body.party)?, body.reference.parse()?);
+    let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &reference).await;
     let command = ChangeOffer::cancel(party.clone(), reference.clone());
     reach(shared, &caller, body.min_offset).await?;
+    let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
     shared.retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None)).await
 }
@@ -90,9 +110,11 @@ pub async fn amend_offer(
     let amendment =
         api::parse_amendment(body.hold, body.priority, body.settle_by, body.if_revision, timeline)?;
     let reference = body.reference.parse()?;
+    let arrival = Arrival::now(shared)?;
     let_in(shared, &party, &reference).await;
     let command = ChangeOffer::amend(party.clone(), reference.clone(), amendment);
     reach(shared, &caller, body.min_offset).await?;
+    let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
     shared
         .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, Some(amendment)))

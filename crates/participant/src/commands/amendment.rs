@@ -1,54 +1,75 @@
-//! Amending an instruction, and waiting until the log has the amendment.
-//!
-//! A replica that lags may see a hold that its twin has lifted since. So it answers nothing until it has
-//! read something that was sequenced after the call began: the amendment itself, or a read barrier.
+//! Amending an instruction by [the rule for changes](super::revising), and waiting until the log has the amendment.
 
 use std::time::Duration;
 
-use ledger::{Amendment, InstructionStatus, Offset, Party, Problem, TradeKey};
+use ledger::{Amendment, Code, InstructionState, InstructionStatus, Party, Problem, TradeKey};
 use rand::CryptoRng;
-use stream::{Class, Work};
 
-use super::{Command, Node, ReadBarrier, Step};
-use crate::snapshot::Withdrawal;
-use crate::snapshot::submissions::admission;
-use crate::snapshot::submissions::amend::Amending;
+use super::revising::{Found, Next, Revising};
+use super::{ChangeCall, Command, Node, ReadBarrier, Step};
+use crate::state::change_log::Changeable;
 use crate::{CallError, LedgerSnapshot, Topic};
 
 pub struct Amend {
     party: Party,
     key: TradeKey,
-    amendment: Amendment,
-    /// The revision for which it was last sent, and until when that may yet be sequenced.
-    sent: Option<(u32, Offset)>,
-    barrier: ReadBarrier,
+    change: Revising,
 }
 
 impl Amend {
     pub fn new(party: Party, key: TradeKey, amendment: Amendment) -> Self {
-        Self { party, barrier: ReadBarrier::for_trade(&key), key, amendment, sent: None }
+        let subject = Changeable::instruction(&party, &key);
+        let change = Revising::new(subject, amendment, ReadBarrier::for_trade(&key));
+        Self { party, key, change }
     }
 
-    fn look(
-        &mut self,
-        snapshot: &LedgerSnapshot,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Amending, CallError> {
-        let barrier = Some(self.barrier.carried_nonce(rng));
-        let found = snapshot.amend(&self.party, &self.key, &self.amendment, barrier)?;
-        if let Amending::Send(_, revision) = found
-            && self.amendment.hold != Some(true)
-            && self.barrier.was_carrier_undone(self.sent.map(|it| it.0), revision, snapshot)?
-        {
-            let status = snapshot.instruction(&self.party, &self.key, &|_| false)?;
-            return Ok(Amending::Done(status.into()));
-        }
-        if let (Amending::Send(..), None, Some(at)) = (&found, self.sent, self.amendment.settle_by)
-        {
-            snapshot.check_new_deadline(&self.party, &self.key, at)?;
-        }
-        Ok(found)
+    pub fn for_call(mut self, call: ChangeCall) -> Self {
+        self.change.set_call(call);
+        self
     }
+}
+
+fn look(
+    change: &Revising,
+    snapshot: &LedgerSnapshot,
+    party: &Party,
+    key: &TradeKey,
+) -> Result<Found<InstructionStatus>, CallError> {
+    use InstructionState as State;
+    let (match_state, amendment) = (snapshot.amendable(party, key)?, &change.amendment);
+    let (life, now) = (&match_state.life, snapshot.offset());
+    let (controls, settle_by, fate) = (life.controls(), life.term.end(), life.fate(now));
+    let is_ending = snapshot.is_ending(&match_state);
+    let has_taken_effect = change.has_taken_effect(snapshot, controls.revision, is_ending);
+    let is_met = has_taken_effect || amendment.is_met_by(controls, settle_by);
+    let stops = match has_taken_effect {
+        true => change.still_stops(controls.is_held, settle_by, now),
+        false => change.stops(),
+    };
+    let end = fate.filter(|it| it.is_final());
+    if let Some(state) = end.filter(|it| !is_met || stops && *it == State::Settled) {
+        let what = format!("The instruction is {}", state.as_str());
+        return Err(Problem::new(Code::TooLate, what).into());
+    }
+    let next = match has_taken_effect {
+        true => Next::Answer,
+        false if !is_met && settle_by <= now => Next::Wait,
+        false => change.next(snapshot, controls.revision, is_met)?,
+    };
+    Ok(match next {
+        Next::Send if !is_ending => {
+            if let Some(at) = amendment.settle_by.filter(|_| !is_met && !change.has_sent_change()) {
+                snapshot.check_new_deadline(party, key, at)?;
+            }
+            Found::Send(
+                snapshot.amendment(&match_state, amendment, change.nonce)?,
+                controls.revision,
+            )
+        }
+        Next::Wait if !is_ending => Found::Waits,
+        _ if !is_met || stops && fate == Some(State::InFlight) => Found::Waits,
+        _ => Found::Done(snapshot.instruction(party, key, &|_| false)?.into()),
+    })
 }
 
 impl Command for Amend {
@@ -59,48 +80,17 @@ impl Command for Amend {
     }
 
     fn was_sent(&self) -> bool {
-        self.sent.is_some() || self.barrier.was_sent()
+        self.change.was_sent()
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
-        _: Duration,
+        age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<InstructionStatus>, Problem> {
-        let (found, offset, is_fresh) = node.ask(|snapshot| {
-            let found = match self.look(snapshot, rng) {
-                Err(CallError::Problem(problem)) => Err(problem),
-                found => Ok(found?),
-            };
-            Ok((found, snapshot.offset(), self.barrier.has_passed(snapshot)?))
-        })?;
-        match found {
-            Ok(Amending::Done(status)) if is_fresh => return Ok(Step::Done(*status)),
-            Err(problem) if is_fresh => return Err(problem),
-            Ok(Amending::Done(_)) | Err(_) => {
-                let tag = node.ask(|it| Ok(it.instruction_tag(&self.party, &self.key)))?;
-                if !node.is_sending(tag) {
-                    self.barrier.send_if_due(offset, node, rng)?;
-                }
-            }
-            Ok(Amending::Send(Withdrawal { whole, alone }, revision))
-                if self
-                    .sent
-                    .is_none_or(|(sent_for, until)| sent_for != revision || until <= offset) =>
-            {
-                // A refusal would say that nothing of this call is on its way.
-                if whole.class != Class::Urgent && !self.was_sent() {
-                    node.admit(&whole, Work::Unpaced).map_err(|it| admission::refusal(it, rng))?;
-                }
-                let until = whole.expires_at;
-                node.send(whole)?;
-                self.sent = Some((revision, until));
-                self.barrier.was_carried(offset);
-                alone.map_or(Ok(()), |it| node.send(it))?;
-            }
-            Ok(Amending::Send(..) | Amending::AwaitsOutcome) => {}
-        }
-        Ok(Step::WaitingAt(offset))
+        let Self { party, key, change } = self;
+        let filing_tag = |it: &LedgerSnapshot| it.instruction_tag(party, key);
+        change.step(node, age, rng, filing_tag, |change, it| look(change, it, party, key))
     }
 }

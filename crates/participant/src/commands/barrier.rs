@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem, TradeKey};
+use ledger::{Offset, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
@@ -20,8 +20,6 @@ pub struct ReadBarrier {
     /// The trade whose call it wakes.
     key: Option<TradeKey>,
     nonce: Option<u64>,
-    /// The nonce that another notice of the call takes along.
-    carried_nonce: Option<u64>,
     /// How far the node had read when it last sent the nonce.
     sent_at: Option<Offset>,
 }
@@ -31,47 +29,12 @@ impl ReadBarrier {
         Self { key: Some(key.clone()), ..Self::default() }
     }
 
-    pub(super) fn nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
+    fn nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
         *self.nonce.get_or_insert_with(|| rng.next_u64())
     }
 
-    pub(super) fn carried_nonce(&mut self, rng: &mut impl CryptoRng) -> u64 {
-        let nonce = !self.nonce(rng);
-        *self.carried_nonce.insert(nonce)
-    }
-
-    /// Whether the log has the very notice that [carried](Self::carried_nonce) the barrier.
-    fn has_carrier_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
-        self.carried_nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
-    }
-
-    /// Whether an amendment that was `sent_for` one revision, and is not in force at this `revision`, has
-    /// taken effect and been undone. That takes two revisions. After those it is never sent again, since it
-    /// could lift a hold that was confirmed. If its barrier is missing, it may have been forgotten, so this fails.
-    pub(super) fn was_carrier_undone(
-        &self,
-        sent_for: Option<u32>,
-        revision: u32,
-        snapshot: &LedgerSnapshot,
-    ) -> Result<bool, CallError> {
-        if sent_for.is_none_or(|it| revision.saturating_sub(it) < 2) {
-            return Ok(false);
-        } else if self.has_carrier_passed(snapshot)? {
-            return Ok(true);
-        }
-        let message = "Other amendments have overtaken this one, which is not in force. Read the \
-                       status again before you decide.";
-        Err(Problem { message: message.into(), ..Code::IdConflict.into() }.into())
-    }
-
-    /// Another notice of the call has taken the nonce along.
-    pub(super) fn was_carried(&mut self, offset: Offset) {
-        self.sent_at = Some(offset);
-    }
-
     pub(super) fn has_passed(&self, snapshot: &LedgerSnapshot) -> Result<bool, CallError> {
-        Ok(self.has_carrier_passed(snapshot)?
-            || self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))?)
+        self.nonce.map_or(Ok(false), |nonce| snapshot.has_passed_barrier(nonce))
     }
 
     pub(super) fn send_if_due(

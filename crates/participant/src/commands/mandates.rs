@@ -1,10 +1,12 @@
-//! Changing mandates by compare-and-set: a change that another overtakes is made again.
+//! Changing mandates by compare-and-set: a change that another overtakes is made again, unless it
+//! would grant over a change that its caller had not seen. Nothing stops one that only revokes.
 
 use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
+use super::change_call::CallStart;
 use super::{Command, Node, Step};
 use crate::snapshot::Withdrawal;
 use crate::{MandateChange, Topic};
@@ -12,6 +14,8 @@ use crate::{MandateChange, Topic};
 pub struct ChangeMandates {
     change: MandateChange,
     sent: Option<Sent>,
+    as_of: Option<Offset>,
+    start: CallStart,
 }
 
 /// The last send. It can be sequenced only directly after one change, and only until its expiry.
@@ -22,7 +26,24 @@ struct Sent {
 
 impl ChangeMandates {
     pub fn new(change: MandateChange) -> Self {
-        Self { change, sent: None }
+        Self { change, sent: None, as_of: None, start: CallStart::default() }
+    }
+
+    /// How far the caller had seen the log. Without an offset, it has seen all that came before the call.
+    pub fn as_of(self, as_of: Option<Offset>) -> Self {
+        Self { as_of, ..self }
+    }
+
+    fn conflict(&self, node: &mut impl Node) -> Result<Step<Offset>, Problem> {
+        let effect = match node.ask(|it| it.has_begun(&self.change))? {
+            true => "only a part of this change was made",
+            false => "nothing was changed",
+        };
+        let message = format!(
+            "A mandate that this call grants has been changed or revoked meanwhile, so {effect}. List \
+             the mandates again before you decide."
+        );
+        Err(Problem { message, ..Code::IdConflict.into() })
     }
 }
 
@@ -41,12 +62,16 @@ impl Command for ChangeMandates {
     fn step(
         &mut self,
         node: &mut impl Node,
-        _: Duration,
-        _: &mut impl CryptoRng,
+        age: Duration,
+        rng: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
-        let (step, send) = node.ask(|snapshot| {
+        let found = node.ask(|snapshot| {
             if let Some(changed_at) = snapshot.mandates_changed_at(&self.change)? {
-                return Ok((Step::Done(changed_at), None));
+                return Ok(Some((Step::Done(changed_at), None)));
+            }
+            let began = self.start.reckon(snapshot.offset(), age);
+            if snapshot.grants_over_unseen(&self.change, self.as_of.unwrap_or(began))? {
+                return Ok(None);
             }
             if self.change.expires_at == Offset::ZERO {
                 self.change.expires_at = snapshot.default_expiry();
@@ -66,8 +91,16 @@ impl Command for ChangeMandates {
                 true => None,
                 false => Some((follows, snapshot.change_or_withdrawal(&self.change)?)),
             };
-            Ok((Step::WaitingAt(offset), send))
+            Ok(Some((Step::WaitingAt(offset), send)))
         })?;
+        let Some((step, send)) = found else {
+            if self.as_of.is_none()
+                && let Some(step) = self.start.sound(node, age, rng)?
+            {
+                return Ok(step);
+            }
+            return self.conflict(node);
+        };
         if let Some((follows, Withdrawal { whole, alone })) = send {
             let expires_at = whole.expires_at;
             node.send(whole)?;

@@ -1,4 +1,4 @@
-//! Making an offer, and changing it by compare-and-set: a change that another overtakes is made again.
+//! Making an offer, and changing it by [the rule for changes](super::revising).
 
 use std::time::Duration;
 
@@ -7,14 +7,13 @@ use ledger::{
     Reference,
 };
 use rand::CryptoRng;
-use stream::{Class, Work};
 
-use super::{Command, Node, ReadBarrier, Step};
+use super::revising::{Found, Next, Revising};
+use super::{ChangeCall, Command, Node, ReadBarrier, Step};
 use crate::offer_notice::OfferChange;
-use crate::snapshot::Withdrawal;
 use crate::snapshot::queries::offers::unknown;
 use crate::snapshot::submissions::admission;
-use crate::snapshot::submissions::amend::check_revision;
+use crate::state::change_log::Changeable;
 use crate::state::schema::OfferRecord;
 use crate::{CallError, LedgerSnapshot, Topic};
 
@@ -112,86 +111,87 @@ impl Command for MakeOffer {
     }
 }
 
-/// A replica that lags may not have read the offer, or may see a hold that its twin has lifted. So it
-/// answers only once it has read the change itself, or a read barrier.
 pub struct ChangeOffer {
     party: Party,
     reference: Reference,
-    amendment: Amendment,
-    cancels: bool,
-    /// The revision that the last send follows, and until when it may be sequenced.
-    sent: Option<(u32, Offset)>,
-    barrier: ReadBarrier,
-    is_fresh: bool,
+    change: Revising,
 }
 
 impl ChangeOffer {
     pub fn amend(party: Party, reference: Reference, amendment: Amendment) -> Self {
-        let barrier = ReadBarrier::default();
-        Self { party, reference, amendment, cancels: false, sent: None, barrier, is_fresh: false }
+        let subject = Changeable::offer(&party, &reference);
+        Self { party, reference, change: Revising::new(subject, amendment, ReadBarrier::default()) }
     }
 
     /// It answers once the offer is cancelled, or is on hold with the request and has no attempt in flight.
     pub fn cancel(party: Party, reference: Reference) -> Self {
-        Self { cancels: true, ..Self::amend(party, reference, Amendment::default()) }
+        let mut command = Self::amend(party, reference, Amendment::default());
+        command.change.cancels = true;
+        command
     }
 
-    fn look(&self, snapshot: &LedgerSnapshot, nonce: u64) -> Result<Changing, CallError> {
-        use InstructionState as State;
-        let found = snapshot.find_offer(&self.party, &self.reference)?;
-        let (key, record) = found.ok_or_else(|| unknown(&self.party))?;
-        let status = snapshot.describe_offer(&key, record.clone(), &|_| false)?;
-        let change = OfferChange::new(&record, &self.amendment, self.cancels);
-        let stops = self.cancels || self.amendment.hold == Some(true);
-        let is_too_late = match status.state {
-            State::Cancelled | State::Expired | State::OVERLOADED if self.cancels => {
-                return Ok(Changing::Done(status.into()));
-            }
-            State::Settled | State::Failed(_) if stops => true,
-            state => state.is_final() && change.is_some(),
-        };
-        if is_too_late {
-            let message = format!("The offer is {}, and stays so.", status.state.as_str());
-            return Err(Problem { message, ..Code::TooLate.into() }.into());
-        }
-        let (revision, offset) = (status.controls.revision, snapshot.offset());
-        let sent_for = self.sent.map(|it| it.0);
-        // As for an instruction, the revision may be this call's own, if its deadline passed on the way.
-        if change.is_some() && status.settle_by <= offset {
-            return Ok(Changing::Waits);
-        }
-        check_revision(revision, &self.amendment, change.is_none())?;
-        Ok(match change {
-            None if stops && status.state == State::InFlight => Changing::Waits,
-            None => Changing::Done(status.into()),
-            Some(_) if self.sent.is_some_and(|it| it.0 == revision && offset < it.1) => {
-                Changing::Waits
-            }
-            Some(_)
-                if !stops && self.barrier.was_carrier_undone(sent_for, revision, snapshot)? =>
-            {
-                Changing::Done(status.into())
-            }
-            Some(change) if change.settle_by <= offset => {
-                let what = "The new `settle_by` has passed. To end the offer now, cancel it";
-                return Err(Problem::new(Code::InvalidRequest, what).into());
-            }
-            Some(change) => {
-                // A date may have moved beyond the deadline, and that must not block a hold.
-                if change.settle_by != status.settle_by {
-                    status.controls.check_settle_by(change.settle_by)?;
-                }
-                Changing::Send(snapshot.offer_change(&key, &record, change, Some(nonce))?, revision)
-            }
-        })
+    pub fn for_call(mut self, call: ChangeCall) -> Self {
+        self.change.set_call(call);
+        self
     }
 }
 
-enum Changing {
-    Done(Box<OfferStatus>),
-    /// It is for the offer at this revision.
-    Send(Withdrawal, u32),
-    Waits,
+fn look(
+    call: &Revising,
+    snapshot: &LedgerSnapshot,
+    party: &Party,
+    reference: &Reference,
+) -> Result<Found<OfferStatus>, CallError> {
+    use InstructionState as State;
+    if let Err(problem) = snapshot.check_hosts(party) {
+        return Ok(Found::Final(Err(problem)));
+    }
+    let (key, record) = snapshot.find_offer(party, reference)?.ok_or_else(|| unknown(party))?;
+    let status = snapshot.describe_offer(&key, record.clone(), &|_| false)?;
+    let (controls, now) = (status.controls, snapshot.offset());
+    let is_ending = status.state.is_final() || status.settle_by <= now;
+    let has_taken_effect = call.has_taken_effect(snapshot, controls.revision, is_ending);
+    let (change, stops) = match has_taken_effect {
+        true => (None, call.still_stops(controls.is_held, status.settle_by, now)),
+        false => (OfferChange::new(&record, &call.amendment, call.cancels), call.stops()),
+    };
+    let is_too_late = match status.state {
+        State::Cancelled | State::Expired | State::OVERLOADED if call.cancels => {
+            return Ok(Found::Final(Ok(status.into())));
+        }
+        State::Settled | State::Failed(_) if stops => true,
+        state => state.is_final() && change.is_some(),
+    };
+    if is_too_late {
+        let message = format!("The offer is {}, and stays so.", status.state.as_str());
+        return Ok(Found::Final(Err(Problem { message, ..Code::TooLate.into() })));
+    }
+    let next = match has_taken_effect {
+        true => Next::Answer,
+        false if change.is_some() && is_ending => return Ok(Found::Waits),
+        false => call.next(snapshot, controls.revision, change.is_none())?,
+    };
+    Ok(match next {
+        Next::Send if !is_ending => {
+            // A date may have moved beyond the deadline, and that must not block a hold.
+            if let Some(change) = change.filter(|it| it.settle_by != status.settle_by) {
+                if change.settle_by <= now {
+                    let what = "The new `settle_by` has passed. To end the offer now, cancel it";
+                    return Err(Problem::new(Code::InvalidRequest, what).into());
+                }
+                controls.check_settle_by(change.settle_by)?;
+            }
+            let change = change.unwrap_or_else(|| OfferChange::standing(&record));
+            Found::Send(
+                snapshot.offer_change(&key, &record, change, stops, call.nonce)?,
+                controls.revision,
+            )
+        }
+        Next::Wait if !is_ending => Found::Waits,
+        _ if stops && status.state == State::InFlight => Found::Waits,
+        _ if status.state.is_final() => Found::Final(Ok(status.into())),
+        _ => Found::Done(status.into()),
+    })
 }
 
 impl Command for ChangeOffer {
@@ -202,49 +202,17 @@ impl Command for ChangeOffer {
     }
 
     fn was_sent(&self) -> bool {
-        self.barrier.was_sent()
+        self.change.was_sent()
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
-        _: Duration,
+        age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<OfferStatus>, Problem> {
-        let nonce = self.barrier.carried_nonce(rng);
-        let (found, offset, is_fresh) = node.ask(|snapshot| {
-            snapshot.check_hosts(&self.party)?;
-            let found = match self.look(snapshot, nonce) {
-                Err(CallError::Problem(problem)) => Err(problem),
-                found => Ok(found?),
-            };
-            Ok((found, snapshot.offset(), self.barrier.has_passed(snapshot)?))
-        })?;
-        self.is_fresh |= is_fresh;
-        match found {
-            Ok(Changing::Done(status)) if self.is_fresh || status.state.is_final() => {
-                return Ok(Step::Done(*status));
-            }
-            Err(problem) if self.is_fresh || problem.code == Code::TooLate => return Err(problem),
-            Ok(Changing::Done(_)) | Err(_) => {
-                let tag = node.ask(|it| Ok(it.offer_tag(&self.party, &self.reference)))?;
-                if !node.is_sending(tag) {
-                    self.barrier.send_if_due(offset, node, rng)?;
-                }
-            }
-            Ok(Changing::Send(Withdrawal { whole, alone }, revision)) => {
-                // A refusal would say that no earlier send can still be sequenced.
-                if whole.class != Class::Urgent && !self.was_sent() {
-                    node.admit(&whole, Work::Unpaced).map_err(|it| admission::refusal(it, rng))?;
-                }
-                let until = whole.expires_at;
-                node.send(whole)?;
-                self.sent = Some((revision, until));
-                self.barrier.was_carried(offset);
-                alone.map_or(Ok(()), |it| node.send(it))?;
-            }
-            Ok(Changing::Waits) => {}
-        }
-        Ok(Step::WaitingAt(offset))
+        let Self { party, reference, change } = self;
+        let filing_tag = |it: &LedgerSnapshot| it.offer_tag(party, reference);
+        change.step(node, age, rng, filing_tag, |call, it| look(call, it, party, reference))
     }
 }

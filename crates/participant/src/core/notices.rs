@@ -84,8 +84,12 @@ impl Step<'_> {
                 Notice::Amendment { party, key, amendment, barrier }
                     if is_own(party) && has_controls =>
                 {
-                    self.on_controls_amended(&(party.clone(), key.clone()), amendment, now)?;
-                    barrier.map_or(Ok(()), |nonce| self.pass_barrier(nonce))?;
+                    self.on_amendment_notice(
+                        &(party.clone(), key.clone()),
+                        amendment,
+                        *barrier,
+                        now,
+                    )?;
                 }
                 Notice::RevisedAllegement { from, key, settle_by, timing, to }
                     if speaks_for(from) && has_controls =>

@@ -3,6 +3,7 @@
 pub mod admission;
 pub(crate) mod amend;
 pub(crate) mod cancel;
+mod change_log;
 pub(crate) mod dedup;
 pub(crate) mod follow_up;
 pub(crate) mod mandates;

@@ -148,13 +148,19 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');
 /// What has been used of those that have a total limit. A row outlasts its mandate, until the next
-/// grant with a total limit replaces it.
+/// grant starts the count afresh.
 pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
 /// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
 pub const MANDATE_CHANGES: Table<DedupKey, Offset> = Table::new(b'r');
 /// The offset of each grantor's latest, at its own node.
 pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
+/// The offset and the nonce of the last change of each mandate, instruction and offer of a party here, from
+/// format 6 on. See [`change_log`](super::change_log).
+pub const LAST_CHANGES: Table<DedupKey, (Offset, Option<u64>)> = Table::new(0x1a);
+/// The nonces of the amendments and requests to cancel that have taken effect. None is ever pruned, since a
+/// copy may come at any time.
+pub const AMENDMENTS: Table<(DedupKey, u64), ()> = Table::new(0x1b);
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.
 pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.

@@ -23,6 +23,8 @@ struct Request {
     /// Whether it also gives the hostile member every right but the one that it attacks with.
     tempts_the_hostile_member: bool,
     was_handed_in: bool,
+    /// How far its grantor had seen the log when it last decided on it.
+    as_of: Offset,
     confirmed_at: Option<Offset>,
     /// It grants a mandate that lapsed before it could be sequenced.
     is_refused: bool,
@@ -122,6 +124,7 @@ impl Mandates {
             change,
             tempts_the_hostile_member,
             was_handed_in: false,
+            as_of: env.witness.log.head().offset,
             confirmed_at: None,
             is_refused: false,
         };
@@ -144,7 +147,7 @@ impl Mandates {
         };
         let later = (!request.was_handed_in).then(|| request.put_off_unknown(env, &directory));
         request.was_handed_in = true;
-        let command = ChangeMandates::new(request.to_ledger(env, index));
+        let command = ChangeMandates::new(request.to_ledger(env, index)).as_of(Some(request.as_of));
         self.calls.push((index, Call::new(env, process, command)));
         env.tally.count(Group::Calls, "changes of mandates");
         let patience = env.dice.pick(&[millis(5), millis(300), millis(1_000)]);
@@ -174,6 +177,11 @@ impl Mandates {
                     let has_lapsed = request.change.grant.iter().any(|it| it.2.expires_at <= now);
                     require!(has_lapsed, "a mandate was refused: {problem}");
                     request.is_refused = true;
+                }
+                // The grantor lists its mandates, and decides the same again.
+                Err(problem) if problem.code == Code::IdConflict => {
+                    require!(!request.change.grant.is_empty(), "a revocation met {problem}");
+                    request.as_of = env.witness.log.head().offset;
                 }
                 Err(problem) if env.is_too_early(&problem) => {}
                 Err(problem) => require!(problem.retryable(), "a mandate was refused: {problem}"),

@@ -8,7 +8,7 @@ use ledger::{
     Amendment, Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Offer,
     OfferDirection, OfferStatus, OfferTerms, Offset, Party, Priority, Problem, Term, TradeKey,
 };
-use participant::{ChangeOffer, MakeOffer, SubmitCommand};
+use participant::{ChangeCall, ChangeOffer, MakeOffer, SubmitCommand};
 use seal::{Directory, Listing};
 use workload::trace::ParticipantId;
 
@@ -237,10 +237,13 @@ impl Desks {
         let process = waiting.as_ref().map_or_else(|| env.dice.pick(&twins), DeskCall::process);
         let mut patience = env.dice.span(millis(1), millis(100));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
-            let mut call = waiting.map_or_else(|| task.begin(env, node), |it| Ok(Ok(it)))?;
+            let id = format!("{index}-{}", script.tasks.len());
+            let mut call = waiting.map_or_else(|| task.begin(env, node, id), |it| Ok(Ok(it)))?;
             match call.as_mut().map_or_else(|it| Ok(Err(it.clone())), |it| it.poll(env, node))? {
                 Ok(None) => script.call = call.ok(),
                 Err(problem) if problem.retryable() => {}
+                // The desk reads the status, and decides the same again.
+                Err(problem) if problem.code == Code::IdConflict && task.gives_way() => {}
                 answer => {
                     narrate!(env, "{task:?} is answered with {answer:?}");
                     match answer {
@@ -281,9 +284,13 @@ impl Task {
         &self,
         env: &Environment,
         node: &ParticipantNode,
+        id: String,
     ) -> Checked<Result<DeskCall, Problem>> {
         let fund = |it| DeskCall::Fund(Call::new(env, node.process, SubmitCommand::new(it, false)));
-        let change = |it| Ok(DeskCall::Change(Call::new(env, node.process, it)));
+        let change = |it: ChangeOffer| {
+            let command = it.for_call(ChangeCall { id, ..ChangeCall::default() });
+            Ok(DeskCall::Change(Call::new(env, node.process, command)))
+        };
         let term = Term::SettleBy(Offset::MAX);
         Ok(match self {
             Self::Instruct(side) => node.ask(|it| it.instruct(side.clone(), term))?.map(fund),
@@ -300,6 +307,10 @@ impl Task {
                 change(ChangeOffer::cancel(it.terms.party.clone(), it.reference.clone()))
             }
         })
+    }
+
+    fn gives_way(&self) -> bool {
+        matches!(self, Self::Amend(_, it) if it.hold != Some(true))
     }
 
     /// Its time may have passed while the node was away, or its offer may have ended.

@@ -110,9 +110,12 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         let (client, grantor) = (&connection.client, connection.party()?);
         let now = client.now().await?;
         let chosen = expires_at.map(Offset).or(lasts.map(|span| now.plus(span)));
-        let counted = match total_limit {
-            Some(_) => expiries_of_totals(client, grantor, &grantee, now).await?,
-            None => BTreeMap::new(),
+        let (as_of, counted) = match total_limit {
+            Some(_) => {
+                let listed = expiries_of_totals(client, grantor, &grantee, now).await?;
+                (Some(listed.offset), listed.value)
+            }
+            None => (None, BTreeMap::new()),
         };
         let mut by_expiry = BTreeMap::<_, Vec<_>>::new();
         let (mut amended, mut refilled) = (Vec::new(), Vec::new());
@@ -131,7 +134,7 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
             let terms = MandateTerms { rights, limit, total_limit, expires_at };
             Mandate { grantee: grantee.clone(), instruments, terms }
         }));
-        let offset = client.set_mandates(grantor, &mandates, &[]).await?;
+        let offset = client.set_mandates_as_of(as_of, grantor, &mandates, &[]).await?;
 
         let earliest = mandates[0].terms.expires_at;
         let mut text = format!(
@@ -157,16 +160,17 @@ async fn expiries_of_totals(
     grantor: &Party,
     grantee: &Party,
     now: Offset,
-) -> Result<BTreeMap<Instrument, Offset>, Failure> {
+) -> Result<AsOf<BTreeMap<Instrument, Offset>>, Failure> {
     client.resume_from(now);
     let mut expiries = BTreeMap::new();
-    for MandateStatus { mandate, .. } in client.mandates(grantor, Some(grantee)).await?.value {
+    let AsOf { offset, value } = client.mandates(grantor, Some(grantee)).await?;
+    for MandateStatus { mandate, .. } in value {
         let Mandate { instruments, terms, .. } = mandate;
         if terms.total_limit.is_some() {
             expiries.extend(instruments.into_iter().map(|it| (it, terms.expires_at)));
         }
     }
-    Ok(expiries)
+    Ok(AsOf { offset, value: expiries })
 }
 
 fn revoke(arguments: Revoke, output: Output) -> Result<ExitCode, Failure> {

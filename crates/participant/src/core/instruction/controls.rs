@@ -11,6 +11,7 @@ use crate::Topic;
 use crate::core::Step;
 use crate::core::consequence::Consequence;
 use crate::matching::{needs_under, window};
+use crate::state::change_log::Changeable;
 use crate::state::high_needs;
 use crate::state::schema::{
     ControlRecord, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Lane, LocalTrade,
@@ -35,6 +36,32 @@ impl Step<'_> {
             self.keep_to_date(control)?;
         }
         Ok(())
+    }
+
+    /// The nonce is its call's read barrier, and is recorded for good if the amendment takes a revision.
+    pub(crate) fn on_amendment_notice(
+        &mut self,
+        case: &InstructionKey,
+        amendment: &Amendment,
+        nonce: Option<u64>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let revision = |step: &Self| {
+            INSTRUCTION_RECORDS
+                .get(&step.db, case)
+                .map(|life| life.map(|it| it.controls().revision))
+        };
+        let before = revision(self)?;
+        self.on_controls_amended(case, amendment, now)?;
+        if revision(self)? != before {
+            Changeable::instruction(&case.0, &case.1).note_amendment(
+                &mut self.db,
+                self.context,
+                nonce,
+                now,
+            );
+        }
+        nonce.map_or(Ok(()), |it| self.pass_barrier(it))
     }
 
     /// It does nothing to an instruction that is over, or that has another revision than the amendment

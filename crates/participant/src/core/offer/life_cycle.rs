@@ -24,6 +24,7 @@ use crate::Topic;
 use crate::core::Step;
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::state::book::{Book, BookEntry};
+use crate::state::change_log::Changeable;
 use crate::state::schema::{
     Advice, Bond, Expiry, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, OFFER_CHANGES,
     OFFER_COUNTS, OFFER_LINKS, OFFERS, OPEN_OFFERS, OfferId, OfferKey, OfferLink, OfferName,
@@ -53,7 +54,7 @@ impl Step<'_> {
                 barrier.iter().try_for_each(|nonce| self.pass_barrier(*nonce))?;
                 self.update_offer(key, now, |step, record| {
                     told.iter().try_for_each(|told| step.note_advice(record, *told, now))?;
-                    step.change_offer(record, change, now)
+                    step.change_offer(record, change, *barrier, now)
                 })
             }
             OfferNotice::Advised { key, told } if is_own(&key.0) => {
@@ -125,6 +126,7 @@ impl Step<'_> {
         &mut self,
         record: &mut OfferRecord,
         change: &OfferChange,
+        nonce: Option<u64>,
         now: Offset,
     ) -> Result<(), StoreError> {
         let is_next =
@@ -132,6 +134,8 @@ impl Step<'_> {
         if !is_next || record.state.is_final() || record.offer.settle_by < now {
             return Ok(());
         }
+        let subject = Changeable::offer(&record.offer.terms.party, &record.offer.reference);
+        subject.note_amendment(&mut self.db, self.context, nonce, now);
         if let Some(retraction) = change.retraction(record) {
             self.effects.note_offer_change(&record.offer, retraction, now);
         }

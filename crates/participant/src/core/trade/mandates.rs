@@ -14,8 +14,12 @@
 //! request that only they leave no room for does not wait, as it would for funds: while it waited it
 //! would reserve the grantor's funds, and a grantee could freeze far more than its total.
 
+use base::version::Feature;
 use commit::Reason;
-use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
+use ledger::{
+    Instrument, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Party, Revocation, Right,
+    Rights,
+};
 use store::StoreError;
 use stream::{DedupKey, Delivery, MemberId};
 
@@ -23,6 +27,7 @@ use crate::core::notices::MAX_NOTICES;
 use crate::core::trade::confirm::CheckError;
 use crate::core::{Step, Topic};
 use crate::notice::tag_of_share;
+use crate::state::change_log::{self, Changeable};
 use crate::state::schema::{
     BUDGETS, Budget, Direction, Draw, LAST_MANDATE_CHANGE, LocalTrade, MANDATE_CHANGES, MandateKey,
     PendingRequest, UNTOLD_REVOCATIONS,
@@ -44,6 +49,7 @@ impl Step<'_> {
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
+                        self.note_each(grantor, revoke, grant, tag, delivery.timestamp);
                         let tag = if is_whole { *tag } else { tag_of_share(*tag, recipient) };
                         self.note_change(grantor, &tag, delivery.timestamp);
                     }
@@ -74,8 +80,54 @@ impl Step<'_> {
                 }
             }
         }
+        self.note_each(grantor, revoke, &[], tag, now);
         self.note_change(grantor, tag, now);
         Ok(())
+    }
+
+    /// A revocation counts even if nothing was on file, since a grant may be on its way.
+    fn note_each(
+        &mut self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        grant: &[Mandate],
+        tag: &DedupKey,
+        now: Offset,
+    ) {
+        let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments));
+        for (grantee, instruments) in
+            revoked.chain(grant.iter().map(|it| (&it.grantee, &it.instruments)))
+        {
+            let all = instruments.is_empty().then(|| Changeable::all_mandates(grantor, grantee));
+            for subject in
+                instruments.iter().map(|it| Changeable::mandate(grantor, grantee, it)).chain(all)
+            {
+                subject.note_change(
+                    &mut self.db,
+                    self.context,
+                    Some(change_log::nonce_of(*tag)),
+                    now,
+                );
+            }
+        }
+    }
+
+    /// The count starts at zero only after a revocation or with another expiry, whether or not each grant in
+    /// between has a total. Until format 6, one that had none ended it too.
+    fn needs_fresh_budget(
+        &mut self,
+        key: &MandateKey,
+        new: MandateTerms,
+    ) -> Result<bool, StoreError> {
+        let old =
+            self.cache.mandates.get(&self.db, key)?.filter(|it| it.expires_at == new.expires_at);
+        if !self.context.protocol().allows(Feature::OrderedChanges) {
+            return Ok(new.total_limit.is_some() && old.is_none_or(|it| it.total_limit.is_none()));
+        }
+        Ok(match BUDGETS.get(&self.db, key)? {
+            Some(_) => old.is_none(),
+            None => new.total_limit.is_some(),
+        })
     }
 
     fn note_change(&mut self, grantor: &Party, tag: &DedupKey, now: Offset) {
@@ -98,26 +150,24 @@ impl Step<'_> {
         }
         let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
         let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
-        let directory = &self.context.directory;
-        let is_recipients = |instrument: &&Instrument| {
+        let is_recipients = |Context { directory, .. }: &Context, instrument: &Instrument| {
             directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(&it, recipient))
         };
         // Each change touches only keys that the directory vouches for. Nothing here scans, or a
         // stranger could leave tombstones and then have us walk over them again and again.
         for (grantee, instruments, terms) in revoked.chain(granted) {
-            if directory.host(grantee).is_err() {
+            if self.context.directory.host(grantee).is_err() {
                 continue;
             }
-            for instrument in instruments.iter().filter(is_recipients) {
+            for instrument in instruments {
+                if !is_recipients(self.context, instrument) {
+                    continue;
+                }
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if let Some(new) = terms.filter(|it| it.total_limit.is_some()) {
-                    let old = self.cache.mandates.get(&self.db, &key)?;
-                    if old.is_none_or(|it| {
-                        it.total_limit.is_none() || it.expires_at != new.expires_at
-                    }) {
-                        let fresh = Budget { since: now, ..Budget::default() };
-                        BUDGETS.put(&mut self.db, &key, &fresh);
-                    }
+                if let Some(new) = terms
+                    && self.needs_fresh_budget(&key, new)?
+                {
+                    BUDGETS.put(&mut self.db, &key, &Budget { since: now, ..Budget::default() });
                 }
                 if self.context.hosts(grantor) {
                     let old = self.cache.mandates.get(&self.db, &key)?;

@@ -1,8 +1,6 @@
 //! Amending an instruction. The notice names the revision that it was made for, so it applies once.
 
-use ledger::{
-    Amendment, Code, InstructionState, InstructionStatus, Offset, Party, Problem, Term, TradeKey,
-};
+use ledger::{Amendment, Code, Offset, Party, Problem, Term, TradeKey};
 
 use crate::Notice;
 use crate::matching::MatchState;
@@ -10,56 +8,38 @@ use crate::snapshot::queries::instructions::unknown;
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
 use crate::state::schema::Timing;
 
-pub enum Amending {
-    /// The instruction is as the amendment asks, and no attempt that it would have stopped is in flight.
-    Done(Box<InstructionStatus>),
-    /// It is for the instruction at this revision, and may be sent any number of times. It is urgent
-    /// only if it takes consent back.
-    Send(Withdrawal, u32),
-    /// An attempt is in flight. A hold counts if that aborts, and an instruction that was cancelled or
-    /// has passed its deadline ends with it.
-    AwaitsOutcome,
-}
-
 impl LedgerSnapshot<'_> {
-    /// Call this at first, and whenever the trade has been touched, until it is done or fails.
-    pub(crate) fn amend(
-        &self,
-        party: &Party,
-        key: &TradeKey,
-        amendment: &Amendment,
-        barrier: Option<u64>,
-    ) -> Answer<Amending> {
+    pub(crate) fn amendable(&self, party: &Party, key: &TradeKey) -> Answer<MatchState> {
         self.check_hosts(party)?;
         self.check_allows_controls()?;
         let match_state = MatchState::read(self.db, &(party.clone(), key.clone()))?;
         let match_state = match_state.ok_or_else(|| unknown(party, key))?;
         match_state.check_has_no_offer()?;
-        let (life, controls) = (&match_state.life, match_state.life.controls());
-        let Term::SettleBy(settle_by) = life.term else {
+        if !match_state.life.term.retries() {
             let rule = "Only an instruction with a settle-by time can be amended";
             return Err(Problem::new(Code::InvalidRequest, rule).into());
-        };
-        let (fate, is_met) = (life.fate(self.offset), amendment.is_met_by(controls, settle_by));
-        let holds = amendment.hold == Some(true);
-        match fate {
-            Some(InstructionState::Settled) if holds => {
-                return Err(too_late(InstructionState::Settled).into());
-            }
-            Some(state) if state.is_final() && !is_met => return Err(too_late(state).into()),
-            // The revision may be this amendment's own, since a deadline that has passed on its way
-            // to the log is stored as the time at which it was sequenced.
-            _ if !is_met && settle_by <= self.offset => return Ok(Amending::AwaitsOutcome),
-            _ => check_revision(controls.revision, amendment, is_met)?,
         }
-        Ok(match fate {
-            Some(InstructionState::InFlight) if is_met && holds => Amending::AwaitsOutcome,
-            _ if is_met => Amending::Done(self.instruction(party, key, &|_| false)?.into()),
-            _ if life.is_cancelling => Amending::AwaitsOutcome,
-            _ => {
-                Amending::Send(self.amendment(&match_state, amendment, barrier)?, controls.revision)
-            }
-        })
+        Ok(match_state)
+    }
+
+    /// Makes a hold or an earlier deadline again that the log has lost. It is `None` if the instruction ends anyway.
+    pub(crate) fn restriction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        owed: &Amendment,
+    ) -> Answer<Option<Withdrawal>> {
+        let match_state = self.amendable(party, key)?;
+        (!self.is_ending(&match_state))
+            .then(|| self.amendment(&match_state, owed, None))
+            .transpose()
+    }
+
+    /// Whether the instruction is over, or will be with the attempt that is in flight.
+    pub(crate) fn is_ending(&self, MatchState { life, .. }: &MatchState) -> bool {
+        life.is_cancelling
+            || life.term.end() <= self.offset
+            || life.fate(self.offset).is_some_and(|it| it.is_final())
     }
 
     /// Refuses a new deadline that would end the instruction without a chance to settle.
@@ -86,7 +66,8 @@ impl LedgerSnapshot<'_> {
     }
 
     /// An extension takes its allegement along, or the others might end at the old deadline after all.
-    fn amendment(
+    /// It is urgent only if it takes consent back.
+    pub(crate) fn amendment(
         &self,
         match_state: &MatchState,
         amendment: &Amendment,
@@ -104,31 +85,9 @@ impl LedgerSnapshot<'_> {
             notices.extend(self.allegement_notices(side, match_state, term, Some(timing))?);
         }
         let whole = self.notices(notices, &("amendment", party, key, controls.revision), end)?;
-        match amendment.restriction(controls, end) {
-            Some(_) => self.withdrawal(whole, own),
-            None => Ok(Withdrawal { whole, alone: None }),
+        match amendment.hold == Some(true) || amendment.restriction(controls, end).is_some() {
+            true => self.withdrawal(whole, own),
+            false => Ok(Withdrawal { whole, alone: None }),
         }
     }
-}
-
-/// The next revision passes if it is as the amendment asks, since the call may be a retry.
-pub(crate) fn check_revision(
-    revision: u32,
-    amendment: &Amendment,
-    is_met: bool,
-) -> Result<(), Problem> {
-    match amendment.if_revision {
-        Some(named) if named != revision && !(is_met && revision.checked_sub(1) == Some(named)) => {
-            let message = format!(
-                "The revision is {revision} and not {named}, so nothing was amended. Read the \
-                 status again before you decide."
-            );
-            Err(Problem { message, ..Code::IdConflict.into() })
-        }
-        _ => Ok(()),
-    }
-}
-
-fn too_late(state: InstructionState) -> Problem {
-    Problem::new(Code::TooLate, format!("The instruction is {}", state.as_str()))
 }

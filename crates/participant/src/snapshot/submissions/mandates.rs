@@ -19,6 +19,7 @@ use stream::{DedupKey, MemberId, Submission};
 
 use crate::notice::{Notice, count_changes, tag_of_share};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal, check_size};
+use crate::state::change_log;
 use crate::state::schema::{
     Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, UNTOLD_REVOCATIONS,
 };
@@ -53,8 +54,12 @@ impl LedgerSnapshot<'_> {
             fits.then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, what))
         };
         check_count(revoke)?;
-        let (all, named): (Vec<_>, Vec<_>) =
+        let (all, mut named): (Vec<_>, Vec<_>) =
             revoke.iter().cloned().partition(|it| it.instruments.is_empty());
+        // This node notes that all were revoked, so that no grant which is on its way comes after that.
+        if change_log::is_kept(self.context) {
+            named.extend(all.iter().cloned());
+        }
         let served = self.served_hosts(change)?;
         let untold = self.untold_revocations(grantor, grant, &served)?;
         let (on_file, is_all) =
@@ -65,7 +70,7 @@ impl LedgerSnapshot<'_> {
         }
         // A change that will be refused must revoke nothing.
         self.submissions_of(change, named, grant, tag, &served)?;
-        let tag = self.dedup_key(&("instalment", tag));
+        let tag = self.instalment_tag(change);
         if on_file.is_empty() {
             // This node has made these already, so only their issuers' nodes need them.
             let told = self.submissions_of(change, untold, &[], tag, &served)?;
@@ -76,7 +81,7 @@ impl LedgerSnapshot<'_> {
 
     /// The issuers' nodes that have had their grants from a send of which another share was void. They
     /// are told nothing more, or a total would start afresh twice.
-    fn served_hosts(&self, change: &MandateChange) -> Answer<BTreeSet<MemberId>> {
+    pub(super) fn served_hosts(&self, change: &MandateChange) -> Answer<BTreeSet<MemberId>> {
         let granted = change.grant.iter().flat_map(|it| &it.instruments);
         let hosts = BTreeSet::from_iter(granted.filter_map(|it| self.issuers_host(it).ok()));
         let (tag, mut served) = (self.receipt_tag(change), BTreeSet::new());
@@ -98,6 +103,10 @@ impl LedgerSnapshot<'_> {
         let grantor = &change.grantor;
         let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
         for Revocation { grantee, instruments } in &spelt_out {
+            if instruments.is_empty() {
+                let all = Revocation { grantee: grantee.clone(), instruments: Vec::new() };
+                shares.entry(self.context.me()).or_default().0.push(all);
+            }
             for (host, instruments) in self.split_by_host(grantee, instruments)? {
                 let share = Revocation { grantee: grantee.clone(), instruments };
                 shares.entry(host).or_default().0.push(share);
@@ -197,7 +206,11 @@ impl LedgerSnapshot<'_> {
         Ok(LAST_MANDATE_CHANGE.get(self.db, grantor)?.unwrap_or_default())
     }
 
-    fn receipt_tag(
+    pub(super) fn instalment_tag(&self, change: &MandateChange) -> DedupKey {
+        self.dedup_key(&("instalment", self.receipt_tag(change)))
+    }
+
+    pub(super) fn receipt_tag(
         &self,
         MandateChange { grantor, revoke, grant, id, .. }: &MandateChange,
     ) -> DedupKey {

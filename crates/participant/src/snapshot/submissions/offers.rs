@@ -66,6 +66,7 @@ impl LedgerSnapshot<'_> {
         key: &OfferKey,
         record: &OfferRecord,
         mut change: OfferChange,
+        stops: bool,
         barrier: Option<u64>,
     ) -> Answer<Withdrawal> {
         let revision = record.offer.controls.revision.checked_add(1);
@@ -89,9 +90,10 @@ impl LedgerSnapshot<'_> {
             &("offer change", subject(key, &name), revision),
             record.offer.settle_by,
         )?;
-        match change.retraction(record) {
-            Some(_) => self.withdrawal(whole, notice(None)),
-            None => Ok(Withdrawal { whole, alone: None }),
+        // A hold on what is held already must get through as well.
+        match change.retraction(record).is_some() || stops {
+            true => self.withdrawal(whole, notice(None)),
+            false => Ok(Withdrawal { whole, alone: None }),
         }
     }
 
@@ -125,7 +127,7 @@ impl LedgerSnapshot<'_> {
         let owed =
             lost.restriction(record.offer.controls, record.offer.settle_by).unwrap_or_default();
         let change = OfferChange::new(&record, &owed, cancels);
-        change.map(|it| self.offer_change(&key, &record, it, None)).transpose()
+        change.map(|it| self.offer_change(&key, &record, it, true, None)).transpose()
     }
 
     pub(crate) fn owed_advice(&self, key: &OfferKey) -> Answer<Option<Submission>> {

@@ -2,17 +2,14 @@ package harbourline;
 
 import com.google.protobuf.Message;
 import harbourline.v1.LedgerOuterClass.Deadline;
-import harbourline.v1.LedgerOuterClass.Hold;
 import harbourline.v1.LedgerOuterClass.Problem;
 import harbourline.v1.LedgerOuterClass.Status;
 import harbourline.v1.LedgerOuterClass.TradeStatus;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * One call that changes something, with the deadline that the client chooses if the caller gave
@@ -32,7 +29,7 @@ final class Change<Q extends Message, A extends Message> {
   Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
     this.calls = calls;
     this.method = method;
-    this.request = Fields.spokenFor(calls.party(), request);
+    this.request = Ties.tie(calls, Fields.spokenFor(calls.party(), request));
   }
 
   A make() {
@@ -43,55 +40,6 @@ final class Change<Q extends Message, A extends Message> {
   A makeWithin(Duration span) {
     return explained(
         () -> sendBy("settle_by", mark(calls.timeAfter(span), span), it -> mayHaveSpan(it, span)));
-  }
-
-  /** Ties an amendment other than a hold to a revision, so that no retry undoes a later one. */
-  A amendOnce(Supplier<A> read) {
-    if (Fields.isSet(request, "if_revision") || asks(Hold.HOLD_ON)) {
-      return make();
-    }
-    int revision = 0;
-    try {
-      revision = revisionOf(read.get());
-    } catch (ProblemException failure) {
-      if (failure.code().equals("PERMISSION_DENIED")) {
-        return make();
-      } else if (!Set.of("UNKNOWN_INSTRUCTION", "UNKNOWN_OFFER").contains(failure.code())) {
-        throw failure;
-      }
-    }
-    while (true) {
-      request = Fields.with(request, "if_revision", revision);
-      try {
-        return make();
-      } catch (ProblemException failure) {
-        if (!failure.code().equals("ID_CONFLICT")) {
-          throw failure;
-        }
-        A status = read.get();
-        // It takes two revisions for an amendment to be made and undone.
-        int passed = revisionOf(status) - revision;
-        if (!(passed == 1 || (passed > 1 && isMetBy(status)))) {
-          throw failure;
-        }
-        revision += passed;
-      }
-    }
-  }
-
-  private static int revisionOf(Message status) {
-    return (Integer) Fields.get(status, "revision");
-  }
-
-  private boolean asks(Hold hold) {
-    return Fields.get(request, "hold").equals(hold.getValueDescriptor());
-  }
-
-  private boolean isMetBy(A status) {
-    return !(asks(Hold.HOLD_OFF) && Fields.isSet(status, "hold"))
-        && Stream.of("priority", "settle_by")
-            .filter(name -> Fields.isSet(request, name))
-            .allMatch(name -> Fields.get(request, name).equals(Fields.get(status, name)));
   }
 
   private A explained(Supplier<A> sending) {

@@ -58,7 +58,6 @@ import io.grpc.ClientInterceptor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -161,14 +160,7 @@ public final class Client implements AutoCloseable {
 
   /** Holds or releases an instruction, or changes its priority or the party's deadline. */
   public InstructionStatus amendInstruction(AmendInstructionRequest request) {
-    GetInstructionRequest read =
-        GetInstructionRequest.newBuilder()
-            .setParty(request.getParty())
-            .setCoordinator(request.getCoordinator())
-            .setTradeId(request.getTradeId())
-            .build();
-    return new Change<>(calls, LedgerGrpc.getAmendInstructionMethod(), request)
-        .amendOnce(() -> getInstruction(read));
+    return new Change<>(calls, LedgerGrpc.getAmendInstructionMethod(), request).make();
   }
 
   /** Withdraws an instruction, or throws {@code TOO_LATE} if its trade is in flight or settled. */
@@ -191,13 +183,7 @@ public final class Client implements AutoCloseable {
 
   /** Changes what is given. Lifting the hold also withdraws the party's request to cancel. */
   public Offer amendOffer(AmendOfferRequest request) {
-    GetOfferRequest read =
-        GetOfferRequest.newBuilder()
-            .setParty(request.getParty())
-            .setReference(request.getReference())
-            .build();
-    return new Change<>(calls, LedgerGrpc.getAmendOfferMethod(), request)
-        .amendOnce(() -> getOffer(read));
+    return new Change<>(calls, LedgerGrpc.getAmendOfferMethod(), request).make();
   }
 
   /** Cancels an unmatched offer. A matched one is on hold until the counterparty cancels too. */
@@ -207,11 +193,7 @@ public final class Client implements AutoCloseable {
 
   /** Grants, replaces or revokes mandates. It chooses a change's id and expiry, unless you have. */
   public SetMandatesResponse setMandates(SetMandatesRequest request) {
-    String id =
-        request.getChangeId().isEmpty() ? UUID.randomUUID().toString() : request.getChangeId();
-    return new Change<>(
-            calls, LedgerGrpc.getSetMandatesMethod(), request.toBuilder().setChangeId(id).build())
-        .make();
+    return new Change<>(calls, LedgerGrpc.getSetMandatesMethod(), request).make();
   }
 
   /**

@@ -42,8 +42,7 @@ final class Exchange {
     this.calls = calls;
     answers = new ExchangeResponse[requests.size()];
     for (ExchangeRequest request : requests) {
-      FieldDescriptor field =
-          ExchangeRequest.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
+      FieldDescriptor field = fieldOf(request);
       if (field == null
           || request.hasCancel()
           || Fields.lacksDeadline((Message) request.getField(field))) {
@@ -63,6 +62,7 @@ final class Exchange {
   List<ExchangeResponse> run() {
     retries = calls.retries();
     try {
+      tieEach();
       while (!unsent.isEmpty()) {
         useOneStream();
         unsent.addAll(toRetry);
@@ -79,6 +79,30 @@ final class Exchange {
           .forEach(call -> answer(call, error));
     }
     return List.of(answers);
+  }
+
+  private static FieldDescriptor fieldOf(ExchangeRequest request) {
+    return ExchangeRequest.getDescriptor().findFieldByNumber(request.getCallCase().getNumber());
+  }
+
+  /** A call whose revision cannot be read fails, and the others go on. */
+  private void tieEach() {
+    ProblemException outage = null;
+    for (Call call : List.copyOf(unsent)) {
+      try {
+        if (outage != null && Ties.needsRevision(call.change())) {
+          throw outage;
+        }
+        Message tied = Ties.tie(calls, call.change());
+        ExchangeRequest request =
+            call.request().toBuilder().setField(fieldOf(call.request()), tied).build();
+        unsent.add(new Call(request, tied, call.doubt()));
+      } catch (ProblemException failure) {
+        answer(call, failure);
+        outage = failure.problem().getRetryable() ? failure : outage;
+      }
+      unsent.remove();
+    }
   }
 
   private void useOneStream() {

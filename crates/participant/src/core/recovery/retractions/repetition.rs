@@ -7,7 +7,6 @@ use store::{Read, StoreError};
 
 use super::{Consent, MAX_AT_ONCE, MAX_INSTRUMENTS, OFFER_ENDED, Retraction};
 use crate::matching::MatchState;
-use crate::snapshot::submissions::amend::Amending;
 use crate::snapshot::{Cancelling, Withdrawal};
 use crate::state::schema::MANDATES;
 use crate::{CallError, Context, LedgerSnapshot, MandateChange};
@@ -93,11 +92,9 @@ impl Owed<'_> {
         let Some(owed) = life.and_then(|it| lost.restriction(it.controls(), it.term.end())) else {
             return Ok(None);
         };
-        match self.snapshot.amend(self.party, key, &owed, None) {
-            Ok(Amending::Send(withdrawal, _)) => Ok(Some(withdrawal)),
-            Ok(Amending::Done(_) | Amending::AwaitsOutcome) => Ok(None),
+        match self.snapshot.restriction(self.party, key, &owed) {
             Err(CallError::Problem(_)) => self.cancellation(key),
-            Err(error) => Err(error),
+            found => found,
         }
     }
 

@@ -1,0 +1,244 @@
+//! The one rule for amending an instruction or an offer, and for asking to cancel an offer.
+//!
+//! **Invariant: a change takes effect at most once, never over one that its caller had not seen, and its answer
+//! says what it did.** Each notice is for one revision, and the log takes one for each. The core records its
+//! nonce, which all copies of a change share, so whichever replica reads the next revision knows whose it is.
+//! A change takes a revision even if it alters nothing, which ends all copies of earlier ones. Only a hold or a
+//! request to cancel is made again over a change that came after its call, since nothing may drop those.
+//! `models::changes` checks the rule.
+//!
+//! Until format 6 the nonce is remembered only among the read barriers, and the time of a change not at all.
+
+use std::time::Duration;
+
+use ledger::{Amendment, Code, Offset, Problem};
+use rand::CryptoRng;
+use stream::{Class, DedupKey, Work};
+
+use super::change_call::{CallStart, ChangeCall};
+use super::{Command, Node, ReadBarrier, Step};
+use crate::snapshot::Withdrawal;
+use crate::snapshot::submissions::admission;
+use crate::state::change_log::{self, Changeable};
+use crate::{CallError, LedgerSnapshot};
+
+/// Until format 6, a hold that is in force is sent for so many revisions at most, as its nonce may be forgotten each time.
+const MAX_UNRECORDED_SENDS: u32 = 3;
+
+/// What a call finds at one snapshot.
+pub(super) enum Found<T> {
+    Done(Box<T>),
+    /// No later snapshot would answer otherwise.
+    Final(Result<Box<T>, Problem>),
+    /// It is for this revision.
+    Send(Withdrawal, u32),
+    Waits,
+}
+
+/// What is left to do about a change that has not taken effect.
+pub(super) enum Next {
+    Send,
+    Wait,
+    /// All is as it asks, and it may take no revision.
+    Answer,
+}
+
+pub(super) struct Revising {
+    pub amendment: Amendment,
+    pub cancels: bool,
+    /// The log has the change, from this call or from another copy.
+    is_logged: bool,
+    pub nonce: Option<u64>,
+    subject: Changeable,
+    id: String,
+    start: CallStart,
+    /// The last change may have come after the call began.
+    is_overtaken: bool,
+    /// The revision for which it was last sent, and until when that may yet be sequenced.
+    sent: Option<(u32, Offset)>,
+    sends: u32,
+    barrier: ReadBarrier,
+    is_fresh: bool,
+}
+
+impl Revising {
+    pub fn new(subject: Changeable, amendment: Amendment, barrier: ReadBarrier) -> Self {
+        Self {
+            amendment,
+            cancels: false,
+            is_logged: false,
+            nonce: None,
+            subject,
+            id: String::new(),
+            start: CallStart::default(),
+            is_overtaken: false,
+            sent: None,
+            sends: 0,
+            barrier,
+            is_fresh: false,
+        }
+    }
+
+    pub fn set_call(&mut self, call: ChangeCall) {
+        (self.start, self.id) = (CallStart::of(&call), call.id);
+    }
+
+    pub fn was_sent(&self) -> bool {
+        self.has_sent_change() || self.barrier.was_sent()
+    }
+
+    pub fn has_sent_change(&self) -> bool {
+        self.sent.is_some()
+    }
+
+    pub fn stops(&self) -> bool {
+        self.cancels || self.amendment.hold == Some(true)
+    }
+
+    /// Until format 6, a notice that comes too late leaves its nonce all the same. So if what it changes
+    /// `is_ending`, its `revision` must have moved on as well.
+    pub fn has_taken_effect(
+        &self,
+        snapshot: &LedgerSnapshot,
+        revision: u32,
+        is_ending: bool,
+    ) -> bool {
+        let made_for = self.sent.map(|it| it.0).or(self.amendment.if_revision);
+        let is_sure = change_log::is_kept(snapshot.context()) || !is_ending;
+        self.is_logged && (is_sure || made_for.is_some_and(|it| it < revision))
+    }
+
+    /// For a change that has taken effect: whether a success would say that nothing can settle, so that an attempt
+    /// in flight decides the answer. A deadline that passes on its way is stored as the time at which it was sequenced.
+    pub fn still_stops(&self, is_held: bool, settle_by: Offset, now: Offset) -> bool {
+        let came_late =
+            self.amendment.settle_by.is_some_and(|it| it < settle_by && settle_by <= now);
+        self.stops() && is_held || came_late
+    }
+
+    /// For something that has this `revision`. If it `is_met`, it is as the change asks.
+    pub fn next(
+        &self,
+        snapshot: &LedgerSnapshot,
+        revision: u32,
+        is_met: bool,
+    ) -> Result<Next, Problem> {
+        let passed = self.sent.map_or(0, |(sent_for, _)| revision.saturating_sub(sent_for));
+        let insists = self.stops() && self.amendment.if_revision.is_none();
+        if passed > 0 && !change_log::is_kept(snapshot.context()) {
+            if is_met && (!insists || self.sends >= MAX_UNRECORDED_SENDS) {
+                return Ok(Next::Answer);
+            }
+            // To take effect and be undone takes two revisions.
+            if passed > 1 && !insists {
+                let what =
+                    "The amendment is not in force, but may have been before others followed it";
+                return Err(Problem::new(Code::Unavailable, what));
+            }
+        }
+        let conflict = |why: &str| {
+            let message =
+                format!("{why}, so nothing was amended. Read the status again before you decide.");
+            Err(Problem { message, ..Code::IdConflict.into() })
+        };
+        match self.amendment.if_revision {
+            // This may be a retry that has no id.
+            Some(named) if is_met && revision.checked_sub(1) == Some(named) => Ok(Next::Answer),
+            Some(named) if named != revision => {
+                conflict(&format!("The revision is {revision} and not {named}"))
+            }
+            None if self.gives_way() && is_met => Ok(Next::Answer),
+            None if self.gives_way() => conflict("Another change has come since this call began"),
+            _ if self.sent.is_some_and(|it| it.0 == revision && snapshot.offset() < it.1) => {
+                Ok(Next::Wait)
+            }
+            _ => Ok(Next::Send),
+        }
+    }
+
+    fn gives_way(&self) -> bool {
+        self.is_overtaken
+            && !self.is_logged
+            && !self.stops()
+            && self.amendment.if_revision.is_none()
+    }
+
+    fn read(
+        &mut self,
+        snapshot: &LedgerSnapshot,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), CallError> {
+        let asked = Amendment { if_revision: None, ..self.amendment };
+        let nonce = *self.nonce.get_or_insert_with(|| match self.id.is_empty() {
+            true => rng.next_u64(),
+            false => snapshot.change_nonce(&(&self.id, self.subject, asked, self.cancels)),
+        });
+        self.is_logged |= snapshot.was_amended_by(self.subject, nonce)?;
+        self.is_overtaken =
+            self.start.reckon(snapshot.offset(), age) < snapshot.last_changed_at(self.subject)?;
+        self.is_fresh |= self.is_logged
+            || self.barrier.has_passed(snapshot)?
+            || snapshot.has_passed_barrier(nonce)?;
+        Ok(())
+    }
+
+    /// A replica that lags may see a hold that its twin has lifted since, or not know the instruction at all. So
+    /// it answers only once it has read the change itself, or a read barrier. That waits for what has `filing_tag`.
+    pub fn step<T>(
+        &mut self,
+        node: &mut impl Node,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+        filing_tag: impl FnOnce(&LedgerSnapshot) -> DedupKey,
+        look: impl FnOnce(&Self, &LedgerSnapshot) -> Result<Found<T>, CallError>,
+    ) -> Result<Step<T>, Problem> {
+        let (found, offset) = node.ask(|snapshot| {
+            self.read(snapshot, age, rng)?;
+            let found = match look(self, snapshot) {
+                Err(CallError::Problem(problem)) => Err(problem),
+                found => Ok(found?),
+            };
+            Ok((found, snapshot.offset()))
+        })?;
+        match found {
+            Ok(Found::Final(answer)) => return answer.map(|it| Step::Done(*it)),
+            Ok(Found::Done(_)) | Err(_) if !self.is_fresh => {
+                let tag = node.ask(|it| Ok(filing_tag(it)))?;
+                if !node.is_sending(tag) {
+                    self.barrier.send_if_due(offset, node, rng)?;
+                }
+            }
+            Ok(Found::Done(status)) => return self.conclude(Ok(*status), node, age, rng),
+            Err(problem) => return self.conclude(Err(problem), node, age, rng),
+            Ok(Found::Send(Withdrawal { whole, alone }, revision)) => {
+                // A refusal would say that nothing of this call is on its way.
+                if whole.class != Class::Urgent && !self.was_sent() {
+                    node.admit(&whole, Work::Unpaced).map_err(|it| admission::refusal(it, rng))?;
+                }
+                let until = whole.expires_at;
+                node.send(whole)?;
+                (self.sent, self.sends) = (Some((revision, until)), self.sends + 1);
+                alone.map_or(Ok(()), |it| node.send(it))?;
+            }
+            Ok(Found::Waits) => {}
+        }
+        Ok(Step::WaitingAt(offset))
+    }
+
+    /// A change that seems to have overtaken the call may yet turn out to have come before it.
+    fn conclude<T>(
+        &mut self,
+        answer: Result<T, Problem>,
+        node: &mut impl Node,
+        age: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<T>, Problem> {
+        if self.gives_way()
+            && let Some(step) = self.start.sound(node, age, rng)?
+        {
+            return Ok(step);
+        }
+        answer.map(Step::Done)
+    }
+}

@@ -1,0 +1,65 @@
+//! What a call asks of [the record of changes](crate::state::change_log).
+
+use ledger::{Mandate, Offset};
+use serde::Serialize;
+
+use crate::MandateChange;
+use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::state::change_log::{Changeable, is_kept, nonce_of};
+use crate::state::schema::{BUDGETS, MANDATE_CHANGES, MANDATES};
+
+impl LedgerSnapshot<'_> {
+    /// It is the same at both twins.
+    pub(crate) fn change_nonce(&self, change: &impl Serialize) -> u64 {
+        nonce_of(self.dedup_key(&("change", change)))
+    }
+
+    pub(crate) fn was_amended_by(&self, subject: Changeable, nonce: u64) -> Answer<bool> {
+        match is_kept(self.context) {
+            true => Ok(subject.was_amended_by(self.db, nonce)?),
+            false => self.has_passed_barrier(nonce),
+        }
+    }
+
+    pub(crate) fn last_changed_at(&self, subject: Changeable) -> Answer<Offset> {
+        Ok(subject.last_change(self.db)?.map_or(Offset::ZERO, |(at, _)| at))
+    }
+
+    /// Whether one of these grants would undo another change, which was sequenced after `seen`.
+    pub(crate) fn grants_over_unseen(&self, change: &MandateChange, seen: Offset) -> Answer<bool> {
+        let grantor = &change.grantor;
+        if self.last_mandate_change(grantor)? <= seen {
+            return Ok(false);
+        }
+        let own =
+            [self.receipt_tag(change), self.instalment_tag(change)].map(|it| Some(nonce_of(it)));
+        let is_unseen = |it: Changeable| -> Answer<bool> {
+            Ok(it.last_change(self.db)?.is_some_and(|(at, by)| seen < at && !own.contains(&by)))
+        };
+        for Mandate { grantee, instruments, terms } in &change.grant {
+            let is_all_revoked = is_unseen(Changeable::all_mandates(grantor, grantee))?;
+            for instrument in instruments {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                let on_file = MANDATES.get(self.db, &key)?;
+                let has_changed = match is_kept(self.context) {
+                    true => {
+                        is_all_revoked
+                            || is_unseen(Changeable::mandate(grantor, grantee, instrument))?
+                    }
+                    // Only a mandate with a total leaves a trace of its revocation.
+                    false => on_file.is_none() && BUDGETS.get(self.db, &key)?.is_some(),
+                };
+                if has_changed && (on_file != Some(*terms) || !change.revoke.is_empty()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an instalment of the change, or some issuer's share of it, has taken effect.
+    pub(crate) fn has_begun(&self, change: &MandateChange) -> Answer<bool> {
+        Ok(MANDATE_CHANGES.get(self.db, &self.instalment_tag(change))?.is_some()
+            || !self.served_hosts(change)?.is_empty())
+    }
+}

@@ -1,0 +1,80 @@
+//! What the log has decided about amendments, requests to cancel and changes of mandates: which have taken
+//! effect, and when each thing was last changed. The core writes it, and only calls read it.
+
+use ledger::{Instrument, Offset, Party, Reference, TradeKey};
+use store::{Read, StoreError, Transaction};
+use stream::DedupKey;
+
+use crate::Context;
+use crate::state::schema::{AMENDMENTS, LAST_CHANGES};
+
+/// Something that its party can change. It is a hash of its names, so the rows are small.
+#[derive(Clone, Copy, serde::Serialize)]
+pub struct Changeable(DedupKey);
+
+impl Changeable {
+    pub fn instruction(party: &Party, key: &TradeKey) -> Self {
+        Self::named(format!("instruction\0{party}\0{}\0{}", key.submitter, key.id))
+    }
+
+    pub fn offer(party: &Party, reference: &Reference) -> Self {
+        Self::named(format!("offer\0{party}\0{reference}"))
+    }
+
+    pub fn mandate(grantor: &Party, grantee: &Party, instrument: &Instrument) -> Self {
+        Self::named(format!("mandate\0{grantor}\0{grantee}\0{instrument}"))
+    }
+
+    /// A revocation that names no instrument changes this, whatever is on file.
+    pub fn all_mandates(grantor: &Party, grantee: &Party) -> Self {
+        Self::named(format!("mandates\0{grantor}\0{grantee}"))
+    }
+
+    fn named(names: String) -> Self {
+        let hash = blake3::hash(names.as_bytes());
+        Self(DedupKey(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
+    }
+
+    /// The offset and the nonce of its last change.
+    pub fn last_change(self, db: &dyn Read) -> Result<Option<(Offset, Option<u64>)>, StoreError> {
+        LAST_CHANGES.get(db, &self.0)
+    }
+
+    pub fn was_amended_by(self, db: &dyn Read, nonce: u64) -> Result<bool, StoreError> {
+        Ok(AMENDMENTS.get(db, &(self.0, nonce))?.is_some())
+    }
+
+    pub fn note_change(
+        self,
+        db: &mut Transaction,
+        context: &Context,
+        nonce: Option<u64>,
+        now: Offset,
+    ) {
+        if is_kept(context) {
+            LAST_CHANGES.put(db, &self.0, &(now, nonce));
+        }
+    }
+
+    pub fn note_amendment(
+        self,
+        db: &mut Transaction,
+        context: &Context,
+        nonce: Option<u64>,
+        now: Offset,
+    ) {
+        self.note_change(db, context, nonce, now);
+        if let Some(nonce) = nonce.filter(|_| is_kept(context)) {
+            AMENDMENTS.put(db, &(self.0, nonce), &());
+        }
+    }
+}
+
+/// Until format 6, the store has none of these rows.
+pub fn is_kept(context: &Context) -> bool {
+    context.protocol().allows(base::version::Feature::OrderedChanges)
+}
+
+pub fn nonce_of(tag: DedupKey) -> u64 {
+    u64::from_be_bytes(*tag.0.first_chunk().expect("it has 16 bytes"))
+}

@@ -1,0 +1,219 @@
+//! A change takes effect at most once, never over one that its caller had not seen, and its answer says what it did.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::{Protocol, Version};
+use harbourline_simulator::stage::{Stage, key, legs, member, offer, party, trade};
+use ledger::{
+    Amendment, Amount, Code, Controls, Instruction, Mandate, MandateTerms, Offer, Offset, Outcome,
+    Rights, Term,
+};
+use participant::{Amend, ChangeCall, ChangeMandates, ChangeOffer, Command, PendingCommand, Poll};
+
+const MOMENT: Duration = Duration::from_millis(20);
+const HOLD: Amendment =
+    Amendment { hold: Some(true), priority: None, settle_by: None, if_revision: None };
+const RELEASE: Amendment = Amendment { hold: Some(false), ..HOLD };
+const FIRST_RELEASE: Amendment = Amendment { if_revision: Some(0), ..RELEASE };
+
+/// A call at the node of `a`, which ages with the log.
+struct Call<C>(PendingCommand<C>, Offset);
+
+impl<C: Command> Call<C> {
+    fn begin(stage: &Stage, command: C) -> Self {
+        Self(PendingCommand::new(command, Duration::ZERO), stage.now())
+    }
+
+    fn finish(mut self, stage: &mut Stage) -> Result<C::Answer, Code> {
+        for _ in 0..100 {
+            let polled = stage.poll_at(member("a"), &mut self.0, stage.now().since(self.1));
+            stage.pass_to(stage.now().plus(MOMENT));
+            if let Poll::Ready(answer) = polled.map_err(|it| it.code)? {
+                return Ok(answer);
+            }
+        }
+        panic!("the call is never answered");
+    }
+}
+
+fn run<C: Command>(stage: &mut Stage, command: C) -> Result<(), Code> {
+    Call::begin(stage, command).finish(stage).map(drop)
+}
+
+fn under(id: &str) -> ChangeCall {
+    ChangeCall { id: id.into(), ..ChangeCall::default() }
+}
+
+fn of_instruction(id: &str, to: Amendment) -> Amend {
+    Amend::new(party("a"), key("c/t"), to).for_call(under(id))
+}
+
+fn of_offer(id: &str, to: Amendment) -> ChangeOffer {
+    ChangeOffer::amend(party("a"), "s".parse().unwrap(), to).for_call(under(id))
+}
+
+/// `a` has an instruction and a matched offer on hold.
+fn held(protocol: Protocol) -> Stage {
+    let mut stage = Stage::founded_under(protocol);
+    let controls = Controls { is_held: true, ..Controls::default() };
+    let side = Instruction {
+        party: party("a"),
+        key: key("c/t"),
+        legs: legs("a pays b 1 EUR"),
+        sides: None,
+    };
+    let term = Term::SettleBy(stage.now().plus(Duration::from_secs(3600)));
+    stage.instruct_with(side, term, controls).unwrap();
+    stage.make_offer(Offer { controls, ..offer("s", "a delivers b 1 BOND for 9 EUR") }).unwrap();
+    stage.make_offer(offer("p", "b receives a 1 BOND for 9 EUR")).unwrap();
+    (0..100).for_each(|_| stage.pass_to(stage.now().plus(MOMENT)));
+    stage
+}
+
+fn before_and_after_the_upgrade() -> [Stage; 2] {
+    [Protocol::of(Version(5)), Protocol::default()].map(held)
+}
+
+fn amend_both(stage: &mut Stage, id: &str, to: Amendment) -> [Result<(), Code>; 2] {
+    [run(stage, of_instruction(id, to)), run(stage, of_offer(id, to))]
+}
+
+/// Whether each is on hold, and its revision.
+fn standing(stage: &Stage) -> [(bool, u32); 2] {
+    [stage.instruction("a", "c/t").unwrap().controls, stage.offer("a", "s").controls]
+        .map(|it| (it.is_held, it.revision))
+}
+
+#[test]
+fn a_late_copy_of_a_release_or_a_hold_succeeds_and_changes_nothing() {
+    for mut stage in before_and_after_the_upgrade() {
+        for (id, to, expected) in [
+            ("1", FIRST_RELEASE, (false, 1)),
+            ("2", HOLD, (true, 2)),
+            ("1", FIRST_RELEASE, (true, 2)),
+            ("1", Amendment { if_revision: Some(2), ..RELEASE }, (true, 2)),
+            ("3", RELEASE, (false, 3)),
+            ("2", HOLD, (false, 3)),
+        ] {
+            assert_eq!(amend_both(&mut stage, id, to), [Ok(()); 2]);
+            assert_eq!(standing(&stage), [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn an_id_outlasts_hundreds_of_other_changes() {
+    let mut stage = held(Protocol::default());
+    assert_eq!(amend_both(&mut stage, "old", HOLD), [Ok(()); 2]);
+    (0..300).for_each(|_| assert_eq!(amend_both(&mut stage, "", RELEASE), [Ok(()); 2]));
+    assert_eq!(amend_both(&mut stage, "old", HOLD), [Ok(()); 2]);
+    assert_eq!(standing(&stage), [(false, 301); 2]);
+}
+
+#[test]
+fn a_hold_on_what_is_held_ends_a_release_that_was_given_up() {
+    for mut stage in before_and_after_the_upgrade() {
+        assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+        assert_eq!(amend_both(&mut stage, "", FIRST_RELEASE), [Err(Code::IdConflict); 2]);
+        assert_eq!(standing(&stage), [(true, 1); 2]);
+    }
+}
+
+#[test]
+fn a_bare_release_gives_way_to_a_hold_that_came_after_its_call() {
+    let mut stage = held(Protocol::default());
+    let first = Call::begin(&stage, of_instruction("", RELEASE));
+    let second = Call::begin(&stage, of_offer("", RELEASE));
+    assert_eq!(amend_both(&mut stage, "", HOLD), [Ok(()); 2]);
+    let answers = [first.finish(&mut stage).err(), second.finish(&mut stage).err()];
+    assert_eq!((answers, standing(&stage)), ([Some(Code::IdConflict); 2], [(true, 1); 2]));
+}
+
+#[test]
+fn a_bare_release_lifts_an_earlier_hold_that_its_replica_had_not_read() {
+    let mut stage = held(Protocol::default());
+    stage.pause("a");
+    let [_, release] = [HOLD, RELEASE].map(|to| {
+        let mut call = Call::begin(&stage, of_instruction("", to));
+        stage.poll_at(member("a"), &mut call.0, Duration::ZERO).unwrap();
+        stage.pass_to(stage.now().plus(MOMENT));
+        call
+    });
+    assert_eq!(standing(&stage)[0], (true, 0));
+    stage.wake("a");
+    release.finish(&mut stage).unwrap();
+    assert_eq!(standing(&stage)[0], (false, 2));
+}
+
+#[test]
+fn a_late_copy_of_a_request_to_cancel_does_not_undo_its_withdrawal() {
+    for mut stage in before_and_after_the_upgrade() {
+        let cancel = || ChangeOffer::cancel(party("a"), "s".parse().unwrap()).for_call(under("1"));
+        run(&mut stage, cancel()).unwrap();
+        assert!(stage.offer("a", "s").is_cancel_requested);
+        run(&mut stage, of_offer("", RELEASE)).unwrap();
+        run(&mut stage, cancel()).unwrap();
+        assert!(!stage.offer("a", "s").is_cancel_requested);
+    }
+}
+
+fn terms(total: u64, expires_at: Offset) -> MandateTerms {
+    MandateTerms {
+        total_limit: Amount::new(total).ok(),
+        ..MandateTerms::new(Rights::TRANSFER, Amount::MAX, expires_at)
+    }
+}
+
+fn grant(stage: &mut Stage, grantee: &str, total: u64) -> ChangeMandates {
+    let instruments = vec!["EUR".parse().unwrap()];
+    let mandate =
+        Mandate { grantee: party(grantee), instruments, terms: terms(total, Offset::MAX) };
+    ChangeMandates::new(stage.mandate_change("a", Vec::new(), vec![mandate]))
+}
+
+fn has_mandate(stage: &Stage) -> bool {
+    !stage.ask(&party("a"), |it| it.mandates(&party("a"), Some(&party("b")))).unwrap().is_empty()
+}
+
+#[test]
+fn a_grant_fails_if_its_own_mandate_has_been_revoked_since_its_listing() {
+    for mut stage in before_and_after_the_upgrade() {
+        stage.grant("a", "b", terms(1000, Offset::MAX));
+        let listed_at = Some(stage.now());
+        stage.revoke("a", "b");
+        let [lowered, other] = ["b", "c"].map(|it| grant(&mut stage, it, 800).as_of(listed_at));
+        assert_eq!((run(&mut stage, lowered), has_mandate(&stage)), (Err(Code::IdConflict), false));
+        assert_eq!(run(&mut stage, other), Ok(()));
+    }
+}
+
+#[test]
+fn a_bare_grant_gives_way_to_a_later_revocation_that_found_nothing_on_file() {
+    let mut stage = Stage::default();
+    let late = grant(&mut stage, "b", 100);
+    let late = Call::begin(&stage, late);
+    stage.revoke("a", "b");
+    assert_eq!((late.finish(&mut stage), has_mandate(&stage)), (Err(Code::IdConflict), false));
+    let next = grant(&mut stage, "b", 100);
+    assert_eq!((run(&mut stage, next), has_mandate(&stage)), (Ok(()), true));
+}
+
+#[test]
+fn a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry() {
+    let mut stage = Stage::default();
+    stage.fund("a", "1000 EUR");
+    stage.grant("a", "b", terms(100, Offset::MAX));
+    stage.submit(&trade("b/first", "a pays b 100 EUR")).unwrap();
+    let later = stage.now().plus(Duration::from_secs(3600));
+    for (expires_at, outcome) in
+        [(Offset::MAX, Outcome::Aborted(Code::NoMandate)), (later, Outcome::Committed)]
+    {
+        let mut stage = stage.fork();
+        [0, 100].into_iter().for_each(|total| stage.grant("a", "b", terms(total, expires_at)));
+        stage.submit(&trade("b/second", "a pays b 100 EUR")).unwrap();
+        assert_eq!(stage.outcome("b", "b/second"), Some(outcome));
+    }
+}

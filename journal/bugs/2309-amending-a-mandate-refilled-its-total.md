@@ -1,0 +1,13 @@
+# 2309. Amending a mandate refilled its total
+
+**Found** by an independent, model-run test of clients' records against the promises.
+
+**How it showed.** A grantor gave a total of 100, which was used, left the total out of an amendment, and put it back. The grantee took 100 more under the same expiry.
+
+**The cause.** `file_mandates` began a fresh count whenever the mandate that it replaced had no total.
+
+**The fix.** Only a revocation or another expiry starts the count afresh, and does so at that grant, with or without a total. Merely keeping any row that is there would have carried an old mandate's count into a new one (argued).
+
+**Which tests show it.** `a_grant_without_a_total_ends_the_count_only_if_it_has_another_expiry` in `simulator/tests/late_changes.rs`.
+
+**What it cost.** It changes votes, so it waits for format 6. A mandate without a total that was granted before then can still inherit an older one's count when it is given a total.
