@@ -758,3 +758,21 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2452: [a retried request to cancel undid its withdrawal](bugs/2452-a-retried-request-to-cancel-undid-its-withdrawal.md)
 - 2454: [a release that was in force was sent again over a later hold](bugs/2454-a-release-that-was-in-force-was-sent-again-over-a-later-hold.md)
 - 3023: [a resent release lifted a later hold after a lost state](bugs/3023-a-resent-release-lifted-a-later-hold-after-a-lost-state.md)
+- 2204: [an offer that showed as unmatched could not be cancelled](bugs/2204-an-unmatched-offer-is-not-cancelled-while-the-counterparty-is-down.md)
+- 2206: [cancelled offers hid a member's later allegements](bugs/2206-cancelled-offers-hide-a-members-later-allegements.md)
+- 2208: [an offer failed because its node was down](bugs/2208-an-offer-fails-because-its-node-was-down.md)
+- 2212: [an extended offer never matched after the buyer's node was down](bugs/2212-an-extended-offer-can-never-match-after-the-buyers-node-was-down.md)
+- 2304: [an instruction outlived its coordinator's time](bugs/2304-an-instruction-outlives-its-coordinators-time.md)
+- 2307: [offers that both sides had extended expired at the old time](bugs/2307-offers-that-both-extended-expire-at-the-old-time.md)
+- 2310: [an extended instruction waited for one that had expired](bugs/2310-an-extended-instruction-waits-for-one-that-has-expired.md)
+- 2601: [expiries reached a counterparty at 32 a second](bugs/2601-expiries-reach-a-counterparty-at-32-a-second.md)
+- 2602: [cancelled instructions stayed alleged, and matched](bugs/2602-cancelled-instructions-stay-alleged-and-match.md)
+- 2603: [beyond 16,384 offers, the wrong price was matched](bugs/2603-beyond-16384-offers-the-wrong-price-is-matched.md)
+- 2606: [identical offers beyond 16,384 stayed unmatched](bugs/2606-identical-offers-beyond-16384-stay-unmatched.md)
+- 2653: [a cancelled offer was matched after `resume-log`](bugs/2653-a-cancelled-offer-is-matched-after-resume-log.md)
+- 2852: [one side ended a matched offer by taking its next id](bugs/2852-one-side-ends-a-matched-offer-by-its-next-id.md)
+- 3003: [a part was made although only the receiver was short](bugs/3003-a-part-is-made-although-only-the-receiver-is-short.md)
+- 3005: [a cancellation that was too late showed as a withdrawal](bugs/3005-a-cancellation-that-was-too-late-shows-as-a-withdrawal.md)
+- 3006: [a side that extended and cancelled ended the others early](bugs/3006-a-side-that-extends-and-cancels-ends-the-others-early.md)
+- 3007: [a coordinator's instruction undid its amended priority](bugs/3007-a-coordinators-instruct-undoes-its-amended-priority.md)
+- 3011: [a funded part was never made after the seller had spent some](bugs/3011-a-funded-part-is-never-made-after-the-seller-has-spent-some.md)

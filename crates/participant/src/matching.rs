@@ -20,10 +20,10 @@ use store::{Read, StoreError};
 use stream::MemberId;
 
 pub use self::controls::{lacks, may_release_at_once, needs_of, needs_under, window};
-pub use self::offers::{largest_part, offer_link};
+pub use self::offers::{deliverable, largest_part, offer_link};
 use crate::Context;
 use crate::state::schema::{
-    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, DROPPED_UNTIL,
+    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, ControlRecord, DROPPED_UNTIL,
     INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey, InstructionRecord, OfferLink, Rank,
     Shortfall,
 };
@@ -394,6 +394,12 @@ impl MatchState {
             obstacles.push(Obstacle::InstructedOtherwise(party.clone()));
         }
         Ok((ready, unready))
+    }
+
+    /// Whether the others were last told a deadline that may have been extended since. They would end at that one.
+    pub fn owes_extension(&self) -> bool {
+        let is_untold = |it: &ControlRecord| it.owes_allegement && it.first_deadline.is_some();
+        self.life.alleged_at.is_some() && self.life.control.as_deref().is_some_and(is_untold)
     }
 
     /// The earliest of the trade's times that the node has heard of.

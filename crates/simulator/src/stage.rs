@@ -32,7 +32,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
-use store::{MemoryStore, Store};
+use store::{MemoryStore, StagedStore, Store, Transaction};
 use stream::{
     AdmissionError, Batch, DedupKey, Delivery, MemberId, ONCE_WINDOW, Position, Submission,
     Timestamp, Work,
@@ -362,6 +362,17 @@ impl Stage {
     /// A copy of a node's disk as it is now.
     pub fn disk(&self, name: &str) -> MemoryStore {
         MemoryStore::clone(&self.nodes[&member(name)].store)
+    }
+
+    /// The same with other rows, in place of a long history that would lead to them.
+    pub fn altered_disk(&self, name: &str, alter: impl FnOnce(&mut Transaction)) -> MemoryStore {
+        let disk = Arc::new(self.disk(name));
+        let store = StagedStore::new(disk.clone());
+        let mut db = Transaction::new(store.snapshot());
+        alter(&mut db);
+        store.stage(db.into_changes());
+        store.flush(|_, _| {}).expect("memory does not fail");
+        MemoryStore::clone(&disk)
     }
 
     pub fn restart(&mut self, name: &str, disk: MemoryStore) {

@@ -340,6 +340,18 @@ fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_is_made_again_as_
 }
 
 #[test]
+fn a_coordinators_instruction_keeps_its_amended_priority_unless_it_gives_another() {
+    for (given, kept) in [(Unspecified, High), (Low, Low)] {
+        let mut stage = Stage::default();
+        stage.coordinate_within(Some(HOUR), "a/t", &["a", "b"]).unwrap();
+        assert!(stage.amend("a", "a/t", Amendment { priority: Some(High), ..SAME }).unwrap());
+        let controls = Controls { priority: given, netting: true, ..NONE };
+        instruct(&mut stage, ("a", "a/t", PAYMENT), Offset::MAX, controls).unwrap();
+        assert_eq!(stage.instruction("a", "a/t").unwrap().controls.priority, kept);
+    }
+}
+
+#[test]
 fn funds_go_by_priority_and_then_by_age_and_an_unspecified_priority_goes_by_size() {
     for is_dated in [false, true] {
         let mut stage = Stage::default();

@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use harbourline_simulator::hostile::Target;
-use harbourline_simulator::stage::{Stage, member, offer, party};
+use harbourline_simulator::stage::{Stage, member, offer, party, trade};
 use ledger::InstructionState::{
     Alleged, Cancelled, Expired, InFlight, Pending, Settled, Unmatched,
 };
 use ledger::{
-    Amendment, Amount, Code, InstructionState, NearMiss, Obstacle, Offer, OfferDirection,
-    OfferFilter, Offset, Priority,
+    Amendment, Amount, Code, Instruction, InstructionState, NearMiss, Obstacle, Offer,
+    OfferDirection, OfferFilter, Offset, Priority, Term,
 };
-use participant::state::schema::{OfferId, Stance};
+use participant::state::schema::{OFFER_ALLOWANCES, OfferAllowance, OfferId, Stance};
 use participant::{Notice, OfferNotice};
 use seal::Change;
 use stream::DedupKey;
@@ -76,7 +76,7 @@ fn two_offers_settle_in_either_order_with_fewer_messages_and_bytes_than_two_inst
     let mut stage = market("30 BOND", "300 EUR");
     let (before, hour) = (stage.log.len(), Some(Duration::from_secs(3600)));
     for side in ["a", "b"] {
-        let trade = harbourline_simulator::stage::trade("b/t", "a pays b 10 BOND, b pays a 95 EUR");
+        let trade = trade("b/t", "a pays b 10 BOND, b pays a 95 EUR");
         stage.instruct_within(hour, side, trade).unwrap();
     }
     stage.coordinate_within(hour, "b/t", &["a", "b"]).unwrap();
@@ -597,4 +597,231 @@ fn a_high_priority_that_has_had_its_turn_releases_again_after_a_rotation() {
     stage.fund("b", "94 EUR");
     pass(&mut stage, 3000);
     assert_eq!(stage.offer("b", "p").settled_quantity, 4);
+}
+
+fn extension() -> Amendment {
+    Amendment { settle_by: Some(Offset::MAX), ..Amendment::default() }
+}
+
+fn lasting(stage: &Stage, millis: u64, offer: Offer) -> Offer {
+    Offer { settle_by: stage.now().plus(Duration::from_millis(millis)), ..offer }
+}
+
+/// A market in which `b` has room for so many more of the offers of `a`.
+fn crowded_market(room: u32) -> Stage {
+    let mut stage = market("1000 BOND", "10000 EUR");
+    let allowance = OfferAllowance { kept: 16_384 - room, ..Default::default() };
+    let disk = stage.altered_disk("b", |db| OFFER_ALLOWANCES.put(db, &member("a"), &allowance));
+    stage.restart("b", disk);
+    stage
+}
+
+#[test]
+fn a_cancelled_offer_that_the_resumed_log_has_matched_is_cancelled_again_and_frees_the_other() {
+    for (first, second) in [(SALE, PURCHASE), (PURCHASE, SALE)] {
+        let (mut stage, own, other) = (market("10 BOND", "1 EUR"), &first[..1], &second[..1]);
+        make(&mut stage, [offer("old", first)]);
+        let mut lost = stage.fork();
+        assert_eq!(lost.cancel_offer(own, "old").unwrap().unwrap().state, Cancelled);
+        make(&mut stage, [offer("r", second)]);
+        assert_eq!(stage.offer(own, "old").state, Pending);
+        stage.come_back_from(&lost, own);
+        pass(&mut stage, 3000);
+        assert_eq!(stage.offer(own, "old").state, Cancelled);
+        stage.fund("b", "94 EUR");
+        make(&mut stage, [offer("new", first)]);
+        pass(&mut stage, 1000);
+        assert_eq!([stage.offer(own, "new").state, stage.offer(other, "r").state], [Settled; 2]);
+    }
+}
+
+#[test]
+fn no_part_settles_once_the_deliverer_has_the_whole() {
+    for (cash, settled) in [("39 EUR", (0, 0)), ("94 EUR", (10, 1))] {
+        let mut stage = market("3 BOND", "1 EUR");
+        make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)].map(|it| in_parts(1, it)));
+        pass(&mut stage, 3000);
+        stage.fund("a", "7 BOND");
+        stage.fund("b", cash);
+        pass(&mut stage, 3000);
+        let status = stage.offer("b", "p");
+        assert_eq!((status.settled_quantity, status.settlements.len()), settled);
+    }
+}
+
+#[test]
+fn a_deliverer_that_has_spent_some_of_what_it_released_delivers_the_rest() {
+    for (bonds, spent) in [("10 BOND", "a pays c 6 BOND"), ("7 BOND", "a pays c 3 BOND")] {
+        let mut stage = market(bonds, "38 EUR");
+        stage.trust("c", "a", Amount::MAX);
+        make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)].map(|it| in_parts(1, it)));
+        pass(&mut stage, 3000);
+        let sent = stage.log.len();
+        pass(&mut stage, 4000);
+        assert_eq!(stage.log.len(), sent, "a release that is still good is not made again");
+        stage.submit(&trade("a/away", spent)).unwrap();
+        pass(&mut stage, 3000);
+        assert_eq!(stage.offer("b", "p").settled_quantity, 4, "{bonds}");
+    }
+}
+
+#[test]
+fn an_offer_to_receive_that_shows_as_unmatched_is_cancelled_while_the_deliverer_is_away() {
+    let mut stage = market("1 BOND", "95 EUR");
+    make(&mut stage, [offer("s", SALE)]);
+    stage.pause("a");
+    make(&mut stage, [offer("p", PURCHASE)]);
+    pass(&mut stage, 1000);
+    assert_eq!(stage.offer("b", "p").state, Unmatched);
+    assert_eq!(stage.cancel_offer("b", "p").unwrap().unwrap().state, Cancelled);
+    stage.wake("a");
+    pass(&mut stage, 1000);
+    assert_eq!((states(&stage), alleged(&stage, "b")), ([Unmatched, Cancelled], 1));
+}
+
+#[test]
+fn an_offer_to_deliver_that_an_aborted_attempt_has_bound_shows_as_pending() {
+    let mut stage = market("10 BOND", "95 EUR");
+    stage.govern(&Change::DecisionTimeout(Duration::from_secs(1))).unwrap();
+    stage.pause("mint");
+    make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)]);
+    stage.pause("b");
+    pass(&mut stage, 2000);
+    assert_eq!(stage.offer_changes("a", Offset::ZERO).unwrap().pop().unwrap().state, Pending);
+    assert_eq!(stage.cancel_offer("a", "s").unwrap().unwrap().state, Pending);
+}
+
+#[test]
+fn no_call_takes_the_id_of_an_offers_next_part_and_the_counterparty_hears_if_one_did() {
+    let mut stage = market("3 BOND", "95 EUR");
+    make(&mut stage, [offer("s", SALE), offer("p", PURCHASE)].map(|it| in_parts(1, it)));
+    let next = format!("b/{}.2", stage.changes("b").pop().unwrap().key.id);
+    let (hour, other) = (Some(Duration::from_secs(3600)), trade(&next, "b pays c 1 EUR"));
+    let answers = [
+        stage.instruct_within(hour, "b", other.clone()),
+        stage.coordinate_within(hour, &next, &["b", "c"]),
+        stage.submit(&other),
+    ];
+    assert_eq!(
+        answers.map(|it| it.map_err(|it| it.code)),
+        [const { Err(Code::InvalidRequest) }; 3]
+    );
+    stage.instruct_within(hour, "b", trade("b/offer-17.2", "b pays c 1 JUNK")).unwrap();
+
+    // An earlier release took such a call.
+    let instruction =
+        Instruction { party: party("b"), key: other.key, legs: other.legs, sides: None };
+    let (b, term) = (member("b"), Term::SettleBy(Offset::MAX));
+    let notice = Notice::Instruction { instruction, term, release: None };
+    let taken =
+        Notice::submission([(b, notice)], DedupKey([7; 16]), Offset::MAX, &stage.keyring(b));
+    stage.send(b, taken.unwrap()).unwrap();
+    pass(&mut stage, 3000);
+    assert_eq!(states(&stage), [Pending, InstructionState::Failed(Code::IdConflict)]);
+    assert_eq!(stage.cancel_offer("a", "s").unwrap().unwrap().state, Cancelled);
+}
+
+#[test]
+fn an_extension_that_crosses_the_match_reaches_the_counterparty_while_an_issuer_is_silent() {
+    let mut stage = market("10 BOND", "95 EUR");
+    stage.silence("mint", true);
+    let purchase = lasting(&stage, 3000, offer("p", PURCHASE));
+    stage.keep_back("b", "a");
+    make(&mut stage, [offer("s", SALE), purchase]);
+    stage.amend_offer("b", "p", extension()).unwrap().unwrap();
+    stage.let_through("b");
+    pass(&mut stage, 5000);
+    stage.silence("mint", false);
+    pass(&mut stage, 2000);
+    assert_eq!(states(&stage), [Settled; 2]);
+}
+
+/// The receiver's node pairs the two as it catches up, and its withdrawal is out of date before it is sent.
+#[test]
+fn a_delivery_that_was_extended_while_the_receiver_was_away_matches_its_next_offer() {
+    for extended_after in [0, 1500] {
+        let mut stage = market("10 BOND", "95 EUR");
+        stage.make_offer(lasting(&stage, 1000, offer("first", PURCHASE))).unwrap();
+        stage.pause("b");
+        stage.make_offer(lasting(&stage, 2000, offer("s", SALE))).unwrap();
+        pass(&mut stage, extended_after);
+        stage.amend_offer("a", "s", extension()).unwrap().unwrap();
+        pass(&mut stage, 3000);
+        stage.wake("b");
+        pass(&mut stage, 1000);
+        make(&mut stage, [offer("p", PURCHASE)]);
+        pass(&mut stage, 1000);
+        assert_eq!(states(&stage), [Settled; 2], "{extended_after}");
+    }
+}
+
+#[test]
+fn an_offer_outlasts_any_number_of_honest_ones_that_ended_while_its_node_was_away() {
+    for cancels in [false, true] {
+        let mut stage = market("10 BOND", "95 EUR");
+        make(&mut stage, [offer("p", PURCHASE)]);
+        stage.pause("b");
+        for reference in (0..110).map(|it| it.to_string()) {
+            stage.make_offer(lasting(&stage, 150, offer(&reference, SALE))).unwrap();
+            match cancels {
+                true => _ = stage.cancel_offer("a", &reference).unwrap(),
+                false => pass(&mut stage, 200),
+            }
+        }
+        make(&mut stage, [offer("s", SALE)]);
+        stage.wake("b");
+        pass(&mut stage, 1000);
+        assert_eq!(states(&stage), [Settled; 2], "{cancels}");
+    }
+}
+
+#[test]
+fn matches_that_come_to_nothing_end_an_offer_once_they_have_used_up_the_days_allowance() {
+    let mut stage = market("1 BOND", "95 EUR");
+    let allowance = OfferAllowance { unanswered: (0, 65_536 - 10), ..Default::default() };
+    let disk = stage.altered_disk("b", |db| OFFER_ALLOWANCES.put(db, &member("a"), &allowance));
+    stage.restart("b", disk);
+    make(&mut stage, [offer("p", PURCHASE)]);
+    let failed = InstructionState::Failed(Code::InstructionMismatch);
+    for (references, state) in [(0..109, Unmatched), (109..110, failed)] {
+        stage.pause("b");
+        for reference in references.map(|it| it.to_string()) {
+            make(&mut stage, [offer(&reference, SALE)]);
+            stage.cancel_offer("a", &reference).unwrap();
+        }
+        stage.wake("b");
+        assert_eq!(stage.offer("b", "p").state, state);
+    }
+}
+
+#[test]
+fn the_closest_amount_is_matched_although_its_offer_found_no_room() {
+    let mut stage = crowded_market(2);
+    let sale = |cash| offer(&format!("{cash}"), &format!("a delivers b 10 BOND for {cash} EUR"));
+    make(&mut stage, [93, 80, 95].map(sale));
+    for (cash, paid) in [(95, 95), (93, 93), (81, 80)] {
+        let purchase = offer(&format!("{cash}"), &format!("b receives a 10 BOND for {cash} EUR"));
+        make(&mut stage, [Offer { tolerance: 2, ..purchase }]);
+        pass(&mut stage, 200);
+        assert_eq!(stage.offer("b", &format!("{cash}")).settled_cash, paid);
+    }
+}
+
+/// Each question is answered with the oldest, since the deliverer has yet to hear that this one is paired.
+#[test]
+fn identical_deliveries_that_found_no_room_all_match_although_their_answers_collide() {
+    let mut stage = crowded_market(0);
+    let all = |text| (0..40).map(move |it| held(offer(&it.to_string(), text)));
+    stage.make_offers(all(SALE));
+    ["a", "b"].into_iter().for_each(|node| stage.pause(node));
+    let before = stage.now();
+    stage.make_offers(all(PURCHASE));
+    for made_at in before.0 + 1..=stage.now().0 {
+        stage.read("b", Offset(made_at));
+        (0..2).for_each(|_| stage.read("a", stage.now()));
+    }
+    ["a", "b"].into_iter().for_each(|node| stage.wake(node));
+    pass(&mut stage, 500);
+    let matched = stage.offers("b", OfferFilter { state: Some(Pending), ..Default::default() });
+    assert_eq!(matched.len(), 40);
 }

@@ -17,7 +17,7 @@ use participant::state::schema::{
     EXPIRIES, OFFER_ALLOWANCES, OFFER_COUNTS, OfferAllowance, OfferCounts, POSITION,
 };
 use seal::Change;
-use store::{MemoryStore, StagedStore, Store, Transaction};
+use store::{MemoryStore, Store};
 use stream::MemberId;
 
 struct Twins {
@@ -30,7 +30,7 @@ impl Twins {
     fn of_which_one_is_full() -> Self {
         let stage = market(Protocol::of(Version(5)));
         let full = OfferAllowance { kept: 16_384, ..Default::default() };
-        let resting = altered(stage.disk("a"), |db| OFFER_ALLOWANCES.put(db, &member("b"), &full));
+        let resting = stage.altered_disk("a", |db| OFFER_ALLOWANCES.put(db, &member("b"), &full));
         Self { stage, resting }
     }
 
@@ -81,16 +81,6 @@ fn market(protocol: Protocol) -> Stage {
     stage
 }
 
-fn altered(disk: MemoryStore, alter: impl FnOnce(&mut Transaction)) -> MemoryStore {
-    let disk = Arc::new(disk);
-    let store = StagedStore::new(disk.clone());
-    let mut db = Transaction::new(store.snapshot());
-    alter(&mut db);
-    store.stage(db.into_changes());
-    store.flush(|_, _| {}).unwrap();
-    MemoryStore::clone(&disk)
-}
-
 fn listed(stage: &Stage) -> Vec<OfferStatus> {
     let all = stage.offers("a", OfferFilter { include_finished: true, ..Default::default() });
     all.into_iter().map(|it| OfferStatus { offset: Offset::ZERO, ..it }).collect()
@@ -114,7 +104,7 @@ fn hold(is_on: bool) -> Amendment {
 fn a_change_reaches_its_own_offer_at_a_twin_that_numbers_offers_otherwise() {
     let stage = market(Protocol::default());
     let ahead = OfferCounts { offers: 1, changes: 0 };
-    let resting = altered(stage.disk("a"), |db| OFFER_COUNTS.put(db, &party("a"), &ahead));
+    let resting = stage.altered_disk("a", |db| OFFER_COUNTS.put(db, &party("a"), &ahead));
     let mut twins = Twins { stage, resting };
     twins.make("meant", "a receives b 1 BOND for 9 EUR");
     twins.make("mistake", "a receives b 2 BOND for 9 EUR");
@@ -134,7 +124,7 @@ fn the_upgrade_ends_stranded_timers_and_twins_that_then_agree_keep_their_numbers
     stage.make_offer(offer("lasting", "b delivers a 3 BOND")).unwrap();
     stage.pass_to(close.minus(Duration::from_secs(1)));
     let after = close.plus(Duration::from_secs(1));
-    let resting = altered(stage.disk("a"), |db| {
+    let resting = stage.altered_disk("a", |db| {
         let (me, mut position) = POSITION.get(db, &()).unwrap().unwrap();
         position.offset = after;
         POSITION.put(db, &(), &(me, position));

@@ -36,7 +36,11 @@ impl Step<'_> {
         let (protocol, mut deltas) = (roster.protocol(), Vec::new());
         if roster.members.contains_key(&self.context.me()) {
             self.file_key_fate(&earlier, &roster)?;
+            let had_agreeing_ends = self.has_agreeing_ends();
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
+            if self.has_agreeing_ends() && !had_agreeing_ends {
+                self.count_withdrawals()?;
+            }
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.
             self.scheduler.want_rescan();

@@ -2,12 +2,15 @@
 
 use std::borrow::Cow;
 
-use ledger::{Code, Instruction, Offset, Problem};
+use ledger::{Code, Instruction, Offer, Offset, Priority, Problem};
 use store::{Read, StoreError};
 
 use crate::Context;
 use crate::matching::{MatchState, lacks, needs_of};
-use crate::state::schema::{InstructionKey, OFFER_LINKS, OfferLink, Shortfall};
+use crate::state::high_needs;
+use crate::state::schema::{
+    HOLDINGS, InstructionKey, OFFER_LINKS, OfferLink, OfferRecord, Resource, Shortfall,
+};
 
 pub fn offer_link(db: &dyn Read, case: &InstructionKey) -> Result<Option<OfferLink>, StoreError> {
     match case.1.id.as_str().starts_with(OfferLink::ID_PREFIX) {
@@ -22,6 +25,23 @@ pub fn largest_part(db: &dyn Read, case: &InstructionKey) -> Result<Option<Short
         return Ok(None);
     }
     Ok(MatchState::read(db, case)?.and_then(|it| needs_of(&case.0, it.legs()).into_iter().next()))
+}
+
+/// How much of what is left of its offer a deliverer holds, beyond what its high priorities need.
+pub fn deliverable(
+    db: &dyn Read,
+    context: &Context,
+    record: &OfferRecord,
+    now: Offset,
+) -> Result<u64, StoreError> {
+    let Offer { terms, controls, .. } = &record.offer;
+    let account = (terms.party.clone(), terms.instrument.clone());
+    let held = HOLDINGS.get(db, &account)?.map_or(0, |it| it.pooled.amount);
+    let kept = match controls.priority {
+        Priority::High => 0,
+        _ => high_needs::sum(db, context, &Resource::Funds(account), now)?,
+    };
+    Ok(u64::try_from(held.saturating_sub(kept)).unwrap_or(u64::MAX).min(record.remainder()))
 }
 
 impl MatchState {

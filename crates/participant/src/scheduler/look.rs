@@ -219,6 +219,13 @@ impl Look {
         if match_state.needs_expired_party(context) {
             return offer(snapshot.recount(match_state)?, Work::Unpaced, None, rng);
         }
+        // Whatever else the case has to send may wait, for a turn, a silent node or the end of a burst.
+        if match_state.owes_extension()
+            && !self.has_turn
+            && let Some((allegement, _)) = snapshot.do_chore(match_state, FollowUp::Allege, rng)?
+        {
+            return offer(allegement, Work::Unpaced, None, rng);
+        }
         // One that the core has put in no waitlist needs no turn. A recount would not put it there either.
         let is_let_through = self.has_turn || match_state.life.lack.is_none();
         let found = match_state.assess(db, context, is_let_through, now)?;

@@ -175,6 +175,8 @@ pub const UNTOLD_EXPIRIES: Table<(MemberId, (InstructionKey, Party)), (Offset, O
     Table::new(b'&');
 /// The parties that a case named, if it was refused or ended without a trade, until each has asked after it. None is ever pruned.
 pub const UNANSWERED: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'?');
+/// The parties that a coordinator which had named no sides has told of its expiry. None is ever pruned.
+pub const ANSWERED_SIDES: Table<(TradeKey, Party), ()> = Table::new(0x07);
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
 /// the id, so none is ever pruned.
@@ -230,6 +232,8 @@ pub const ALLEGERS: Table<InstructionKey, BTreeSet<Party>> = Table::new(b'j');
 pub const WITHDRAWALS: Table<InstructionKey, u64> = Table::new(b'w');
 /// How many bytes of them are charged to each member.
 pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
+/// How many of those bytes are for withdrawals, from format 6 on.
+pub const WITHDRAWAL_CHARGES: Table<MemberId, u64> = Table::new(0x08);
 /// The keys of those that a party is shown, by the offset at which each last changed.
 pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
 /// The last such offset, so that a client that keeps up costs no scan.
@@ -240,6 +244,8 @@ pub const OFFERS: Table<OfferKey, OfferRecord> = Table::new(b'0');
 pub const REFERENCES: Table<(Party, Reference), Serial> = Table::new(b'1');
 /// The instructions that those have filed.
 pub const OFFER_LINKS: Table<InstructionKey, OfferLink> = Table::new(b'2');
+/// The quantity that a deliverer last released of each of those, once it may deliver a part.
+pub const RELEASED_PARTS: Table<InstructionKey, u64> = Table::new(0x06);
 /// The unmatched offers of others, by the party against which each is alleged.
 pub const ALLEGED_OFFERS: Table<OfferKey, AllegedOffer> = Table::new(b'3');
 /// The same, by that party and then the other.

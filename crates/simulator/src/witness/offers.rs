@@ -77,7 +77,7 @@ impl Record {
             );
         }
         for life in &lives {
-            check_against_the_other_side(life, &lives)?;
+            check_against_the_other_side(life, &lives, env.witness.log.has_had_a_disaster())?;
             count(env, life);
             let end = last(life);
             if end.settlements.iter().any(|key| self.commits_of(self.requests[key]) > 1) {
@@ -208,8 +208,13 @@ fn check_life(life: &[OfferStatus], commits: &BTreeMap<TradeKey, Update>) -> Che
     Ok(())
 }
 
-/// Twins pair one to one, and nobody gets out of a match alone.
-fn check_against_the_other_side(life: &[OfferStatus], lives: &[Vec<OfferStatus>]) -> Checked {
+/// Twins pair one to one, and nobody gets out of a match alone. But a cancellation survives the loss
+/// of the log, even if the resumed one has matched the offer.
+fn check_against_the_other_side(
+    life: &[OfferStatus],
+    lives: &[Vec<OfferStatus>],
+    has_lost_history: bool,
+) -> Checked {
     let end = last(life);
     if end.terms.counterparty == HostileNode::party() {
         return Ok(());
@@ -230,11 +235,13 @@ fn check_against_the_other_side(life: &[OfferStatus], lives: &[Vec<OfferStatus>]
         "{end:?} has expired early"
     );
     let has_asked = |it: &[OfferStatus]| it.iter().any(|it| it.is_cancel_requested);
+    let is_cancelled = |it: &[OfferStatus]| last(it).state == State::Cancelled;
     let mut after_match =
         life.iter().skip_while(|it| it.state != State::Pending || it.terms.delivers());
     require!(
         !after_match.any(|it| matches!(it.state, State::Unmatched | State::Cancelled))
-            || has_asked(life) && others.iter().any(|it| has_asked(it)),
+            || has_asked(life) && others.iter().any(|it| has_asked(it))
+            || has_lost_history && (is_cancelled(life) || others.iter().any(|it| is_cancelled(it))),
         "a match was undone though only one side asked: {life:?}"
     );
     Ok(())

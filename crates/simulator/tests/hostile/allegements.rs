@@ -146,7 +146,11 @@ fn a_withdrawal_that_finds_no_room_has_the_node_read_no_allegement() {
     (0..8200).for_each(|number| withdraw(&mut scene, "mallory", &format!("mallory/{number}")));
     scene.stage.wake("a");
 
-    // The first would replace a large allegement. The second is about an instruction that has heard one.
+    // The first has replaced a large allegement, which it can do only once. The second is about an instruction that has heard one.
+    assert!(scene.stage.instruction("a", "mallory/junk-0").is_ok());
+    withdraw(&mut scene, "mallory", "mallory/junk-0");
+    assert!(scene.stage.instruction("a", "mallory/junk-0").is_err());
+    (8200..8800).for_each(|number| withdraw(&mut scene, "mallory", &format!("mallory/{number}")));
     for (from, name) in [("mallory", "mallory/junk-0"), ("neighbour", "mallory/asked")] {
         let store = Metered(Arc::new((scene.stage.disk("a"), 0.into())));
         withdraw(&mut scene, from, name);

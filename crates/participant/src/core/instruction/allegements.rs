@@ -1,6 +1,6 @@
 //! What this node's parties have heard of others' instructions.
 //!
-//! **Invariant:** what one member has stored here unasked is at most twice [`ALLOWANCE_BYTES`]. Each
+//! **Invariant:** what one member has stored here unasked is at most four times [`ALLOWANCE_BYTES`]. Each
 //! row is charged to its sender until it goes. It goes when its instruction is over or expires, by
 //! the log's time and never by a sweep, so that every replica has room for the same ones.
 
@@ -13,11 +13,12 @@ use crate::matching::MatchState;
 use crate::notice::SharedLegs;
 use crate::state::schema::{
     ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, INSTRUCTION_RECORDS, InstructionKey,
-    LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWALS,
+    LAST_ALLEGED_AT, TRADES, Timer, Timing, WITHDRAWAL_CHARGES, WITHDRAWALS,
 };
 use crate::state::table::{self, Table};
 
-/// For some 4,000 allegements that no party here has answered. Withdrawals may take as much again.
+/// For some 4,000 allegements that no party here has answered. Withdrawals may take as much again, and
+/// those that replace an allegement as much once more. They take no room from allegements.
 const ALLOWANCE_BYTES: u64 = 4 << 20;
 /// What a row and a leg count for, memos aside: more than either takes, on disk or in memory.
 const ROW_BYTES: u32 = 512;
@@ -71,7 +72,7 @@ impl Step<'_> {
             self.discard(&row, &earlier)?;
         }
         let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
-        if is_over || !self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
+        if is_over || !self.has_room_for_allegement(charge)? {
             return Ok(());
         }
         let (at, mut legs) = (delivery.timestamp, legs.clone());
@@ -95,7 +96,11 @@ impl Step<'_> {
         }
         let key = (case.clone(), from.clone());
         let charge = self.charge(case, from, ROW_BYTES, (sender, now))?;
-        if !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)? {
+        let replaces = self.has_agreeing_ends()
+            && ALLEGERS.get(&self.db, case)?.is_some_and(|it| it.contains(from));
+        let allowances = if replaces { 3 } else { 2 };
+        let has_room = self.has_room(&CHARGES, charge, allowances * ALLOWANCE_BYTES)?;
+        if !has_room && !replaces {
             return Ok(());
         }
         // An allegement may be large, so it is read only when it is sure to be replaced.
@@ -104,6 +109,9 @@ impl Step<'_> {
             return Ok(());
         }
         earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
+        if !has_room {
+            return self.reconsider(case, now);
+        }
         let (at, legs, is_shown) = (now, Vec::new(), earlier.is_some());
         let (names_sides, asks, is_withdrawn) = (false, false, true);
         let alleged = Alleged {
@@ -160,6 +168,26 @@ impl Step<'_> {
         let is_asked_for =
             sender == self.context.me() || MatchState::awaits(&self.db, case, from, now)?;
         Ok((sender, if is_asked_for { 0 } else { bytes }))
+    }
+
+    fn has_room_for_allegement(&self, charge: (MemberId, u32)) -> Result<bool, StoreError> {
+        if self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
+            return Ok(true);
+        }
+        let withdrawn = WITHDRAWAL_CHARGES.get(&self.db, &charge.0)?.unwrap_or_default();
+        self.has_room(&CHARGES, charge, ALLOWANCE_BYTES + withdrawn)
+    }
+
+    /// For the offset of the upgrade.
+    pub(crate) fn count_withdrawals(&mut self) -> Result<(), StoreError> {
+        let mut charges = Vec::new();
+        for row in ALLEGEMENTS.with_prefix(&self.db, &()) {
+            let (_, alleged) = row?;
+            charges.extend(alleged.is_withdrawn.then_some(alleged.charge));
+        }
+        charges
+            .into_iter()
+            .try_for_each(|(member, bytes)| self.add(&WITHDRAWAL_CHARGES, &member, bytes.into()))
     }
 
     pub(crate) fn has_room(
@@ -223,6 +251,9 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let (member, bytes) = alleged.charge;
         self.add(&CHARGES, &member, sign * i64::from(bytes))?;
+        if alleged.is_withdrawn && self.has_agreeing_ends() {
+            self.add(&WITHDRAWAL_CHARGES, &member, sign * i64::from(bytes))?;
+        }
         self.add(
             &WITHDRAWALS,
             &(from.clone(), trade.clone()),

@@ -145,10 +145,13 @@ impl Step<'_> {
         let given = CONTRIBUTIONS.get(&self.db, &(case.1.clone(), case.0.clone()))?;
         self.forget_contribution(case)?;
         // One that was recalled may end before its instruction does, whose allegement then still stands.
-        // So does one from before an extension.
+        // So does one from before an extension, or the withdrawal that has replaced that allegement.
         let alleged = ALLEGEMENTS.get(&self.db, &(coordinator.clone(), case.0.clone()))?;
-        let (is_alleged, is_revised) =
-            (alleged.is_some(), alleged.is_some_and(|it| it.timing.is_some()));
+        let is_alleged = alleged.is_some();
+        let is_revised = alleged.is_some_and(|it| {
+            it.timing.is_some()
+                || self.has_agreeing_ends() && it.is_withdrawn && now < it.term.end()
+        });
         let is_over =
             |it: Contribution| (it.release.is_some() || !is_alleged) && it.expires_at <= now;
         // The coordinator's own may be left from an instruction that its coordination overtook.

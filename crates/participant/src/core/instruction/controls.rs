@@ -4,6 +4,7 @@
 //! calendar's hours or during its party's hold, and none that would take what the party's high
 //! priorities need. A release that is already out changes none of that, so it trusts no coordinator.
 
+use base::version::Feature;
 use ledger::{Amendment, Controls, Instruction, InstructionState, Offset, Party, Priority, Term};
 use store::StoreError;
 
@@ -19,7 +20,7 @@ use crate::state::schema::{
 };
 
 impl Step<'_> {
-    /// A hold that the party has put on its coordination stays.
+    /// A hold that the party has put on its coordination stays. So does a priority, unless it gives another.
     pub(crate) fn file_controls(
         &self,
         life: &mut InstructionRecord,
@@ -28,8 +29,13 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         if !given.is_default() {
             let control = life.control.get_or_insert_default();
-            let Controls { is_held, revision, .. } = control.controls;
+            let Controls { is_held, priority, revision, .. } = control.controls;
             control.controls = Controls { is_held: is_held || given.is_held, revision, ..given };
+            if given.priority == Priority::Unspecified
+                && self.context.protocol().allows(Feature::OrderedChanges)
+            {
+                control.controls.priority = priority;
+            }
             control.first_controls = given;
             control.controls.settle_from = self.present_date(given.settle_from)?;
             control.window = window(given.settle_from, side.legs.iter(), self.context);

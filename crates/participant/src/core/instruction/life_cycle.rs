@@ -250,6 +250,7 @@ impl Step<'_> {
         word: CoordinatorSignal,
         now: Offset,
     ) -> Result<(), StoreError> {
+        let may_allege = self.has_agreeing_ends();
         for party in to.iter().take(ledger::MAX_SIDES + 1) {
             let case = (party.clone(), key.clone());
             if let CoordinatorSignal::Recall = word {
@@ -259,7 +260,12 @@ impl Step<'_> {
                 CoordinatorSignal::HeldBack => life.is_held_back = true,
                 CoordinatorSignal::Recall if *party == key.submitter => life.must_recall = false,
                 CoordinatorSignal::Recall if life.recalls < MAX_ATTEMPTS => {
-                    life.recalls += u8::from(life.released.take().is_some());
+                    // The coordinator's node may have had no room for the allegement either.
+                    let alleges = may_allege && life.term.retries() && life.alleged_at.is_some();
+                    if alleges {
+                        life.control.get_or_insert_default().owes_allegement = true;
+                    }
+                    life.recalls += u8::from(life.released.take().is_some() || alleges);
                 }
                 CoordinatorSignal::Recall => {}
             })?;
@@ -399,6 +405,7 @@ impl Step<'_> {
             life.side = self.expect_part(case, trade.legs())?.or(life.side.take());
             claims.is_barred |= side != life.side;
             claims.is_postponed |= self.is_restrained(life, now);
+            claims.is_postponed |= self.is_needless_part(case, trade.legs(), now)?;
             claims.agreed.insert(case.0.clone());
         } else {
             claims.is_barred |= has_a_say;

@@ -5,7 +5,8 @@
 //! outbox of `reminders.rs`: those that never had its true time, and those that come after it.
 //!
 //! **Invariant:** an instruction ends early only on the word of a party that it names, which could as well
-//! have withheld its consent. Only such parties are told, and each is answered once.
+//! have withheld its consent. Only such parties are told, and those that allege to a coordinator which has named no
+//! sides. Each is answered once.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,8 +18,8 @@ use store::StoreError;
 use crate::core::Step;
 use crate::matching::MatchState;
 use crate::state::schema::{
-    ALLEGEMENTS, DEADLINES, INSTRUCTION_RECORDS, InstructionKey, InstructionRecord, Role,
-    UNANSWERED, UNTOLD_EXPIRIES,
+    ALLEGEMENTS, ALLEGERS, ANSWERED_SIDES, DEADLINES, INSTRUCTION_RECORDS, InstructionKey,
+    InstructionRecord, Role, UNANSWERED, UNTOLD_EXPIRIES,
 };
 
 /// A party that will see the end within this long anyway is not told.
@@ -27,6 +28,10 @@ const SOON: Duration = Duration::from_secs(1);
 impl Step<'_> {
     pub(crate) fn shares_expiry(&self) -> bool {
         self.context.protocol().allows(Feature::SharedExpiry)
+    }
+
+    pub(crate) fn has_agreeing_ends(&self) -> bool {
+        self.context.protocol().allows(Feature::AgreeingEnds)
     }
 
     /// The time of `other` is over. The case ends if it needs that party, or does so after its attempt in flight.
@@ -54,6 +59,7 @@ impl Step<'_> {
         {
             UNTOLD_EXPIRIES
                 .delete(&mut self.db, &(host, ((from.clone(), key.clone()), to.clone())));
+            self.reminders.wake();
         }
         let case = (to.clone(), key.clone());
         self.forget_allegement(&(case.clone(), from.clone()))?;
@@ -79,6 +85,18 @@ impl Step<'_> {
                 false => heard.get(other).map_or(now, |it| it.term.end()),
             };
             self.owe_expiry(case, other, waits_until, now);
+        }
+        if case.0 == case.1.submitter && life.coordinates.is_none() {
+            let allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
+            for other in allegers.iter().filter(|it| !heard.contains_key(it)) {
+                let alleged = ALLEGEMENTS.get(&self.db, &(case.clone(), other.clone()))?;
+                self.answer_unnamed_side(
+                    case,
+                    other,
+                    alleged.map_or(now, |it| it.term.end()),
+                    now,
+                )?;
+            }
         }
         Ok(())
     }
@@ -112,7 +130,7 @@ impl Step<'_> {
         until: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        for other in self.owed_an_answer(case, now)? {
+        for other in self.owed_an_answer(case, now)?.unwrap_or_default() {
             self.owe_expiry(case, &other, until, now);
         }
         Ok(())
@@ -126,9 +144,50 @@ impl Step<'_> {
         until: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let mut unanswered = self.owed_an_answer(case, now)?;
+        let Some(mut unanswered) = self.owed_an_answer(case, now)? else { return Ok(()) };
+        // The one answer counts only if it is sent, since the party may yet extend its time.
+        if self.has_agreeing_ends()
+            && (self.prolong_answer(case, other, until)? || until <= now.plus(SOON))
+        {
+            return Ok(());
+        }
         if unanswered.remove(other) {
             UNANSWERED.put(&mut self.db, case, &unanswered);
+            self.owe_expiry(case, other, until, now);
+        }
+        self.answer_unnamed_side(case, other, until, now)
+    }
+
+    /// Returns whether `other` has yet to be told, which is now of use `until` then.
+    fn prolong_answer(
+        &mut self,
+        case: &InstructionKey,
+        other: &Party,
+        until: Offset,
+    ) -> Result<bool, StoreError> {
+        let Ok(host) = self.context.directory.host(other) else { return Ok(false) };
+        let row = (host, (case.clone(), other.clone()));
+        let Some((since, earlier)) = UNTOLD_EXPIRIES.get(&self.db, &row)? else { return Ok(false) };
+        UNTOLD_EXPIRIES.put(&mut self.db, &row, &(since, earlier.max(until)));
+        Ok(true)
+    }
+
+    /// A coordinator whose own instruction has ended before it named the sides takes any party for one that alleges to it.
+    fn answer_unnamed_side(
+        &mut self,
+        case: &InstructionKey,
+        other: &Party,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let row = (case.1.clone(), other.clone());
+        if self.has_agreeing_ends()
+            && case.0 == case.1.submitter
+            && now.plus(SOON) < until
+            && INSTRUCTION_RECORDS.get(&self.db, case)?.is_some_and(|it| it.coordinates.is_none())
+            && ANSWERED_SIDES.get(&self.db, &row)?.is_none()
+        {
+            ANSWERED_SIDES.insert(&mut self.db, &row, &());
             self.owe_expiry(case, other, until, now);
         }
         Ok(())
@@ -151,15 +210,15 @@ impl Step<'_> {
         Ok(match_state.life)
     }
 
-    /// It is empty unless the case is refused or out of time. The others keep a cancellation only until its time, so
+    /// It is `None` unless the case is refused or out of time. The others keep a cancellation only until its time, so
     /// from then on that counts as an expiry.
     fn owed_an_answer(
         &mut self,
         case: &InstructionKey,
         now: Offset,
-    ) -> Result<BTreeSet<Party>, StoreError> {
+    ) -> Result<Option<BTreeSet<Party>>, StoreError> {
         let Some(life) = INSTRUCTION_RECORDS.get(&self.db, case)? else {
-            return Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default());
+            return UNANSWERED.get(&self.db, case);
         };
         match life.fate(now) {
             // Its timer is behind many others.
@@ -169,9 +228,9 @@ impl Step<'_> {
             Some(InstructionState::Expired | InstructionState::OVERLOADED) => {}
             Some(InstructionState::Cancelled | InstructionState::Failed(_))
                 if life.term.end() <= now => {}
-            _ => return Ok(BTreeSet::new()),
+            _ => return Ok(None),
         }
-        Ok(UNANSWERED.get(&self.db, case)?.unwrap_or_default())
+        UNANSWERED.get(&self.db, case)
     }
 
     fn owe_expiry(&mut self, case: &InstructionKey, to: &Party, until: Offset, now: Offset) {

@@ -2,6 +2,7 @@
 //!
 //! **Invariant:** the books never hold an offer to receive and an alleged offer to deliver that match, since
 //! whichever comes second looks for the other. A pair leaves the books together, so twins pair one to one.
+//! The exception is an offer that has asked for a closer one, which may have been dropped.
 //!
 //! **Why a member cannot fill the disk:** only so many of its offers are kept, and only so many are filed
 //! in a day without a match. One that matches at once needs no room. One that finds none is not lost: its
@@ -9,7 +10,7 @@
 
 use std::time::Duration;
 
-use ledger::{OfferTerms, Offset, Party};
+use ledger::{Offer, OfferTerms, Offset, Party};
 use store::StoreError;
 
 use crate::core::Step;
@@ -23,6 +24,8 @@ use crate::state::schema::{
 
 const MAX_KEPT: u32 = 16_384;
 const MAX_UNANSWERED_A_DAY: u32 = 4 * MAX_KEPT;
+/// More than one, so that the number under way grows for as long as they match.
+const TWINS_PER_MATCH: usize = 2;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The least pause before an unmatched offer is alleged again: if it asks after a dropped one, and if not.
 const ALLEGE_AGAIN_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
@@ -60,10 +63,7 @@ impl Step<'_> {
             && !terms.delivers()
             && let Some(key) = self.closest_own(advice)?
         {
-            self.update_offer(&key, now, |_, record| {
-                record.allege_at = None;
-                Ok(())
-            })?;
+            self.allege_again(&key, now)?;
         }
         if let Some(key) = earlier {
             let kept = self.alleged_offer(&key)?.advice;
@@ -73,6 +73,30 @@ impl Step<'_> {
             self.remove_alleged_offer(&key, now)?;
         }
         self.keep_alleged_offer(advice, now)
+    }
+
+    fn allege_again(&mut self, key: &OfferKey, now: Offset) -> Result<(), StoreError> {
+        self.update_offer(key, now, |_, record| {
+            record.allege_at = None;
+            Ok(())
+        })
+    }
+
+    /// An offer to deliver has been bound after it was alleged again. Until then it was the answer to every
+    /// question about its terms, so the next of its twins are alleged unasked. Each of those does the same if it matches.
+    pub(super) fn pass_questions_on(
+        &mut self,
+        Offer { terms, controls, .. }: &Offer,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let wanted @ (_, cash) = (controls.settle_from, terms.cash_amount());
+        for _ in 0..TWINS_PER_MATCH {
+            let found =
+                Book::closest_for_date(&self.db, wanted, |it| Book::of_own_offers(terms, it))?;
+            let Some(twin) = found.filter(|it| it.cash == cash) else { break };
+            self.allege_again(&(terms.party.clone(), twin.serial), now)?;
+        }
+        Ok(())
     }
 
     /// The log shows that the counterparty has been told this.
@@ -101,20 +125,34 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let Some(link) = OFFER_LINKS.get(&self.db, case)? else { return Ok(()) };
-        self.update_offer(&(case.0.clone(), link.serial), now, |_, record| {
-            if let Some(pairing) = &mut record.pairing
-                && record.offer.terms.counterparty == advice.terms.party
-                && Some(pairing.id) == advice.disclosure.pairing
-                && pairing.their_stance.0 <= advice.revision
-            {
+        let (sender, until) = (&advice.terms.party, advice.settle_by());
+        let still_offers = self.has_agreeing_ends() && now <= until;
+        self.update_offer(&(case.0.clone(), link.serial), now, |step, record| {
+            if record.offer.terms.counterparty != *sender {
+                return Ok(());
+            }
+            let is_over = record.state.is_final() && record.delivered() == 0;
+            let pairing =
+                record.pairing.as_mut().filter(|it| Some(it.id) == advice.disclosure.pairing);
+            // The withdrawal was dropped, or went by an earlier deadline. Only it gives the sender a new id.
+            if still_offers && (is_over || pairing.is_none()) {
+                step.withdraw(case, &record.offer.terms, until, now)?;
+            }
+            if let Some(pairing) = pairing.filter(|it| it.their_stance.0 <= advice.revision) {
                 pairing.their_stance = (advice.revision, advice.disclosure.stance);
                 pairing.their_min_partial = pairing.their_min_partial.or(advice.min_partial);
+                if still_offers {
+                    pairing.their_settle_by = pairing.their_settle_by.max(until);
+                }
             }
             Ok(())
         })
     }
 
     /// Pairs an offer to receive with the closest and oldest that has been alleged, if there is one.
+    ///
+    /// If a closer one may have found no room, it takes only its exact amount. Otherwise it asks, and the
+    /// deliverer's node answers with the closest of all.
     pub(super) fn pair_with_closest(
         &mut self,
         key: &OfferKey,
@@ -124,8 +162,12 @@ impl Step<'_> {
         let (terms, settle_from) = (&record.offer.terms, record.offer.controls.settle_from);
         let cash = terms.cash_amount();
         let book = |from| Book::of_alleged_offers(terms, from, MatchingField::Cash);
+        let must_ask = self.has_agreeing_ends()
+            && record.offer.tolerance > 0
+            && crate::offer_notice::asks(&self.db, self.context, record, now)?;
+        let tolerance = if must_ask { 0 } else { record.offer.tolerance };
         while let Some(found) = Book::closest_for_date(&self.db, (settle_from, cash), book)?
-            && found.cash.abs_diff(cash) <= record.offer.tolerance
+            && found.cash.abs_diff(cash) <= tolerance
         {
             let advice = self.remove_alleged_offer(&(key.0.clone(), found.serial), now)?;
             // Its timer may be behind many others.
@@ -171,10 +213,10 @@ impl Step<'_> {
     }
 
     fn keep_alleged_offer(&mut self, advice: &Advice, now: Offset) -> Result<(), StoreError> {
-        let (day, mut has_room) = (now.since(Offset::ZERO).as_secs() / DAY.as_secs(), false);
+        let mut has_room = false;
         let is_own = self.context.hosts(&advice.terms.party);
         self.update_allowance(&advice.terms.party, |it| {
-            let filed = if it.unanswered.0 == day { it.unanswered.1 } else { 0 };
+            let (day, filed) = unanswered_today(it, now);
             has_room = is_own || it.kept < MAX_KEPT && filed < MAX_UNANSWERED_A_DAY;
             match has_room {
                 true => (it.kept, it.unanswered) = (it.kept + 1, (day, filed.saturating_add(1))),
@@ -227,6 +269,22 @@ impl Step<'_> {
         })
     }
 
+    /// The offer's pairing has come to nothing. Returns whether the counterparty's allowance covers that.
+    pub(super) fn count_fruitless_match(
+        &mut self,
+        record: &OfferRecord,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        // One that was bound has been counted as a match.
+        let (cost, mut is_covered) = (1 + u32::from(record.is_bound()), false);
+        self.update_allowance(&record.offer.terms.counterparty, |it| {
+            let (day, filed) = unanswered_today(it, now);
+            it.unanswered = (day, filed.saturating_add(cost));
+            is_covered = it.unanswered.1 <= MAX_UNANSWERED_A_DAY;
+        })?;
+        Ok(is_covered)
+    }
+
     fn update_allowance(
         &mut self,
         party: &Party,
@@ -254,4 +312,9 @@ impl Step<'_> {
         let legs = terms.legs(0, terms.quantity.get());
         legs.iter().flatten().all(|leg| self.context.directory.confirmers(leg).is_ok())
     }
+}
+
+fn unanswered_today(allowance: &OfferAllowance, now: Offset) -> (u64, u32) {
+    let today = now.since(Offset::ZERO).as_secs() / DAY.as_secs();
+    if allowance.unanswered.0 == today { allowance.unanswered } else { (today, 0) }
 }

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use base::version::Feature;
 use ledger::{
-    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, Offset, Party, Term,
-    TradeKey,
+    Code, Coordination, InstructionState, Obstacle, Offer, OfferStatus, OfferTerms, Offset, Party,
+    Term, TradeKey,
 };
 use seal::Release;
 use store::{Read, StoreError};
@@ -33,7 +33,8 @@ use crate::state::schema::{
 
 /// An offer to receive is alleged only if it is still unmatched after this long, unless it asks after a dropped one.
 const ALLEGE_AFTER: Duration = Duration::from_millis(500);
-/// A hostile counterparty could otherwise make an offer use up ids and quota without end.
+/// A hostile counterparty could otherwise make an offer use up ids and quota without end. Only those count
+/// that are beyond its member's allowance for the day.
 const MAX_RESTARTS: u8 = 100;
 
 impl Step<'_> {
@@ -186,7 +187,12 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         while !record.state.is_final() && self.advance_offer(key, &mut record, now)? {}
-        self.save_offer(key, before, record, now)
+        let answer = before.filter(|it| it.may_be_an_answer() && record.is_bound());
+        self.save_offer(key, before, record, now)?;
+        match answer.filter(|_| self.has_agreeing_ends()) {
+            Some(answer) => self.pass_questions_on(&answer.offer, now),
+            None => Ok(()),
+        }
     }
 
     /// Takes one step, and returns whether another may follow.
@@ -216,7 +222,15 @@ impl Step<'_> {
         let Some(life) = life.filter(|it| !it.state.is_final()) else {
             match state {
                 InstructionState::Settled => self.count_settlement(key, record, now)?,
-                _ if bond == Bond::Confirmed => record.state = state,
+                _ if bond == Bond::Confirmed => {
+                    // Only this node knows that the id has gone to something else.
+                    if state == InstructionState::Failed(Code::IdConflict)
+                        && self.has_agreeing_ends()
+                    {
+                        self.announce_withdrawal(record, now)?;
+                    }
+                    record.state = state;
+                }
                 _ => self.restart_offer(key, record, state, now)?,
             }
             return Ok(true);
@@ -226,12 +240,14 @@ impl Step<'_> {
             life.waiting_for.iter().any(|it| matches!(it, Obstacle::CancelledBy(_)))
                 || their_stance == Stance::Withdrawn
                 || their_stance == Stance::AsksToCancel && bond == Bond::Loose;
+        let is_matched =
+            if self.has_agreeing_ends() { record.is_matched() } else { record.is_bound() };
         let is_cancelled =
-            record.is_cancel_requested && (bond == Bond::Loose || their_stance != Stance::Firm);
+            record.is_cancel_requested && (!is_matched || their_stance != Stance::Firm);
         // What is left after a part can match nothing else, so it waits until it is cancelled or expires.
         let is_free = has_withdrawn && (record.is_cancel_requested || record.delivered() == 0);
         if !life.is_waiting(now) || !(is_free || is_cancelled) {
-            record.follow(life.state, life.waiting_for);
+            record.follow(life.state, life.waiting_for, self.context.protocol());
             self.consider_split(&case, record, now)?;
             return Ok(false);
         }
@@ -285,32 +301,42 @@ impl Step<'_> {
             record.state = if has_run_out { state } else { InstructionState::Expired };
             return Ok(());
         }
+        let is_allowed = self.has_agreeing_ends() && self.count_fruitless_match(record, now)?;
         let next = record.pairing.take().filter(|_| terms.delivers());
         record.pairing = next.map(|it| Pairing::new(it.id.successor(), &terms));
-        (record.restarts, record.allege_at) = (record.restarts + 1, None);
-        record
-            .follow(InstructionState::Unmatched, vec![Obstacle::NotInstructed(terms.counterparty)]);
+        (record.restarts, record.allege_at) = (record.restarts + u8::from(!is_allowed), None);
+        record.state = InstructionState::Unmatched;
+        record.waiting_for = vec![Obstacle::NotInstructed(terms.counterparty)];
         match ends_unmatched(record, now) {
             true => Ok(()),
             false => self.instruct_remainder(key, record, None, now),
         }
     }
 
-    /// Tells the counterparty that the offer's instruction is over. An issuer must also reserve
-    /// nothing more on a deliverer's word, whereas a receiver's parcels never leave its node.
+    /// Tells the counterparty that the offer's instruction is over.
     fn announce_withdrawal(&mut self, record: &OfferRecord, now: Offset) -> Result<(), StoreError> {
         let Some((case, pairing)) = case_of(record).zip(record.pairing.as_ref()) else {
             return Ok(());
         };
-        let terms = &record.offer.terms;
+        let until = record.offer.settle_by.max(pairing.their_settle_by);
+        self.withdraw(&case, &record.offer.terms, until, now)
+    }
+
+    /// An issuer must also reserve nothing more on a deliverer's word, whereas a receiver's parcels never leave its node.
+    pub(super) fn withdraw(
+        &mut self,
+        case: &InstructionKey,
+        terms: &OfferTerms,
+        until: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         let issuer = self.context.directory.issuer(&terms.instrument).ok();
         let to =
             issuer.filter(|_| terms.delivers()).into_iter().chain([terms.counterparty.clone()]);
         let to = BTreeSet::from_iter(to);
-        let until = record.offer.settle_by.max(pairing.their_settle_by);
-        self.owe_cancellation(&case, Term::SettleBy(until), &to);
+        self.owe_cancellation(case, Term::SettleBy(until), &to);
         // The outbox serves other nodes only. This does nothing unless the counterparty is on this one.
-        let theirs = (terms.counterparty.clone(), case.1);
+        let theirs = (terms.counterparty.clone(), case.1.clone());
         self.file_withdrawal(&theirs, &case.0, Term::SettleBy(until), (self.context.me(), now))
     }
 
@@ -385,7 +411,12 @@ impl Step<'_> {
         }
         match (before.is_some_and(|it| !it.state.is_final()), !record.state.is_final()) {
             (false, true) => OPEN_OFFERS.insert(&mut self.db, key, &()),
-            (true, false) => OPEN_OFFERS.delete(&mut self.db, key),
+            (true, false) => {
+                OPEN_OFFERS.delete(&mut self.db, key);
+                if record.state == InstructionState::Cancelled {
+                    self.effects.note_cancelled_offer(&record.offer, now);
+                }
+            }
             _ => {}
         }
         let (old, new) = (before.and_then(next_timer), next_timer(&record));

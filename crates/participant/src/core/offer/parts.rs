@@ -6,18 +6,26 @@
 
 use std::time::Duration;
 
+use base::version::Feature;
 use ledger::{InstructionState, Leg, Obstacle, Offset, Party, TradeKey};
 use seal::Release;
 use store::StoreError;
 
 use crate::core::Step;
-use crate::state::schema::{InstructionKey, OFFER_LINKS, OFFERS, OfferKey, OfferRecord, Side};
+use crate::matching::deliverable;
+use crate::state::schema::{
+    INSTRUCTION_RECORDS, InstructionKey, OFFER_LINKS, OFFERS, OfferKey, OfferRecord,
+    RELEASED_PARTS, Side,
+};
 
 /// A delivery that waits for a receipt has this long to settle whole.
 const SPLIT_AFTER: Duration = Duration::from_secs(2);
+/// A release that the receiver has not used is compared with the holdings at least this often.
+const LONGEST_UNCHECKED: Duration = Duration::from_secs(60);
 
 impl Step<'_> {
     /// Lets a deliverer release a part once it has been matched, due and unsettled for long enough.
+    /// From then on the same timer looks after a release that the receiver has not used.
     pub(super) fn consider_split(
         &mut self,
         case: &InstructionKey,
@@ -32,13 +40,57 @@ impl Step<'_> {
         let may_split = OFFER_LINKS.get(&self.db, case)?.is_some_and(|it| it.part.is_some());
         let part = record.instruction(least).map(|it| it.legs);
         let due_at = now.max(record.offer.controls.settle_from.unwrap_or_default());
+        let is_watched = self.has_current_parts()
+            && INSTRUCTION_RECORDS.get(&self.db, case)?.is_some_and(|it| it.released.is_some());
+        let span = now.since(record.made_at).min(record.offer.settle_by.since(now));
+        let check_at = due_at.plus((span / 4).clamp(SPLIT_AFTER, LONGEST_UNCHECKED));
+        let next = if may_split { check_at } else { due_at.plus(SPLIT_AFTER) };
         let split_at = &mut record.pairing.as_mut().expect("it has parts").split_at;
-        *split_at =
-            (is_waiting && !may_split).then(|| split_at.unwrap_or(due_at.plus(SPLIT_AFTER)));
-        match split_at.take_if(|at| *at <= now) {
-            Some(_) => self.update_link(case, now, |link| link.part = part),
-            None => Ok(()),
+        *split_at = (is_waiting && (is_watched || !may_split)).then(|| split_at.unwrap_or(next));
+        if split_at.take_if(|at| *at <= now).is_none() {
+            return Ok(());
         }
+        self.update_link(case, now, |link| link.part = part)?;
+        if is_watched {
+            *split_at = Some(check_at);
+            self.void_unfunded_release(case, record, now)?;
+        }
+        Ok(())
+    }
+
+    /// A receiver that cannot pay for what was released makes no attempt, though it might pay for what is there.
+    fn void_unfunded_release(
+        &mut self,
+        case: &InstructionKey,
+        record: &OfferRecord,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let released = RELEASED_PARTS.get(&self.db, case)?.unwrap_or(record.remainder());
+        let held = deliverable(&self.db, self.context, record, now)?;
+        if released <= held || legs_of_part(record, held).is_none() {
+            return Ok(());
+        }
+        self.amend(case, now, |life| {
+            (life.released, life.control.get_or_insert_default().extended_at) = (None, now);
+        })
+    }
+
+    /// Whether these legs deliver a part of an offer here whose party has since got the whole.
+    pub(crate) fn is_needless_part<'a>(
+        &self,
+        case: &InstructionKey,
+        legs: impl Iterator<Item = &'a Leg>,
+        now: Offset,
+    ) -> Result<bool, StoreError> {
+        let Some((_, record)) = self.offer_of(case)? else { return Ok(false) };
+        Ok(self.has_current_parts()
+            && record.offer.terms.delivers()
+            && quantity_in(&record, legs) < record.remainder()
+            && deliverable(&self.db, self.context, &record, now)? == record.remainder())
+    }
+
+    fn has_current_parts(&self) -> bool {
+        self.context.protocol().allows(Feature::CurrentParts)
     }
 
     /// The deliverer has released `quantity`, and its contribution follows.
@@ -51,7 +103,11 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if self.context.hosts(from) {
-            self.on_turn(&(from.clone(), key.clone()), Some(release), now)?;
+            let own = (from.clone(), key.clone());
+            if self.has_current_parts() {
+                RELEASED_PARTS.put(&mut self.db, &own, &quantity);
+            }
+            self.on_turn(&own, Some(release), now)?;
         }
         let case = (key.submitter.clone(), key.clone());
         let Some((_, record)) = self.offer_of(&case)? else { return Ok(()) };
@@ -66,12 +122,11 @@ impl Step<'_> {
     pub(crate) fn expect_part<'a>(
         &mut self,
         case: &InstructionKey,
-        mut legs: impl Iterator<Item = &'a Leg>,
+        legs: impl Iterator<Item = &'a Leg>,
     ) -> Result<Option<Side>, StoreError> {
         let found = self.offer_of(case)?.filter(|(_, record)| record.least_part().is_some());
         let Some((key, mut record)) = found else { return Ok(None) };
-        let delivery = legs.find(|leg| leg.instrument == record.offer.terms.instrument);
-        let quantity = delivery.map_or(0, |leg| leg.amount.get());
+        let quantity = quantity_in(&record, legs);
         let part = legs_of_part(&record, quantity);
         record.pairing.iter_mut().for_each(|it| it.attempted = part.as_ref().and(Some(quantity)));
         OFFERS.put(&mut self.db, &key, &record);
@@ -110,4 +165,9 @@ impl Step<'_> {
 fn legs_of_part(record: &OfferRecord, quantity: u64) -> Option<Vec<Leg>> {
     record.least_part().filter(|least| *least <= quantity)?;
     record.instruction(quantity).map(|it| it.legs)
+}
+
+fn quantity_in<'a>(record: &OfferRecord, mut legs: impl Iterator<Item = &'a Leg>) -> u64 {
+    legs.find(|leg| leg.instrument == record.offer.terms.instrument)
+        .map_or(0, |leg| leg.amount.get())
 }

@@ -108,6 +108,11 @@ impl Effects {
         self.retractions.push(Retraction { at, party: offer.terms.party.clone(), of });
     }
 
+    /// The request to cancel would not be enough, if the resumed log had matched the offer or lacked the counterparty's.
+    pub(crate) fn note_cancelled_offer(&mut self, offer: &Offer, at: Offset) {
+        self.note_offer_change(offer, OFFER_ENDED, at);
+    }
+
     pub fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
         let of = Consent::Instruction(key.clone());
         self.retractions.push(Retraction { at, party: party.clone(), of });

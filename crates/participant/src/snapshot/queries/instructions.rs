@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ledger::{
-    Allegement, Code, Controls, InstructionState, InstructionStatus, Leg, Obstacle, Party, Problem,
-    TradeKey, TradeState,
+    Allegement, Code, Controls, InstructionState, InstructionStatus, Leg, Obstacle, Outcome, Party,
+    Problem, TradeKey, TradeState,
 };
 use store::StoreError;
 use stream::MemberId;
@@ -14,11 +14,13 @@ use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
     ALLEGEMENTS, ALLEGERS, Alleged, INSTRUCTION_RECORDS, INSTRUCTIONS, InstructionKey,
-    InstructionRecord, Timing,
+    InstructionRecord, TRADES, Timing, TradeRecord,
 };
 
 /// A page ends after this many keys of any table, however few of them it shows.
 const KEYS_PER_PAGE: usize = 4096;
+/// A call passes over so many pages that show nothing, as those of one member's withdrawals do.
+const MAX_EMPTY_PAGES: usize = 7;
 /// A page, and a batch of allegements, ends once it has about this many bytes.
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 
@@ -41,7 +43,22 @@ impl LedgerSnapshot<'_> {
         is_silent: IsSilent,
     ) -> Answer<(Vec<InstructionStatus>, Option<TradeKey>)> {
         self.check_hosts(&query.party)?;
-        let (keys, next) = self.keys_on_page(query)?;
+        let mut found = self.instructions_from(query.first.clone(), query, is_silent)?;
+        for _ in 0..MAX_EMPTY_PAGES {
+            if found.0.is_empty() && found.1.is_some() {
+                found = self.instructions_from(found.1, query, is_silent)?;
+            }
+        }
+        Ok(found)
+    }
+
+    fn instructions_from(
+        &self,
+        first: Option<TradeKey>,
+        query: &InstructionQuery,
+        is_silent: IsSilent,
+    ) -> Answer<(Vec<InstructionStatus>, Option<TradeKey>)> {
+        let (keys, next) = self.keys_on_page(first, query)?;
         let (mut page, mut bytes) = (Vec::new(), 0);
         for key in keys {
             if page.len() >= query.page_size || bytes >= BATCH_BYTES {
@@ -80,6 +97,7 @@ impl LedgerSnapshot<'_> {
 
     fn keys_on_page(
         &self,
+        first: Option<TradeKey>,
         query: &InstructionQuery,
     ) -> Answer<(BTreeSet<TradeKey>, Option<TradeKey>)> {
         fn first_keys<V>(
@@ -88,7 +106,7 @@ impl LedgerSnapshot<'_> {
             rows.take(KEYS_PER_PAGE + 1).map(|row| row.map(|((_, key), _)| key)).collect()
         }
         let (db, party) = (self.db, &query.party);
-        let first = query.first.clone().map(|key| (party.clone(), key));
+        let first = first.map(|key| (party.clone(), key));
         let mut all = match query.include_finished {
             true => first_keys(INSTRUCTION_RECORDS.resume(db, party, first.as_ref()))?,
             false => first_keys(INSTRUCTIONS.resume(db, party, first.as_ref()))?,
@@ -108,10 +126,9 @@ impl LedgerSnapshot<'_> {
         let (party, key) = case.clone();
         let mut allegements = Vec::new();
         for from in ALLEGERS.get(self.db, &case)?.unwrap_or_default() {
-            let alleged = ALLEGEMENTS.get(self.db, &(case.clone(), from.clone()))?;
-            allegements.extend(
-                alleged.filter(|it| it.is_shown).map(|it| allegement(key.clone(), from, it)),
-            );
+            if let Some(alleged) = ALLEGEMENTS.get(self.db, &(case.clone(), from.clone()))? {
+                allegements.extend(self.shown_allegement(key.clone(), from, alleged)?);
+            }
         }
         let mut status = InstructionStatus {
             offset: self.offset,
@@ -154,6 +171,18 @@ impl LedgerSnapshot<'_> {
         Ok(Some(status))
     }
 
+    /// A withdrawal that a commit has overtaken has withdrawn nothing, so it is not shown.
+    pub(super) fn shown_allegement(
+        &self,
+        key: TradeKey,
+        from: Party,
+        alleged: Alleged,
+    ) -> Answer<Option<Allegement>> {
+        let has_committed = |it: TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
+        let is_void = alleged.is_withdrawn && TRADES.get(self.db, &key)?.is_some_and(has_committed);
+        Ok((alleged.is_shown && !is_void).then(|| allegement(key, from, alleged)))
+    }
+
     /// To what the log says, this adds the nodes that are silent.
     pub(super) fn obstacles(
         &self,
@@ -182,7 +211,7 @@ impl LedgerSnapshot<'_> {
     }
 }
 
-pub(crate) fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
+fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
     let Alleged { at: offset, legs, term, names_sides, is_withdrawn, timing, .. } = alleged;
     let Timing { settle_from, is_held, .. } = timing.unwrap_or_default();
     Allegement { offset, key, from, legs, term, settle_from, is_held, names_sides, is_withdrawn }

@@ -85,7 +85,7 @@ impl LedgerSnapshot<'_> {
         match case.map(|it| MatchState::read(self.db, &it)).transpose()?.flatten() {
             Some(found) if found.life.fate(self.offset).is_none() => {
                 let (state, waiting_for) = self.obstacles(&found, is_silent)?;
-                record.follow(state, waiting_for);
+                record.follow(state, waiting_for, self.context.protocol());
             }
             Some(found) => record.state = self.fate(&found.life)?.unwrap_or(record.state),
             None if record.offer.settle_by <= self.offset => {

@@ -5,7 +5,7 @@ use ledger::{Allegement, InstructionChange, OfferStatus, Offset, Party, Update};
 use store::StoreError;
 
 use crate::snapshot::queries::history;
-use crate::snapshot::queries::instructions::{BATCH_BYTES, allegement, rough_bytes};
+use crate::snapshot::queries::instructions::{BATCH_BYTES, rough_bytes};
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::changes::Change;
 use crate::state::pool::first_where;
@@ -157,7 +157,7 @@ impl LedgerSnapshot<'_> {
                 ALLEGEMENTS.get(self.db, &((party.clone(), key.clone()), from.clone()))?;
             let alleged = alleged.ok_or(StoreError::Damaged("an allegement is gone".into()))?;
             (reached, bytes) = (at, bytes + rough_bytes(&alleged.legs));
-            found.push(allegement(key, from, alleged));
+            found.extend(self.shown_allegement(key, from, alleged)?);
         }
         Ok((found, through))
     }

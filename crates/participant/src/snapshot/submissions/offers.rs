@@ -1,18 +1,15 @@
 //! The messages that make an offer, change it, tell its counterparty of it and release a part of it.
 
 use base::version::Feature;
-use ledger::{Amendment, Code, Offer, Offset, Party, Priority, Problem, Reference, Term};
+use ledger::{Amendment, Code, Offer, Offset, Party, Problem, Reference, Term};
 use rand::CryptoRng;
 use stream::{DedupKey, MemberId, Submission};
 
 use crate::Notice;
-use crate::matching::{MatchState, may_release_at_once};
+use crate::matching::{MatchState, deliverable, may_release_at_once};
 use crate::offer_notice::{OfferChange, OfferNotice, asks};
 use crate::snapshot::{Answer, LedgerSnapshot, Withdrawal};
-use crate::state::high_needs;
-use crate::state::schema::{
-    HOLDINGS, OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Resource, Timing,
-};
+use crate::state::schema::{OFFERS, OfferId, OfferKey, OfferName, OfferRecord, Timing};
 
 impl LedgerSnapshot<'_> {
     pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), Problem> {
@@ -167,14 +164,8 @@ impl LedgerSnapshot<'_> {
         let Some(record) = OFFERS.get(self.db, &(case.0.clone(), link.serial))? else {
             return Ok(None);
         };
-        let account = (case.0.clone(), record.offer.terms.instrument.clone());
-        let held = HOLDINGS.get(self.db, &account)?.map_or(0, |it| it.pooled.amount);
-        let kept = match record.offer.controls.priority {
-            Priority::High => 0,
-            _ => high_needs::sum(self.db, self.context, &Resource::Funds(account), self.offset)?,
-        };
-        let free = u64::try_from(held.saturating_sub(kept)).unwrap_or(u64::MAX);
-        let (quantity, release) = (free.min(record.remainder()), self.release());
+        let quantity = deliverable(self.db, self.context, &record, self.offset)?;
+        let release = self.release();
         let Some(side) = record.instruction(quantity) else { return Ok(None) };
         let mut notices = self.to_hosts([&case.1.submitter], |_| {
             OfferNotice::Part { from: case.0.clone(), key: case.1.clone(), quantity, release }

@@ -16,7 +16,7 @@ use crate::{Notice, OfferNotice};
 
 /// For each member, in one round.
 const MAX_CANCELLATIONS: usize = 16;
-const MAX_EXPIRIES: usize = 32;
+const MAX_EXPIRIES: usize = 256;
 const MAX_REVOCATIONS: usize = 256;
 const MAX_RESTATEMENTS: usize = 64;
 

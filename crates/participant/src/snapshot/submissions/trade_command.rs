@@ -21,7 +21,7 @@ use crate::snapshot::submissions::admission;
 use crate::snapshot::submissions::dedup::DedupStatus;
 use crate::snapshot::submissions::request::{stale, unsound};
 use crate::snapshot::{Answer, LedgerSnapshot};
-use crate::state::schema::{CONTRIBUTORS, HELD_COORDINATIONS, InstructionKey, Role};
+use crate::state::schema::{CONTRIBUTORS, HELD_COORDINATIONS, InstructionKey, OfferLink, Role};
 use crate::{CoordinatorSignal, Notice, Rider, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
@@ -330,6 +330,10 @@ impl LedgerSnapshot<'_> {
             // An error would say that the send did not go out.
             DedupStatus::Barred(problem) if !is_on_its_way => return Err(problem.into()),
             DedupStatus::Barred(_) | DedupStatus::Absent => {}
+        }
+        if OfferLink::is_reserved(&trade_command.key.id) {
+            let what = "An id with `offer-` and 24 hexadecimal digits is kept for offers, so choose another";
+            return Err(Problem::new(Code::InvalidRequest, what).into());
         }
         let held = match &trade_command.task {
             Task::Coordinate(it, Term::Once(_), _) if self.logs_held_coordinations() => {

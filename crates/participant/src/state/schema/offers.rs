@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 
+use base::version::{Feature, Protocol};
 use commit::codec::encode;
 use ledger::{
     Amount, Controls, Instruction, InstructionState, Leg, Obstacle, Offer, OfferStatus, OfferTerms,
-    Offset, Party, TradeKey,
+    Offset, Party, TradeId, TradeKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +58,8 @@ impl OfferId {
     pub fn trade_key(self, terms: &OfferTerms, part: u8) -> TradeKey {
         let hash = blake3::hash(&encode(&(terms.deliverer(), self))).to_hex();
         let id = match part {
-            1 => format!("{}{}", OfferLink::ID_PREFIX, &hash[..24]),
-            _ => format!("{}{}.{part}", OfferLink::ID_PREFIX, &hash[..24]),
+            1 => format!("{}{}", OfferLink::ID_PREFIX, &hash[..OfferLink::ID_DIGITS]),
+            _ => format!("{}{}.{part}", OfferLink::ID_PREFIX, &hash[..OfferLink::ID_DIGITS]),
         };
         TradeKey { submitter: terms.receiver().clone(), id: id.parse().expect("it is well spelt") }
     }
@@ -89,7 +90,7 @@ pub struct OfferRecord {
     pub is_cancel_requested: bool,
     /// An offer to deliver has one from the start, and an offer to receive once its node has paired it.
     pub pairing: Option<Pairing>,
-    /// How many of its pairings have come to nothing.
+    /// How many of its pairings have come to nothing, beyond the counterparty's allowance.
     pub restarts: u8,
     /// What the log shows that the counterparty was last told, and when.
     pub told: Disclosure,
@@ -114,7 +115,7 @@ pub struct Pairing {
     pub delivered: u64,
     /// The quantity of the latest attempt, unless that was all that is left.
     pub attempted: Option<u64>,
-    /// When a deliverer that is short may begin to release a part.
+    /// When a deliverer that is short may begin to release a part, or next looks whether it still has what it released.
     pub split_at: Option<Offset>,
 }
 
@@ -195,6 +196,16 @@ pub struct OfferLink {
 impl OfferLink {
     /// No other instruction can have a link, so those cost no read.
     pub const ID_PREFIX: &str = "offer-";
+    const ID_DIGITS: usize = 24;
+
+    /// Whether [`OfferId::trade_key`] could give this id.
+    pub fn is_reserved(id: &TradeId) -> bool {
+        let Some(rest) = id.as_str().strip_prefix(Self::ID_PREFIX) else { return false };
+        let (hash, part) = rest.split_once('.').unwrap_or((rest, "1"));
+        hash.len() == Self::ID_DIGITS
+            && hash.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
+            && part.parse::<u8>().is_ok()
+    }
 }
 
 impl Pairing {
@@ -236,11 +247,23 @@ impl OfferRecord {
         self.pairing.as_ref().is_some_and(|it| it.bond >= Bond::Bound)
     }
 
+    /// Whether it shows as matched, and so takes both sides to cancel. A receiver's waits for the deliverer's answer.
+    pub fn is_matched(&self) -> bool {
+        let least = if self.offer.terms.delivers() { Bond::Bound } else { Bond::Confirmed };
+        self.pairing.as_ref().is_some_and(|it| it.bond >= least)
+    }
+
     /// Whether it is open to any offer of the counterparty.
     pub fn seeks_match(&self) -> bool {
         let is_free =
             if self.offer.terms.delivers() { !self.is_bound() } else { self.pairing.is_none() };
         is_free && !self.state.is_final()
+    }
+
+    /// Whether it is an unmatched offer to deliver that has been alleged again, or is about to be.
+    pub fn may_be_an_answer(&self) -> bool {
+        let is_repeated = self.made_at < self.told_at || self.allege_at.is_none();
+        self.offer.terms.delivers() && self.seeks_match() && is_repeated
     }
 
     /// Its own terms, with the deliverer's cash.
@@ -320,9 +343,15 @@ impl OfferRecord {
     }
 
     /// Takes over the state of its instruction, which is open. That of a remainder begins as unmatched.
-    pub fn follow(&mut self, state: InstructionState, waiting_for: Vec<Obstacle>) {
+    pub fn follow(
+        &mut self,
+        state: InstructionState,
+        waiting_for: Vec<Obstacle>,
+        protocol: Protocol,
+    ) {
         (self.state, self.waiting_for) = (state, waiting_for);
-        if state == InstructionState::Unmatched && self.delivered() > 0 {
+        let is_matched = protocol.allows(Feature::AgreeingEnds) && self.is_matched();
+        if state == InstructionState::Unmatched && (is_matched || self.delivered() > 0) {
             self.state = InstructionState::Pending;
             self.waiting_for.retain(|it| !matches!(it, Obstacle::NotInstructed(_)));
             self.waiting_for.extend(self.waiting_for.is_empty().then_some(Obstacle::Others));

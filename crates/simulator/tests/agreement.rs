@@ -1,0 +1,170 @@
+//! Two nodes come to agree on an instruction, whatever either has dropped or has read too late.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use base::version::{Protocol, Version};
+use harbourline_simulator::stage::{Stage, key, member, party, trade};
+use ledger::InstructionState::{self, Alleged, Expired, InFlight, Pending, Settled, Unmatched};
+use ledger::{Amendment, Code, Offset, Term};
+use participant::state::schema::CHARGES;
+use participant::{InstructionQuery, Notice};
+use seal::Change;
+use stream::{DedupKey, Submission};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const PAYMENT: &str = "a pays b 10 EUR";
+const EXTENSION: Amendment =
+    Amendment { hold: None, priority: None, settle_by: Some(Offset::MAX), if_revision: None };
+
+fn pass(stage: &mut Stage, span: Duration) {
+    (0..span.as_millis() / 100).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 10)));
+}
+
+fn instruct(stage: &mut Stage, side: &str, name: &str, span: Duration) {
+    stage.instruct_within(Some(span), side, trade(name, PAYMENT)).unwrap();
+}
+
+fn state(stage: &Stage, asker: &str, name: &str) -> Result<InstructionState, Code> {
+    stage.instruction(asker, name).map(|it| it.state).map_err(|it| it.code)
+}
+
+/// As if `a` had stored so much at the node.
+fn charge(stage: &mut Stage, node: &str, mebibytes: u64) {
+    let disk = stage.altered_disk(node, |db| CHARGES.put(db, &member("a"), &(mebibytes << 20)));
+    stage.restart(node, disk);
+}
+
+#[test]
+fn a_side_that_extends_and_then_cancels_ends_nobody_at_its_old_deadline() {
+    let mut stage = Stage::default();
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    instruct(&mut stage, "b", "c/t", 3 * SECOND);
+    assert!(stage.amend("b", "c/t", Amendment { hold: Some(true), ..EXTENSION }).unwrap());
+    assert!(stage.cancel("b", "c/t").unwrap());
+    pass(&mut stage, 5 * SECOND);
+    assert_eq!(state(&stage, "c", "c/t"), Ok(Unmatched));
+}
+
+#[test]
+fn a_cancellation_that_came_too_late_is_not_shown_as_a_withdrawal() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    ["a", "b"].into_iter().for_each(|side| instruct(&mut stage, side, "c/t", HOUR));
+    pass(&mut stage, SECOND);
+    stage.pause("mint");
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    assert!(!stage.cancel("a", "c/t").unwrap());
+    assert_eq!(state(&stage, "b", "c/t"), Ok(InFlight));
+    stage.wake("mint");
+    let (b, status) = (party("b"), stage.instruction("b", "c/t").unwrap());
+    assert_eq!((status.state, status.allegements.len()), (Settled, 0));
+    let (pushed, _) = stage.ask(&b, |it| it.allegements(&b, Offset::ZERO, it.offset())).unwrap();
+    assert!(pushed.is_empty());
+}
+
+#[test]
+fn a_latecomer_that_extends_hears_of_the_expiry_although_its_first_answer_was_never_sent() {
+    for (span, is_away) in [(14 * SECOND / 10, false), (3 * SECOND, true)] {
+        let mut stage = Stage::default();
+        instruct(&mut stage, "b", "c/t", SECOND);
+        pass(&mut stage, 2 * SECOND);
+        if is_away {
+            stage.pause("b");
+        }
+        instruct(&mut stage, "a", "c/t", span);
+        pass(&mut stage, 8 * SECOND / 10);
+        assert!(stage.amend("a", "c/t", EXTENSION).unwrap());
+        pass(&mut stage, 3 * SECOND);
+        stage.wake("b");
+        pass(&mut stage, SECOND);
+        assert_eq!(state(&stage, "a", "c/t"), Ok(Expired), "{span:?}");
+    }
+}
+
+#[test]
+fn a_side_expires_with_a_coordinator_that_never_named_the_sides() {
+    for delay in [0, 3] {
+        let mut stage = Stage::default();
+        instruct(&mut stage, "b", "b/t", 2 * SECOND);
+        pass(&mut stage, delay * SECOND);
+        stage.instruct_within(Some(HOUR), "c", trade("b/t", "a pays c 5 EUR")).unwrap();
+        pass(&mut stage, 3 * SECOND);
+        assert_eq!(state(&stage, "c", "b/t"), Ok(Expired), "{delay}");
+    }
+}
+
+#[test]
+fn hundreds_of_latecomers_hear_of_their_expiries_within_a_second() {
+    let (mut stage, names) =
+        (Stage::default(), Vec::from_iter((0..300).map(|it| format!("a/{it}"))));
+    names.iter().for_each(|name| instruct(&mut stage, "a", name, SECOND / 10));
+    pass(&mut stage, SECOND);
+    stage.pause("a");
+    names.iter().for_each(|name| instruct(&mut stage, "b", name, HOUR));
+    pass(&mut stage, 2 * SECOND);
+    stage.wake("a");
+    pass(&mut stage, SECOND / 2);
+    assert!(names.iter().all(|name| state(&stage, "b", name) == Ok(Expired)));
+}
+
+#[test]
+fn a_cancellation_ends_its_allegement_however_much_its_member_has_stored() {
+    for mebibytes in [8, 12] {
+        let mut stage = Stage::default();
+        instruct(&mut stage, "a", "c/t", HOUR);
+        pass(&mut stage, SECOND);
+        charge(&mut stage, "b", mebibytes);
+        assert_eq!(state(&stage, "b", "c/t"), Ok(Alleged));
+        assert!(stage.cancel("a", "c/t").unwrap());
+        assert_eq!(state(&stage, "b", "c/t"), Err(Code::UnknownInstruction));
+        instruct(&mut stage, "b", "c/t", HOUR);
+        assert_eq!(state(&stage, "b", "c/t"), Ok(Unmatched));
+    }
+}
+
+#[test]
+fn withdrawals_leave_a_members_allegements_their_room_even_those_from_before_the_upgrade() {
+    for protocol in [Protocol::default(), Protocol::of(Version(5))] {
+        let mut stage = Stage::founded_under(protocol);
+        let (author, until) = (stage.keyring(member("a")), stage.now().plus(5 * SECOND));
+        let withdrawal = |number| {
+            let (from, key, term) =
+                (party("a"), key(&format!("b/{number}")), Term::SettleBy(until));
+            let notice = Notice::Cancellation { from, key, term, to: [party("b")].into() };
+            let sent =
+                Notice::submission([(member("b"), notice)], DedupKey([0; 16]), until, &author);
+            Submission { once: None, ..sent.unwrap() }
+        };
+        stage.send_all(member("a"), (0..8200).map(withdrawal));
+        stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        let query = InstructionQuery {
+            party: party("b"),
+            include_finished: false,
+            first: None,
+            page_size: 9,
+        };
+        for (name, count) in [("c/beside", 1), ("c/later", 2)] {
+            instruct(&mut stage, "a", name, HOUR);
+            pass(&mut stage, 3 * SECOND);
+            let (page, _) =
+                stage.ask(&query.party, |it| it.instructions(&query, &|_| false)).unwrap();
+            assert_eq!(page.len(), count);
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_fetches_the_allegement_of_a_short_side_that_it_had_no_room_for() {
+    let mut stage = Stage::default();
+    charge(&mut stage, "c", 4);
+    ["a", "b"].into_iter().for_each(|side| instruct(&mut stage, side, "c/t", HOUR));
+    pass(&mut stage, SECOND);
+    stage.coordinate_within(Some(HOUR), "c/t", &["a", "b"]).unwrap();
+    assert_eq!(state(&stage, "c", "c/t"), Ok(Unmatched));
+    pass(&mut stage, 3 * SECOND);
+    assert_eq!(state(&stage, "c", "c/t"), Ok(Pending));
+}
