@@ -331,6 +331,7 @@ mod tests {
                 change,
                 tempts_the_hostile_member: false,
                 was_handed_in: true,
+                as_of: Offset::ZERO,
                 confirmed_at: Some(Offset(at)),
                 is_refused: false,
             });
