@@ -776,3 +776,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3006: [a side that extended and cancelled ended the others early](bugs/3006-a-side-that-extends-and-cancels-ends-the-others-early.md)
 - 3007: [a coordinator's instruction undid its amended priority](bugs/3007-a-coordinators-instruct-undoes-its-amended-priority.md)
 - 3011: [a funded part was never made after the seller had spent some](bugs/3011-a-funded-part-is-never-made-after-the-seller-has-spent-some.md)
+- 2013: [offers for one date never matched](bugs/2013-offers-for-one-date-never-matched.md)
+- 2210: [a fail was no longer failing once its day left the calendar](bugs/2210-a-fail-was-no-longer-failing.md)
+- 2211: [a repeat conflicted after its day was extended](bugs/2211-a-repeat-conflicted-after-its-day-was-extended.md)
+- 2803: [an extended day settled the next day's trades](bugs/2803-an-extended-day-settled-the-next-days-trades.md)
+- 2804: [a new calendar booked a closed day again](bugs/2804-a-new-calendar-booked-a-closed-day-again.md)
+- 2853: [an offer left its date when the opening moved](bugs/2853-an-offer-left-its-date.md)

@@ -23,11 +23,11 @@ from support import (
 )  # fmt: skip
 
 
-def set_calendar(c: Cluster, *days: tuple[int, int]) -> None:
-    """Each day is given by its opening and its close, which is also its cut-off."""
+def set_calendar(c: Cluster, *days: tuple[int, int], cut_off: int | None = None) -> None:
+    """Each day is given by its opening and its close, which by default is also its cut-off."""
     file = Path(c.root, "calendar.json")
     listed = [
-        {"date": f"2031-03-{number:02}", "opens_at": opens, "cash_cut_off": closes, "closes_at": closes}
+        {"date": f"2031-03-{number:02}", "opens_at": opens, "cash_cut_off": cut_off or closes, "closes_at": closes}
         for number, (opens, closes) in enumerate(days, 1)
     ]
     file.write_text(json.dumps({"days": listed}))
@@ -62,7 +62,7 @@ def a_new_calendar_counts_at_once() -> str:
     set_calendar(c, (opens, ahead(600)))
     agree("shortened")
     must(not a.instruction("bank-b", "shortened")["failing"], "it is failing before the cut-off")
-    set_calendar(c, (opens, ahead(-0.01)))
+    set_calendar(c, (opens, ahead(600)), cut_off=ahead(-0.01))
     issue(cash, "bank-a", 10)
     fails("shortened")
     extended = ahead(0)

@@ -13,7 +13,8 @@ impl Calendar {
     }
 
     /// The calendar once governance has `listed` these days, `now`. Days that have closed stay as they
-    /// were, and the one that is under way cannot close in the past. A first list may have past days.
+    /// were, and only the one that is under way can be given a close that has passed.
+    /// A first list may have past days.
     pub fn followed_by(&self, listed: &Self, founded_at: Offset, now: Offset) -> Self {
         let Some(first) = listed.0.first() else { return Self::default() };
         let mut days = self.closed_by(now).to_vec();
@@ -26,13 +27,14 @@ impl Calendar {
             days.push(day_in_utc_before(today));
         }
         for mut day in listed.0.iter().cloned() {
-            if under_way.is_some_and(|it| it.date == day.date) {
-                day.closes_at = day.closes_at.max(just_after(now));
-            }
+            let is_under_way = under_way.is_some_and(|it| it.date == day.date);
             let last = days.last();
             let past = if self.0.is_empty() { midnight(date_in_utc(now)) } else { now };
             let earliest = last.map_or(Offset::ZERO, |it| it.closes_at);
-            if past.max(earliest) < day.closes_at && last.is_none_or(|it| it.date < day.date) {
+            if (is_under_way || past < day.closes_at)
+                && earliest < day.closes_at
+                && last.is_none_or(|it| it.date < day.date)
+            {
                 day.opens_at = day.opens_at.max(earliest);
                 day.cash_cut_off = day.cash_cut_off.max(just_after(day.opens_at));
                 days.push(day);
@@ -100,7 +102,7 @@ mod tests {
                 now.0 += hours * HOUR;
                 let next = calendar.followed_by(&listed, Offset::ZERO, now);
                 prop_assert_eq!(&Calendar::try_from(next.0.clone()).unwrap(), &next);
-                prop_assert_eq!(final_statements(&next, now), final_statements(&calendar, now));
+                prop_assert!(final_statements(&next, now).starts_with(&final_statements(&calendar, now)));
                 let mut booked_through = Offset::ZERO;
                 for (date, after, through) in final_statements(&next, Offset(999 * HOUR)) {
                     prop_assert_eq!(after, booked_through);
