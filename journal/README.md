@@ -782,3 +782,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2803: [an extended day settled the next day's trades](bugs/2803-an-extended-day-settled-the-next-days-trades.md)
 - 2804: [a new calendar booked a closed day again](bugs/2804-a-new-calendar-booked-a-closed-day-again.md)
 - 2853: [an offer left its date when the opening moved](bugs/2853-an-offer-left-its-date.md)
+- 2301: [`HISTORY_PRUNED` named an offset that failed](bugs/2301-history-pruned-named-an-offset-that-failed.md)
+- 2302: [a trade in flight was not listed](bugs/2302-a-trade-in-flight-was-not-listed.md)
+- 2303: [an exact read listed a later account](bugs/2303-an-exact-read-listed-a-later-account.md)
+- 2453: [a repeat showed a cancelled order as open](bugs/2453-a-repeat-showed-a-cancelled-order-as-open.md)
+- 2457: [a token that may only act read memos](bugs/2457-a-token-that-may-only-act-read-memos.md)
+- 2458: [a client's offset went back](bugs/2458-a-clients-offset-went-back.md)
+- 2461: [one listing took another's page token](bugs/2461-one-listing-took-anothers-page-token.md)
+- 2504: [an older node dropped a hold](bugs/2504-an-older-node-dropped-a-hold.md)
+- 2704: [python took no date as a deadline](bugs/2704-python-took-no-date-as-a-deadline.md)
+- 2705: [the table of mandates showed cents as euros](bugs/2705-mandates-showed-cents-as-euros.md)
+- 2711: [an interrupted issue named no id](bugs/2711-an-interrupted-issue-named-no-id.md)
+- 2812: [java refused a host with an underscore](bugs/2812-java-refused-a-host-with-an-underscore.md)
+- 2903: [a running `updates` kept old decimals](bugs/2903-a-running-updates-kept-old-decimals.md)
+- 3008: [a page of offers at a lagging twin skipped rows](bugs/3008-a-page-of-offers-skipped-rows.md)
+- 3320: [the gateway priced by decimals that were a second old](bugs/3320-the-gateway-priced-by-old-decimals.md)
+- 3321: [`import --consent` named other holders to its node](bugs/3321-consent-named-other-holders.md)

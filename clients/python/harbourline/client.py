@@ -135,7 +135,8 @@ class Client:
 
         Your own clock may disagree with the ledger's, and a node that lags has not read up to now.
         """
-        answer = self.call("/v1/offset")
+        seen = 0 if after else self._seen
+        answer = self._persist("/v1/offset", {}, lambda it: int(it["offset"]) >= seen)
         return int(answer["now" if after else "offset"]) + after // timedelta(microseconds=1)
 
     def submit(
@@ -168,7 +169,7 @@ class Client:
         sides: Sequence[str] = (),
         sides_secret: str = "",
         expires_at: int = 0,
-        settle_by: int | timedelta = 0,
+        settle_by: When | timedelta = 0,
         settle_from: When = 0,
         hold: bool = False,
         priority: Priority | None = None,
@@ -201,7 +202,7 @@ class Client:
         sides: Sequence[str],
         *,
         expires_at: int = 0,
-        settle_by: int | timedelta = 0,
+        settle_by: When | timedelta = 0,
         netting: bool = False,
     ) -> TradeStatus:
         """Submits a trade once all `sides` have instructed, and returns its outcome.
@@ -525,7 +526,7 @@ class Client:
         path: str,
         request: Json,
         expires_at: int,
-        settle_by: int | timedelta = 0,
+        settle_by: When | timedelta = 0,
         *,
         waits: bool,
     ) -> TradeStatus:
@@ -557,7 +558,7 @@ class Client:
         if isinstance(settle_by, timedelta):
             return self._within(settle_by, lambda deadline: send(expires_at, deadline))
         if expires_at or settle_by:
-            return send(expires_at, settle_by)
+            return send(expires_at, span_of(settle_by, self.calendar)[1])
         expires_at, began = self.offset(LIFETIME), time.monotonic()
         while (status := send_by_default(expires_at)).status == "refused":
             # A refusal before the expiry is of an instruction that has ended for good.
@@ -586,12 +587,14 @@ class Client:
 
     def _persist(self, path: str, request: Json, will_do: Callable[[Json], bool]) -> Json:
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
-        may_be_out = False
+        may_be_out, seen = False, self._seen
         while True:
             try:
                 with closing(self._transport.lines(path, request)) as lines:
                     answer = next(lines)
                 self._seen = max(self._seen, int(answer.get("offset", 0)))
+                if path in CHANGES and _is_behind(answer, seen):
+                    raise unavailable("The node is behind its twin")
                 if will_do(answer):
                     return answer
                 raise unavailable("The trade is not decided yet")
@@ -697,6 +700,12 @@ class Client:
         if "min_offset" not in request:
             return request
         return InColumns(request, min_offset=max(request["min_offset"], self._seen))
+
+
+def _is_behind(answer: Json, seen: int) -> bool:
+    """A replica answers a repeat from what it has read. Only a trade's outcome holds for ever."""
+    is_open = "state" in answer or answer.get("status") in ("STATUS_PENDING", "STATUS_UNKNOWN")
+    return is_open and int(answer["offset"]) < seen
 
 
 def _given(**fields: Any) -> Json:

@@ -2,6 +2,7 @@
 
 import ssl
 import unittest
+from datetime import UTC, date, datetime
 
 from test_client import AUTHORITY, CLUSTER, client, profile, url
 
@@ -23,3 +24,10 @@ class InputsTest(unittest.TestCase):
             self.assertGreater(Client("bank-c", url("bank-c"), saved, token).offset(), 0)
         saved.write_text("")
         self.assertRaises(ssl.SSLError, Client, "bank-c", url("bank-c"), saved, token)
+
+    def test_a_date_or_a_time_is_the_deadline_of_an_instruction_and_a_coordination(self) -> None:
+        payer, close = client("bank-c"), datetime(2091, 3, 15, tzinfo=UTC)
+        for trade_id, when in ("by-date", date(2091, 3, 14)), ("by-time", close):
+            payer.instruct("bank-c", trade_id, [Leg("bank-c", "registrar", "EUR", 1)], settle_by=when)
+            payer.coordinate(trade_id, ["bank-c", "registrar"], settle_by=when)
+            self.assertEqual(payer.cancel("bank-c", trade_id).settle_by, int(close.timestamp()) * 10**6)

@@ -44,8 +44,12 @@ struct Count {
 struct Sizes {
     /// Handed to the connection, and not yet written.
     queued: usize,
-    /// The most that it has held. A stream's buffers do not shrink, so this is what is counted.
+    /// The most that it has held. Buffers do not shrink, so this is what is counted.
     peak: usize,
+    /// Admitted, and not yet handed to the connection.
+    made: usize,
+    /// Only a stream without buffers has this. It is all that it holds once its pieces are written.
+    kept: Option<usize>,
 }
 
 impl Unsent {
@@ -68,7 +72,16 @@ impl Unsent {
         if !is_small && bytes > self.0.bytes.lock().peak {
             self.0.account.check_unsent(1)?;
         }
+        self.0.bytes.lock().made = bytes;
         self.raise_to(bytes);
+        Ok(())
+    }
+
+    /// As [`Self::admit`], for the state of a stream whose every message frees its memory once it is written.
+    pub fn admit_state(&self, bytes: usize) -> Result<(), Problem> {
+        self.admit(bytes)?;
+        let mut sizes = self.0.bytes.lock();
+        sizes.kept = sizes.kept.max(Some(bytes));
         Ok(())
     }
 
@@ -185,6 +198,12 @@ impl AsRef<[u8]> for Piece {
 
 impl Drop for Piece {
     fn drop(&mut self) {
-        self.unsent.0.bytes.lock().queued -= self.bytes.len();
+        let mut sizes = self.unsent.0.bytes.lock();
+        sizes.queued -= self.bytes.len();
+        if let Some(kept) = sizes.kept {
+            let freed = sizes.peak.saturating_sub(SMALL_BYTES + kept + sizes.made + sizes.queued);
+            sizes.peak -= freed;
+            self.unsent.0.account.remove_unsent(freed as u64);
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 use ledger::{Code, MAX_LEGS, MAX_MANDATE_CHANGES, MAX_SIDES, Problem};
 use prost::bytes::{Buf, Bytes};
 use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
-use prost::{DecodeError, Message};
+use prost::{DecodeError, Message, Name};
 use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
@@ -34,7 +34,7 @@ impl<T, U> Default for BoundedCodec<T, U> {
     }
 }
 
-impl<T: Message + 'static, U: Message + Default + 'static> Codec for BoundedCodec<T, U> {
+impl<T: Message + 'static, U: Name + Default + 'static> Codec for BoundedCodec<T, U> {
     type Encode = T;
     type Decode = U;
     type Encoder = ProstEncoder<T>;
@@ -49,7 +49,7 @@ impl<T: Message + 'static, U: Message + Default + 'static> Codec for BoundedCode
     }
 }
 
-impl<U: Message + Default + 'static> Decoder for BoundedDecoder<U> {
+impl<U: Name + Default + 'static> Decoder for BoundedDecoder<U> {
     type Item = U;
     type Error = Status;
 
@@ -58,18 +58,23 @@ impl<U: Message + Default + 'static> Decoder for BoundedDecoder<U> {
     }
 }
 
-fn decode<U: Message + Default + 'static>(encoded: Bytes) -> Result<U, Status> {
+fn decode<U: Name + Default + 'static>(encoded: Bytes) -> Result<U, Status> {
     let (mut message, garbled) = (U::default(), |it: DecodeError| Status::internal(it.to_string()));
     let any: &mut dyn Any = &mut message;
     if any.is::<SetMandatesRequest>() && has_too_many_mandates(encoded.clone()).map_err(garbled)? {
         let what = "One call changes at most 10,000 mandates";
         return Err(crate::to_status(Problem::new(Code::TooLarge, what)));
     }
-    match any.downcast_mut() {
-        Some(request) => merge_exchange(request, encoded),
-        None => merge_and_cut(&mut message, encoded),
+    let refusal = crate::known_fields::refusal(U::NAME, &encoded).map_err(garbled)?;
+    match (any.downcast_mut(), refusal) {
+        (Some(request), refusal) => {
+            merge_exchange(request, encoded).map_err(garbled)?;
+            // It is then refused like a call of an unknown kind, and the stream goes on.
+            request.call.take_if(|it| refusal.is_some() && !matches!(it, Call::Cancel(_)));
+        }
+        (None, Some(refusal)) => return Err(crate::to_status(refusal)),
+        (None, None) => merge_and_cut(&mut message, encoded).map_err(garbled)?,
     }
-    .map_err(garbled)?;
     Ok(message)
 }
 
@@ -152,7 +157,7 @@ mod tests {
     use super::*;
     use crate::v1::{Leg, Mandate, Revocation};
 
-    fn again<M: Message + Default + 'static>(message: &M) -> Result<M, Status> {
+    fn again<M: Name + Default + 'static>(message: &M) -> Result<M, Status> {
         decode(message.encode_to_vec().into())
     }
 

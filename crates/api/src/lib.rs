@@ -6,6 +6,7 @@
 mod codec;
 mod convert;
 mod fields;
+mod known_fields;
 pub mod server_name;
 mod status;
 pub mod token;

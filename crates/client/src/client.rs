@@ -22,7 +22,9 @@ use crate::cached::Cached;
 use crate::clock::Reading;
 use crate::doubt::Doubt;
 use crate::exchange::{Answered, Lane};
+use crate::releases::Need;
 use crate::replica::{Connection, Replica};
+use crate::retry::Backoff;
 use crate::{Profile, problems, selection};
 
 /// Longer than a trade with the default expiry can stay undecided.
@@ -51,10 +53,11 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     timeout: Duration,
     brief: bool,
+    needs_ties: bool,
 }
 
 pub(crate) struct Shared {
-    replicas: Vec<Replica>,
+    pub replicas: Vec<Replica>,
     /// Counts the moves from one replica to the next, and so says which is current.
     turn: AtomicUsize,
     /// The turn that began when a replica was last left for being slow. Streams leave it too.
@@ -126,7 +129,7 @@ impl Client {
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
-        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false }
+        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false, needs_ties: true }
     }
 
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
@@ -140,6 +143,12 @@ impl Client {
         Self { brief: true, ..self.clone() }
     }
 
+    /// A handle on the same connections, which sends a change even to a node of format 5. That passes over
+    /// its `change_id` and `as_of`, so a retry or a late copy can undo a later change there.
+    pub fn with_optional_ties(&self) -> Self {
+        Self { needs_ties: false, ..self.clone() }
+    }
+
     /// Carries on from an offset that an earlier process was given. No answer is then from before
     /// it, even if the participant's other replica gives it.
     pub fn resume_from(&self, offset: Offset) {
@@ -148,7 +157,7 @@ impl Client {
     }
 
     /// For a call that changes nothing.
-    pub(crate) async fn call<Q: Message + Clone, A, F>(
+    pub(crate) async fn call<Q: Message + Clone + 'static, A, F>(
         &self,
         message: Q,
         method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
@@ -160,7 +169,7 @@ impl Client {
     }
 
     /// For a call that changes something. Its error must pass through `doubt` on its way to the caller.
-    pub(crate) async fn change<Q: Message + Clone, A, F>(
+    pub(crate) async fn change<Q: Message + Clone + 'static, A, F>(
         &self,
         message: Q,
         doubt: &Doubt,
@@ -169,7 +178,8 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        self.within_bounds(message.encoded_len(), doubt, move |connection| {
+        let need = Need::of(&message);
+        self.within_bounds(message.encoded_len(), need, doubt, move |connection| {
             let answer = method(connection.stub(), self.authorized(message.clone()));
             async { Ok(answer.await?.into_inner()) }
         })
@@ -182,7 +192,7 @@ impl Client {
         call: Call,
         doubt: &Doubt,
     ) -> Result<A, Problem> {
-        let lane = Lane::of(&call, self.highest_offset());
+        let (lane, need) = (Lane::of(&call, self.highest_offset()), Need::of_call(&call));
         let request = v1::ExchangeRequest {
             number: 0,
             call: Some(call),
@@ -190,11 +200,43 @@ impl Client {
             sent_us: 0,
             patient: self.timeout >= PATIENT_FROM,
         };
-        self.within_bounds(request.encoded_len() + NUMBER_BYTES, doubt, |connection| {
-            let (exchange, request) = (connection.exchange(lane, || self.authorized(())), &request);
-            async move { exchange.call(request).await }
-        })
-        .await
+        let (bytes, floor) =
+            (request.encoded_len() + NUMBER_BYTES, self.floor().unwrap_or_default());
+        loop {
+            let answer: A = self
+                .within_bounds(bytes, need, doubt, |connection| {
+                    let (exchange, request) =
+                        (connection.exchange(lane, || self.authorized(())), &request);
+                    async move { exchange.call(request).await }
+                })
+                .await?;
+            // A replica answers a repeat from what it has read, which may be less than the client has seen.
+            if answer.open_as_of().is_none_or(|offset| floor <= offset) {
+                return Ok(answer);
+            }
+            doubt.raise();
+            Box::pin(self.offset()).await?;
+        }
+    }
+
+    /// Repeats a read that takes no minimum offset, until its answer is not from before the [floor](Self::floor).
+    pub(crate) async fn not_behind<A, F: Future<Output = Result<A, Problem>>>(
+        &self,
+        read: impl Fn() -> F,
+        offset_of: fn(&A) -> u64,
+    ) -> Result<A, Problem> {
+        let (floor, began, mut backoff) = (self.floor(), Instant::now(), Backoff::default());
+        loop {
+            let (turn, answer) = (self.turn(), read().await?);
+            if floor <= Some(Offset(offset_of(&answer))) {
+                return Ok(answer);
+            }
+            if began.elapsed() >= self.timeout {
+                return Err(problems::unreachable("it is behind what this client has seen"));
+            }
+            self.move_over(turn);
+            backoff.wait(None).await;
+        }
     }
 
     fn authorized<Q>(&self, message: Q) -> Request<Q> {
@@ -206,6 +248,7 @@ impl Client {
     async fn within_bounds<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         request_bytes: usize,
+        need: Option<Need>,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
@@ -214,7 +257,7 @@ impl Client {
         }
         let turn = self.turn();
         // Boxed, so that callers' futures stay small.
-        let answer = Box::pin(self.try_each_replica(turn, doubt, send));
+        let answer = Box::pin(self.try_each_replica(turn, need, doubt, send));
         tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
             self.move_over(turn);
             doubt.raise();
@@ -226,6 +269,7 @@ impl Client {
     async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         mut turn: usize,
+        need: Option<Need>,
         doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
@@ -234,13 +278,9 @@ impl Client {
             let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
             let miss = match replica.connection().await {
                 Err(problem) => Miss::CannotServe(problem),
-                Ok(connection) => match send(&connection).await {
+                Ok(connection) => match self.try_once(&connection, need, doubt, &send).await {
                     Ok(answer) => return Ok(answer),
                     Err(miss) => {
-                        let (Miss::Broken(problem)
-                        | Miss::CannotServe(problem)
-                        | Miss::Final(problem)) = &miss;
-                        doubt.note(problem);
                         if matches!(miss, Miss::Broken(_)) {
                             replica.discard(&connection);
                         }
@@ -269,6 +309,22 @@ impl Client {
                 return Err(problem);
             }
         }
+    }
+
+    async fn try_once<A, F: Future<Output = Result<A, Miss>>>(
+        &self,
+        connection: &Connection,
+        need: Option<Need>,
+        doubt: &Doubt,
+        send: &impl Fn(&Connection) -> F,
+    ) -> Result<A, Miss> {
+        if let Some(need) = need.filter(|it| self.needs_ties || !it.is_tie()) {
+            connection.check(need, || self.authorized(())).await?;
+        }
+        send(connection).await.inspect_err(|miss| {
+            let (Miss::Broken(problem) | Miss::CannotServe(problem) | Miss::Final(problem)) = miss;
+            doubt.note(problem);
+        })
     }
 
     pub(crate) fn has_twins(&self) -> bool {

@@ -42,9 +42,10 @@ impl Reading {
 }
 
 impl Client {
-    /// Asks the node how far it has read.
+    /// Asks the node how far it has read. That is never less than this client has seen.
     pub async fn offset(&self) -> Result<Offset, Problem> {
-        Ok(self.observe(self.call(v1::GetOffsetRequest {}, rpc!(get_offset)).await?.offset))
+        let ask = || self.call(v1::GetOffsetRequest {}, rpc!(get_offset));
+        Ok(self.observe(self.not_behind(ask, |it| it.offset).await?.offset))
     }
 
     /// Asks the node what time it is at the sequencer. That is later than its offset if it lags.

@@ -56,11 +56,19 @@ impl Lane {
 /// What one kind of call is answered with.
 pub(crate) trait Answered: Sized {
     fn of(answer: Answer) -> Option<Self>;
+
+    /// Its offset, unless it is a trade's outcome, which holds for ever.
+    fn open_as_of(&self) -> Option<Offset>;
 }
 
 impl Answered for api::v1::TradeStatus {
     fn of(answer: Answer) -> Option<Self> {
         if let Answer::Status(it) = answer { Some(it) } else { None }
+    }
+
+    fn open_as_of(&self) -> Option<Offset> {
+        use api::v1::Status::{Pending, Unknown};
+        matches!(self.status(), Pending | Unknown).then_some(Offset(self.offset))
     }
 }
 
@@ -68,11 +76,19 @@ impl Answered for api::v1::InstructionStatus {
     fn of(answer: Answer) -> Option<Self> {
         if let Answer::Instruction(it) = answer { Some(*it) } else { None }
     }
+
+    fn open_as_of(&self) -> Option<Offset> {
+        Some(Offset(self.offset))
+    }
 }
 
 impl Answered for api::v1::Offer {
     fn of(answer: Answer) -> Option<Self> {
         if let Answer::Offer(it) = answer { Some(*it) } else { None }
+    }
+
+    fn open_as_of(&self) -> Option<Offset> {
+        Some(Offset(self.offset))
     }
 }
 

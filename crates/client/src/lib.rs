@@ -46,6 +46,7 @@ mod profile;
 mod reads;
 mod receipts;
 mod registry;
+mod releases;
 mod replica;
 mod retry;
 mod selection;

@@ -24,7 +24,7 @@ impl Client {
         grant: &[Mandate],
         revoke: &[Revocation],
     ) -> Result<Offset, Problem> {
-        self.set_mandates_as_of(None, grantor, grant, revoke).await
+        self.with_optional_ties().set_mandates_as_of(None, grantor, grant, revoke).await
     }
 
     /// The same for grants that were decided on [a listing](Self::mandates) with this offset. Any later change of

@@ -95,7 +95,7 @@ impl Client {
         party: &Party,
         reference: &Reference,
     ) -> Result<OfferStatus, Problem> {
-        self.cancel_offer_as(&new_change_id(), party, reference).await
+        self.with_optional_ties().cancel_offer_as(&new_change_id(), party, reference).await
     }
 
     /// The same under an id that you have stored. All calls with that id take effect once.
@@ -123,7 +123,9 @@ impl Client {
         amendment: Amendment,
     ) -> Result<OfferStatus, Problem> {
         let amendment = self.tie_to_offer(party, reference, amendment).await?;
-        self.amend_offer_as(&new_change_id(), party, reference, amendment).await
+        self.with_optional_ties()
+            .amend_offer_as(&new_change_id(), party, reference, amendment)
+            .await
     }
 
     /// Gives an amendment other than a hold the offer's present revision, so that it can undo no later change.

@@ -108,7 +108,8 @@ impl Client {
         party: &Party,
     ) -> Result<AsOf<Vec<(TradeKey, Offset)>>, Problem> {
         let request = v1::ListTradesInFlightRequest { party: party.to_string() };
-        let answer = self.call(request, rpc!(list_trades_in_flight)).await?;
+        let ask = || self.call(request.clone(), rpc!(list_trades_in_flight));
+        let answer = self.not_behind(ask, |it| it.offset).await?;
         let trades = answer.trades.into_iter().map(|it| {
             let key = TradeKey { submitter: it.submitter.parse()?, id: it.trade_id.parse()? };
             Ok((key, Offset(it.in_flight.unwrap_or_default().requested_at)))

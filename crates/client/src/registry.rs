@@ -32,19 +32,24 @@ impl Client {
     /// The members of the consortium, with whichever of these parties and instruments it has, and their issuers.
     /// The node first reads all that was sequenced before the call, so the answer may decide what you send.
     pub async fn look_up(&self, query: &NameQuery) -> Result<Registry, Problem> {
-        self.get_registry(v1::GetRegistryRequest { catch_up: true, ..query.into() })
-            .await?
-            .try_into()
+        self.named(v1::GetRegistryRequest { catch_up: true, ..query.into() }).await
     }
 
     /// The same, for showing what the node has read, which needs no sequencer. It catches up only before it
     /// leaves a name out, so decimals and identifiers may be out of date.
     pub async fn look_up_as_read(&self, query: &NameQuery) -> Result<Registry, Problem> {
-        let found = Registry::try_from(self.get_registry(query.into()).await?)?;
+        let found = self.named(query.into()).await?;
         if query.is_answered_by(&found.directory) {
             return Ok(found);
         }
         self.look_up(query).await
+    }
+
+    async fn named(&self, request: v1::GetRegistryRequest) -> Result<Registry, Problem> {
+        let ask = || self.get_registry(request.clone());
+        let mut answer = self.not_behind(ask, |it| it.offset).await?;
+        crate::releases::narrow(&mut answer, &request);
+        answer.try_into()
     }
 
     /// Who issues an instrument. The node does not learn which one was meant, so it may be that of a hidden leg.
@@ -193,7 +198,7 @@ impl Client {
 }
 
 /// Asks for the registry's edition and size, without members or names.
-fn outline(catch_up: bool) -> v1::GetRegistryRequest {
+pub(crate) fn outline(catch_up: bool) -> v1::GetRegistryRequest {
     v1::GetRegistryRequest { catch_up, without_members: true, ..(&NameQuery::default()).into() }
 }
 

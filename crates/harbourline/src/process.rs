@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use tokio::signal::unix::{SignalKind, signal};
+
 use crate::failure::Failure;
 
 /// Runs a command that only waits for others. One that does real work builds its own runtime.
@@ -14,5 +16,18 @@ pub fn block_on<T>(command: impl Future<Output = Result<T, Failure>>) -> Result<
 pub fn this_binary() -> Result<PathBuf, Failure> {
     std::env::current_exe().map_err(|error| {
         Failure::new("IO_FAILED", format!("Cannot find this program: {error}. Mount /proc."))
+    })
+}
+
+/// Ends at Ctrl-C or SIGTERM. From this call on, neither ends the process by itself.
+pub fn interruption() -> Result<impl Future<Output = ()>, Failure> {
+    let listen = |kind| signal(kind).map_err(Failure::no_runtime);
+    let (mut interrupt, mut terminate) =
+        (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
     })
 }

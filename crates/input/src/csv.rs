@@ -1,6 +1,6 @@
 //! A CSV file as spreadsheets save it, read row by row.
 //!
-//! Its header is the first line that names every required column, between commas, semicolons or tabs.
+//! Its header is the first row that names every required column, between commas, semicolons or tabs.
 //! Titles above it, empty rows, spaces around cells and other columns are passed over.
 //!
 //! A comma between two digits, outside quotes, never parts a number from a column that is passed over.
@@ -10,11 +10,11 @@ mod rows;
 
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use self::rows::{Row, Rows};
+use self::rows::{LineFeeds, Row, Rows};
 
 /// The header must be within this much of the file's beginning.
 const MAX_HEAD_BYTES: u64 = 64 << 10;
@@ -77,39 +77,56 @@ fn is_date(text: &str) -> bool {
 
 impl CsvFile {
     pub fn open(path: &Path, columns: &[Column]) -> Result<Self, CsvError> {
+        Self::open_with_at_least(path, columns, 1)
+    }
+
+    /// A row that names fewer than `least` of the columns is a title, if a later one names that many.
+    pub fn open_with_at_least(
+        path: &Path,
+        columns: &[Column],
+        least: usize,
+    ) -> Result<Self, CsvError> {
         let unreadable = |error| CsvError::new(path, format!("it cannot be read: {error}"));
-        let mut text = BufReader::new(crate::decoding(File::open(path).map_err(unreadable)?));
+        let file = crate::decoding(File::open(path).map_err(unreadable)?);
+        let (mut text, mut head) = (BufReader::new(LineFeeds(BufReader::new(file))), Vec::new());
+        text.by_ref().take(MAX_HEAD_BYTES).read_to_end(&mut head).map_err(unreadable)?;
         let required = || columns.iter().filter(|it| matches!(it, Column::Required(_)));
-        let as_header = |line: &[u8], delimiter| {
+        let as_header = |start: usize, delimiter| {
             let mut row = Row::default();
-            Rows::new(line, delimiter).read(&mut row).ok()?;
+            Rows::new(&head[start..], delimiter).read(&mut row).ok()?;
             let column = |heading: &str| columns.iter().copied().find(|it| it.is_called(heading));
             let header = Vec::from_iter(row.cells().map(|it| (text_of(it), column(&text_of(it)))));
             let has = |column: &Column| header.iter().any(|(_, it)| *it == Some(*column));
-            required().all(has).then_some((delimiter, header))
+            required().all(has).then_some((start, delimiter, header))
         };
-        let mut found = None;
-        for (number, line) in (1..).zip(text.by_ref().take(MAX_HEAD_BYTES).split(b'\n')) {
-            let line = line.map_err(unreadable)?;
-            found = b",;\t".iter().find_map(|it| as_header(&line, *it)).map(|it| (number, it));
-            if found.is_some() {
-                break;
-            }
-        }
-        let Some((header_line, (delimiter, header))) = found else {
+        // Each line is tried by itself, since a title may have a stray quote.
+        let starts =
+            (0..head.len()).filter(|&at| head[at] != b'\n' && (at == 0 || head[at - 1] == b'\n'));
+        let mut found = starts.filter_map(|at| b",;\t".iter().find_map(|it| as_header(at, *it)));
+        let full = found.clone().find(|(.., it)| it.iter().flat_map(|it| it.1).count() >= least);
+        let Some((start, delimiter, header)) = full.or_else(|| found.next()) else {
             let names = Vec::from_iter(required().map(|it| it.names()[0])).join(",");
             let why =
                 format!("no line names the columns. Save it as CSV, with a header such as {names}");
             return Err(CsvError::new(path, why));
         };
+        let header_line = head[..start].split(|it| *it == b'\n').count() as u64;
         let is_twice = |it: &&Column| header.iter().filter(|(_, of)| *of == Some(**it)).count() > 1;
         if let Some(column) = columns.iter().find(is_twice) {
             let why = format!("two columns give the {}. Rename one", column.names()[0]);
             return Err(CsvError::at(path, header_line, why));
         }
-        let rest: Box<dyn BufRead + Send> = Box::new(text);
+        let rest: Box<dyn BufRead + Send> =
+            Box::new(Cursor::new(head.split_off(start)).chain(text));
         let (path, reader) = (path.to_owned(), Rows::new(rest, delimiter));
-        Ok(Self { path, reader, header, header_line, delimiter, row: Row::default() })
+        let mut this = Self { path, reader, header, header_line, delimiter, row: Row::default() };
+        // The header's quotes are checked like those of any row.
+        this.advance()?;
+        Ok(this)
+    }
+
+    pub fn header_line(&self) -> u64 {
+        self.header_line
     }
 
     /// The headings that name no column. One may be a misspelling, so tell the user.
@@ -174,7 +191,7 @@ impl CsvFile {
 
     /// Where the present row begins, counted from 1.
     pub fn line(&self) -> u64 {
-        self.header_line + self.reader.line_of(&self.row)
+        self.header_line - 1 + self.reader.line_of(&self.row)
     }
 
     pub fn error(&self, why: impl Display) -> CsvError {
@@ -274,6 +291,9 @@ mod tests {
         for text in [
             "Title\n\nname,count\na,1\n\nb,2",
             "\u{feff}sep=;\r\n;;\r\n Count ;Note;\"PARTY\"\r\n1;\"x;y\";a\r\n;;\r\n2;; b \r\n\r\n",
+            "Title\r\rname,count\ra,1\r\rb,2\r",
+            "\"Title\nname,count,\"Booking\nnote\"\r\na,1,x\r\n\r\nb,2",
+            "\n\"Booking\nnote\";name;count\nx;a;1\n\n;b;2",
             "\n\nname\tcount\tnote\na\t1\t\"two\nlines\"\nb\t2\n",
         ] {
             assert_eq!(read(text), Ok(vec![(4, "a".into(), 1), (6, "b".into(), 2)]), "{text:?}");
@@ -341,6 +361,7 @@ mod tests {
             ("name,count\na,1\nb\n", ", line 3: it has no count"),
             ("name,count\n\na,x\n", ", line 3: the count \"x\""),
             ("name,count,note\na,1,\"open\nb,2,\n", ", line 2: a quote"),
+            ("name,count,\"note\na,1,x\nb,2,y\"\nc,3,\n", ", line 1: a quote"),
             ("name,party,count\n", ", line 1: two columns"),
             ("a,1\n", ": no line names"),
         ] {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 
 use client::{Client, NameQuery};
 use ledger::{Bic, Calendar, Code, Decimals, Instrument, InstrumentKind, Isin, Party, Problem};
@@ -10,8 +11,6 @@ use quick_cache::sync::Cache;
 
 use crate::read::{PartyId, QuantityForm, SecurityId};
 
-/// Governance may change reference data, so a name is looked up again after this long.
-const KEEP_FOR: Duration = Duration::from_secs(1);
 const CACHED_NAMES: usize = 16_384;
 
 #[derive(Clone, Debug)]
@@ -48,7 +47,7 @@ impl Holder {
 }
 
 impl Asset {
-    /// Whether ISO's amounts can name it. Any other instrument is reported as a security.
+    /// Whether ISO's amounts can name it.
     pub fn is_currency(&self) -> bool {
         let name = self.instrument.as_str().as_bytes();
         self.kind == InstrumentKind::Cash && matches!(name, [b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z'])
@@ -80,16 +79,22 @@ struct Found {
 pub struct Directory {
     client: Client,
     accounts: BTreeMap<Party, String>,
-    started_at: Instant,
-    /// The number counts periods of [`KEEP_FOR`].
-    cache: Cache<(u128, Key), Arc<Found>>,
+    renewals: AtomicU64,
+    /// A name is kept under the count of renewals before its look-up.
+    cache: Cache<(u64, Key), Arc<Found>>,
     calendar: tokio::sync::Mutex<Option<(Instant, Arc<Calendar>)>>,
 }
 
 impl Directory {
     pub fn new(client: Client, accounts: BTreeMap<Party, String>) -> Self {
         let (cache, calendar) = (Cache::new(CACHED_NAMES), Default::default());
-        Self { client, accounts, started_at: Instant::now(), cache, calendar }
+        Self { client, accounts, renewals: AtomicU64::new(0), cache, calendar }
+    }
+
+    /// Later answers are as of this call or later. Governance may change reference data, so call
+    /// it whenever new work has come.
+    pub fn renew(&self) {
+        self.renewals.fetch_add(1, SeqCst);
     }
 
     /// The calendar as of this call or later. Callers that wait together share one answer.
@@ -151,7 +156,7 @@ impl Directory {
     /// That a name is missing is never kept, since governance may have just added it.
     async fn find(&self, key: Option<Key>) -> Result<Arc<Found>, Problem> {
         let Some(key) = key else { return Ok(Arc::default()) };
-        let key = (self.started_at.elapsed().as_millis() / KEEP_FOR.as_millis(), key);
+        let key = (self.renewals.load(SeqCst), key);
         let found = self.cache.get_or_insert_async(&key, self.look_up(&key.1)).await?;
         if found.holders.is_empty() && found.assets.is_empty() {
             self.cache.remove(&key);

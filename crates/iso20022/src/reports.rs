@@ -165,6 +165,7 @@ impl Session {
         else {
             return Ok(());
         };
+        self.directory.renew();
         let (calendar, mut changes, mut notifications) =
             (self.calendar().await?, Vec::new(), Vec::new());
         for (party, batch) in batches.into_iter().flat_map(|it| it.parties) {

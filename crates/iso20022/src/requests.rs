@@ -110,6 +110,7 @@ impl Session {
     pub async fn keep_working(&self) -> Result<Infallible, GatewayError> {
         let batches = futures::stream::unfold(0, async |mut next| {
             let tasks = self.state.tasks(&mut next, TASKS_PER_READ).await;
+            self.directory.renew();
             self.begun.send_replace(next);
             Some((tasks, next))
         });

@@ -9,14 +9,13 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
-use futures::stream::{self, StreamExt, TryStreamExt};
-use http_body_util::BodyExt;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, BodyStream};
 use ledger::{Code, Problem};
 use prost::Message;
 use prost_reflect::MessageDescriptor;
 use tokio::sync::{Mutex, Semaphore};
-use tonic::codec::{DecodeBuf, Decoder};
-use tonic::{Status, Streaming};
+use tonic::Status;
 use tower::{Service, ServiceExt};
 
 use crate::route::Route;
@@ -73,10 +72,8 @@ where
         let line = line(route.call.output(), sole_answer(body).await?, lists).await?;
         return Ok(([(CONTENT_TYPE, content_type)], line).into_response());
     }
-    let limit = Some(api::MAX_RESPONSE_BYTES);
-    let answers = Streaming::new_response(Undecoded, body, head.status, None, limit);
     // Nothing is fetched until the line before has been taken, so a slow reader costs no memory.
-    let lines = answers.map_err(explain).and_then(move |it| line(route.call.output(), it, lists));
+    let lines = answers(body).and_then(move |it| line(route.call.output(), it, lists));
     let mut lines = Box::pin(lines.peekable());
     if let Ok(Some(Err(problem))) =
         tokio::time::timeout(FIRST_LINE_WAIT, lines.as_mut().peek()).await
@@ -123,9 +120,7 @@ async fn sole_answer(body: Body) -> Result<Bytes, Problem> {
     if let Some(failure) = status.filter(|it| it.code() != tonic::Code::Ok) {
         return Err(explain(failure));
     }
-    let frame = whole.to_bytes();
-    let message = frame.get(FRAME_HEADER_BYTES..).ok_or(Code::Internal)?;
-    Ok(frame.slice_ref(message))
+    unframed(&whole.to_bytes())
 }
 
 async fn line(
@@ -160,14 +155,19 @@ fn explain(status: Status) -> Problem {
     api::to_problem(&api::explain_status(status)).unwrap_or_else(|| Code::Internal.into())
 }
 
-/// Takes each message out of its frame, and leaves it encoded.
-struct Undecoded;
+/// The node gives each message of a stream as one piece of the body, so no buffer is needed.
+fn answers(body: Body) -> impl Stream<Item = Result<Bytes, Problem>> {
+    BodyStream::new(body).map(|piece| {
+        let piece = piece.map_err(|it| explain(Status::from_error(it.into_inner())))?;
+        if let Some(end) = piece.trailers_ref().and_then(Status::from_header_map) {
+            return Err(explain(end));
+        }
+        unframed(piece.data_ref().ok_or(Code::Internal)?)
+    })
+}
 
-impl Decoder for Undecoded {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
-        Ok(Some(message.copy_to_bytes(message.remaining())))
-    }
+fn unframed(frame: &Bytes) -> Result<Bytes, Problem> {
+    let (header, message) = frame.split_at_checked(FRAME_HEADER_BYTES).ok_or(Code::Internal)?;
+    let is_whole = (&header[1..]).get_u32() as usize == message.len();
+    is_whole.then(|| frame.slice_ref(message)).ok_or_else(|| Code::Internal.into())
 }

@@ -48,6 +48,7 @@ mod signals;
 pub(crate) mod store_version;
 mod sweeper;
 mod threads;
+mod unbuffered;
 mod workers;
 
 use std::num::NonZero;

@@ -75,6 +75,7 @@ pub async fn serve(
     let ledger =
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
     let ledger = MapResponseLayer::new(encode_elsewhere).named_layer(ledger);
+    let ledger = MapResponseLayer::new(crate::unbuffered::restore).named_layer(ledger);
     let ledger = Guard::new(ledger, refused);
     let issuers = Arc::new(Issuers { own: tokens, provider });
 

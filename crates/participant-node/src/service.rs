@@ -14,6 +14,7 @@ mod offers;
 mod paging;
 mod submit;
 mod updates;
+mod withheld;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use crate::large_answers::{LARGE_BYTES, Large, measured};
 use crate::metrics::refused;
 use crate::places::{Places, Purpose};
 use crate::shared::Shared;
+use crate::unbuffered::divert;
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -303,7 +305,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::FollowUpdatesRequest>,
     ) -> Reply<Self::FollowUpdatesStream> {
-        self.serve(request, updates::follow_updates, |_, _| Ok(())).await
+        self.serve(request, updates::follow_updates, |_, _| Ok(())).await.map(divert)
     }
 
     type FollowAllUpdatesStream = updates::UpdateStream<v1::AllUpdatesBatch>;
@@ -312,7 +314,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::FollowAllUpdatesRequest>,
     ) -> Reply<Self::FollowAllUpdatesStream> {
-        self.serve(request, updates::follow_all_updates, |_, _| Ok(())).await
+        self.serve(request, updates::follow_all_updates, |_, _| Ok(())).await.map(divert)
     }
 
     async fn make_offer(&self, request: Request<v1::MakeOfferRequest>) -> Reply<v1::Offer> {

@@ -66,6 +66,7 @@ impl v1::GetRegistryResponse {
                 longest_instrument: directory.instruments.extent().longest,
             }),
             format_version: roster.protocol().version().0,
+            newest_format_version: Version::newest().0,
             netting_agent: roster.netting_agent.map_or(0, |it| it.0.into()),
             ..Self::default()
         }

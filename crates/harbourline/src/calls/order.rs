@@ -1,6 +1,8 @@
 //! Handing in an order, and showing what became of it.
 
 use std::cell::Cell;
+use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
 use client::{DEFAULT_LIFETIME, Order, Wait};
@@ -13,6 +15,7 @@ use super::dates::{When, exact_time};
 use super::{Connection, instructions, render};
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::interruption;
 
 #[derive(clap::Args)]
 pub struct Sending {
@@ -72,7 +75,7 @@ impl Instructing {
             }
             _ => unreachable!("a whole trade is not instructed"),
         };
-        let (settle_by, taken) = deadline.hand_in(key, connection, &send).await?;
+        let (settle_by, taken) = deadline.hand_in(key, connection, &send, pending()).await?;
         let option = |time| format!("--settle-by {}", exact_time(time));
         let advise = |problem| advise(problem, key, settle_by, option);
         let taken = taken.map_err(advise)?;
@@ -142,7 +145,8 @@ impl Sending {
             true => client.send(&order, expires_at, Wait::No).await,
             false => client.settle_with_expiry(&order, expires_at).await,
         };
-        let (expires_at, status) = deadline.hand_in(key, connection, &send).await?;
+        let (expires_at, status) =
+            deadline.hand_in(key, connection, &send, interruption()?).await?;
         let status = status
             .map_err(|it| advise(it, key, expires_at, |time| format!("--expires-at {time}")))?;
         show(key, Some(expires_at), &status, &connection.client, output).await
@@ -163,10 +167,18 @@ impl Deadline {
         key: &TradeKey,
         Connection { client, timeout, .. }: &Connection,
         send: impl Fn(Offset) -> F,
+        interruption: impl Future<Output = ()>,
     ) -> Result<(Offset, Result<TradeStatus, Problem>), Problem> {
+        let mut interruption = pin!(async {
+            interruption.await;
+            Problem::new(Code::Unavailable, "The command was interrupted")
+        });
         let last = Cell::new(match self {
             Self::At(offset) => offset,
-            Self::Within(span) => client.now().await?.plus(span.unwrap_or(DEFAULT_LIFETIME)),
+            Self::Within(span) => tokio::select! {
+                now = client.now() => now?.plus(span.unwrap_or(DEFAULT_LIFETIME)),
+                problem = &mut interruption => return Err(problem),
+            },
         });
         let send = |deadline| {
             last.set(deadline);
@@ -179,7 +191,10 @@ impl Deadline {
             }
         };
         let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));
-        let answer = tokio::time::timeout(*timeout, answer).await.unwrap_or_else(late);
+        let answer = tokio::select! {
+            answer = tokio::time::timeout(*timeout, answer) => answer.unwrap_or_else(late),
+            problem = interruption => Err(problem),
+        };
         Ok((last.get(), answer))
     }
 }

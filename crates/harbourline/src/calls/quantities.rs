@@ -26,7 +26,7 @@ impl Quantities {
     }
 
     /// For a result that must be shown even if the node no longer answers.
-    pub async fn try_to_learn<'a>(
+    async fn try_to_learn<'a>(
         &mut self,
         client: &Client,
         instruments: impl IntoIterator<Item = &'a Instrument>,

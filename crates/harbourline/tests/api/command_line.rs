@@ -241,3 +241,69 @@ async fn a_command_that_has_made_up_its_id_invites_no_second_payment() {
     assert!(advice.contains("but only with --id t-"), "{advice}");
     assert_eq!(last_line(pay().args(["--id", "t1"])), "Trying the same again can help.");
 }
+
+#[tokio::test]
+async fn the_table_of_mandates_has_each_instruments_decimals() {
+    let test = market().await;
+    let run = |words| success(&mut command(&test, words, &[]));
+    run("govern add-instrument EUR --kind cash --issuer central-bank --decimals 2");
+    run("mandate grant bank-a EUR XS0001 --limit 123456 --as bank-c");
+    let rows = text(command(&test, "mandate list --as bank-c", &[]));
+    for row in ["bank-a EUR 1234.56 ", "bank-a XS0001 123456 "] {
+        assert!(rows.iter().any(|it| it.starts_with(row)), "{rows:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_running_stream_of_updates_takes_up_new_decimals() {
+    use tokio::io::AsyncBufReadExt;
+
+    let test = market().await;
+    let mut follow =
+        tokio::process::Command::from(command(&test, "updates --follow --as bank-a", &[]));
+    let mut running =
+        follow.stdout(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = tokio::io::BufReader::new(running.stdout.take().unwrap()).lines();
+    let mut line_with = async |text: &str| loop {
+        let line = in_time(lines.next_line()).await.unwrap().unwrap();
+        if line.contains("EUR") && line.contains(text) {
+            return line;
+        }
+    };
+    line_with("10000").await;
+    let decimals = "govern add-instrument EUR --kind cash --issuer central-bank --decimals 2";
+    success(&mut command(&test, decimals, &[]));
+    commit(test.cluster(), trade("bank-a", "t1", vec![leg("bank-a", "bank-b", "EUR", 1234)])).await;
+    let line = line_with("bank-b").await;
+    assert!(line.contains("12.34"), "{line}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_command_names_the_id_that_it_has_made_up() {
+    use api::v1::{self, exchange_request::Call, exchange_response::Answer};
+    use nix::sys::signal::{Signal, kill};
+    use prost::Message;
+
+    use crate::stand_in::{exchanged, save_endpoint, stand_in};
+
+    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+        let test = TestCluster::init(&crate::support::consortium(3));
+        let (tell, ids) = std::sync::mpsc::channel();
+        let undecided = stand_in(&test, move |_, request| {
+            let call = v1::ExchangeRequest::decode(request.clone()).unwrap_or_default().call;
+            let Some(Call::Submit(trade)) = call else { return Vec::new() };
+            let _ = tell.send(trade.trade_id);
+            let pending =
+                v1::TradeStatus { status: v1::Status::Pending.into(), ..Default::default() };
+            exchanged(request, Answer::Status(pending))
+        });
+        save_endpoint(&test, &undecided);
+        let mut pay =
+            command(&test, "submit --plain --as bank-a", &["1 EUR from bank-a to bank-b"]);
+        let paying = pay.stderr(std::process::Stdio::piped()).spawn().unwrap();
+        let id = ids.recv_timeout(PATIENCE).unwrap();
+        kill(nix::unistd::Pid::from_raw(paying.id() as i32), signal).unwrap();
+        let said = String::from_utf8(paying.wait_with_output().unwrap().stderr).unwrap();
+        assert!(said.contains(&format!("--id {id} --expires-at")), "{said}");
+    }
+}

@@ -1,15 +1,21 @@
 //! What a replica tells its clients when it has been paused, or hears nothing from the log.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use api::v1;
+use api::v1::exchange_response::Answer;
+use api::v1::instruction_status::State;
 use client::{Client, DEFAULT_LIFETIME, Wait};
 use cluster::{Role, Supervisor};
 use ledger::{Instruction, Term};
+use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use crate::helpers::*;
+use crate::stand_in::{exchanged, stand_in};
 
 /// The time that a test lets pass. It is no wait for anything to happen.
 const LAG: Duration = Duration::from_secs(6);
@@ -137,4 +143,40 @@ async fn the_next_page_of_updates_is_not_cut_short_at_a_twin_that_lags() {
         sequencers(&test, Supervisor::resume);
     });
     assert_eq!((first.updates.len() + rest.updates.len(), rest.offset), (5, first.offset));
+}
+
+/// The replica moves on by one offset with each call, and the offer is cancelled at offset 5.
+#[tokio::test]
+async fn neither_a_repeat_nor_the_offset_is_from_before_what_the_client_has_seen() {
+    let test = TestCluster::init(&crate::support::consortium(3));
+    let open = v1::Offer {
+        party: "bank-a".into(),
+        reference: "P-1".into(),
+        direction: v1::Direction::Receive.into(),
+        counterparty: "bank-b".into(),
+        instrument: "XS0001".into(),
+        quantity: 1,
+        state: State::Unmatched.into(),
+        ..Default::default()
+    };
+    let terms = ledger::OfferStatus::try_from(open.clone()).unwrap().terms;
+    let read = Arc::new(AtomicU64::new(1));
+    let profile = stand_in(&test, move |method, request| {
+        let offset = read.fetch_add(1, SeqCst);
+        let state = if offset < 5 { State::Unmatched } else { State::Cancelled }.into();
+        let offer = v1::Offer { offset, state, ..open.clone() };
+        match method {
+            "Exchange" => exchanged(request, Answer::Offer(offer.into())),
+            _ => v1::GetOffsetResponse { offset, ..Default::default() }.encode_to_vec(),
+        }
+    });
+    let client = Client::connect(&profile).await.unwrap();
+    let offer = ledger::Offer::new("P-1".parse().unwrap(), terms, Offset::MAX);
+    client.resume_from(Offset(5));
+    let repeat = client.make_offer(&offer, Wait::No).await.unwrap().state;
+    client.resume_from(Offset(10));
+    let offset = client.offset().await.unwrap();
+    client.resume_from(Offset(15));
+    let listed = client.trades_in_flight(&party("bank-a")).await.unwrap().offset;
+    assert_eq!((repeat, offset.0, listed.0), (ledger::InstructionState::Cancelled, 10, 15));
 }

@@ -62,3 +62,24 @@ fn a_flag_is_not_taken_for_the_name_of_an_offer() {
         "{said}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consent_names_nobody_elses_position_to_the_node() {
+    use prost::Message;
+
+    let test = market().await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
+    let whole =
+        raw.stub().get_registry(raw.request(Default::default())).await.unwrap().into_inner();
+    let (tell, told) = std::sync::mpsc::channel();
+    let profile = crate::stand_in::stand_in(&test, move |method, request| {
+        tell.send(String::from_utf8_lossy(&request).into_owned()).unwrap();
+        if method == "GetRegistry" { whole.encode_to_vec() } else { Vec::new() }
+    });
+    crate::stand_in::save_endpoint(&test, &profile);
+    let file = test.dir().join("positions.csv");
+    std::fs::write(&file, "owner,instrument,amount\nbank-a,EUR,1\nbank-c,XS0001,2\n").unwrap();
+    success(command(&test, "import --consent --check --as bank-a", &[]).arg(file));
+    let told = String::from_iter(told.try_iter());
+    assert!(!told.contains("bank-c") && !told.contains("XS0001"), "{told:?}");
+}

@@ -5,6 +5,7 @@
 
 mod bank;
 mod calendar;
+mod decimals;
 mod faults;
 mod folders;
 mod https;

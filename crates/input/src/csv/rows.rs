@@ -1,6 +1,6 @@
 //! The rows of CSV text. They come from the `csv` crate's parser, since its reader does not tell which cells had quotes.
 
-use std::io::{self, BufRead, Chain};
+use std::io::{self, BufRead, Chain, Read};
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
 
@@ -50,6 +50,22 @@ impl Row {
 fn is_enclosed(source: &[u8], content: &[u8]) -> bool {
     let content = String::from_utf8_lossy(content).trim_end().replace('"', "\"\"");
     String::from_utf8_lossy(&source[1..]).starts_with(&content)
+}
+
+/// Makes a line feed of each carriage return that ends a line by itself, as on an old Mac.
+pub struct LineFeeds<R>(pub R);
+
+impl<R: BufRead> Read for LineFeeds<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(buffer)?;
+        let mut next = self.0.fill_buf()?.first().copied();
+        for byte in buffer[..count].iter_mut().rev() {
+            if next.replace(*byte) != Some(b'\n') && *byte == b'\r' {
+                *byte = b'\n';
+            }
+        }
+        Ok(count)
+    }
 }
 
 pub struct Rows<R> {

@@ -55,7 +55,8 @@ impl Session {
         let (party, reference, name) = (&owner.party, &request.reference, case.name());
         self.check_meant(&self.latest(request, owner).await?, meant).await?;
         let id = change_id(case, key);
-        let cancel = || self.client.cancel_offer_as(&id, party, reference);
+        let client = self.client.with_optional_ties();
+        let cancel = || client.cancel_offer_as(&id, party, reference);
         let mut offer = match self.persist(cancel).await {
             Err(Problem { code: Code::TooLate, .. }) => self.latest(request, owner).await?,
             answer => answer?,
@@ -105,7 +106,8 @@ impl Session {
             self.persist(|| self.client.tie_to_offer(&owner.party, reference, noted)).await?;
         self.note_revision(case, tied.if_revision).await?;
         let id = change_id(case, key);
-        let send = || self.client.amend_offer_as(&id, &owner.party, reference, tied);
+        let client = self.client.with_optional_ties();
+        let send = || client.amend_offer_as(&id, &owner.party, reference, tied);
         let verdict = match self.persist(send).await {
             Err(Problem { code: Code::TooLate, .. }) => {
                 too_late(self.latest(request, owner).await?.state)

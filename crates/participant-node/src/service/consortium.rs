@@ -9,8 +9,8 @@ use ledger::{Party, Problem};
 use participant::LedgerSnapshot;
 use seal::Directory;
 
-use crate::service::Caller;
-use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::paging::{Listing, PageSizes};
+use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
 const PAGE: PageSizes = PageSizes { default: 10_000, most: 10_000 };
@@ -25,7 +25,11 @@ pub async fn get_registry(
     if body.catch_up {
         shared.catch_up().await?;
     }
-    let (query, first) = (body.query()?, page_start(&body.page_token)?);
+    let (query, listing) = (body.query()?, Listing::new("registry", ()));
+    let (first, listed_at) = listing.start(&body.page_token)?;
+    if first.is_some() {
+        reach(shared, &caller, listed_at).await?;
+    }
     let is_quick = query.as_ref().is_some_and(|it| {
         it.bics.is_empty() && it.parties.len() + it.instruments.len() + it.isins.len() <= FEW_NAMES
     });
@@ -43,7 +47,10 @@ pub async fn get_registry(
             whole.parties.extend(parties);
             whole.instruments.extend(instruments);
         }
-        Ok(v1::GetRegistryResponse { next_page_token: page_token(next).into(), ..whole })
+        Ok(v1::GetRegistryResponse {
+            next_page_token: listing.token(next, snapshot.offset()),
+            ..whole
+        })
     };
     if is_quick {
         return shared.ask(read);

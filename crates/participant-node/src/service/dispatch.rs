@@ -2,7 +2,7 @@
 
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
-use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeState, TradeStatus};
+use ledger::{Code, InstructionStatus, OfferStatus, Problem, TradeStatus};
 
 use crate::pairing::Half;
 use crate::service::{Caller, Service, instructions, offers, submit};
@@ -15,13 +15,8 @@ impl Service {
         half: Option<Half>,
     ) -> Result<Answer, Problem> {
         let (shared, _keeps_its_place) = (&self.shared, caller.clone());
-        let (directory_size, brief) = (shared.directory_size(), caller.is_brief);
-        let trade = |mut status: TradeStatus| {
-            if brief && let TradeState::Decided(update) = &mut status.state {
-                (update.legs, update.consumed, update.created) = Default::default();
-            }
-            Answer::Status(status.into())
-        };
+        let directory_size = shared.directory_size();
+        let trade = |status: TradeStatus| Answer::Status(status.into());
         let instruction = |status: InstructionStatus| Answer::Instruction(Box::new(status.into()));
         let offer = |status: OfferStatus| Answer::Offer(Box::new(status.into()));
         // The rarer calls are boxed, so that they add nothing to the size of the others' tasks.
@@ -52,7 +47,8 @@ impl Service {
                 Box::pin(offers::cancel_offer(shared, caller, it)).await.map(offer)
             }
             Some(Call::Cancel(_)) | None => {
-                Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
+                let what = "This node does not know that call, or one of its fields";
+                Err(Problem::new(Code::InvalidRequest, what))
             }
         };
         match answer {

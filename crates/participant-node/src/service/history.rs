@@ -7,7 +7,7 @@ use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
 use participant::LedgerSnapshot;
 use seal::Receipt;
 
-use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
@@ -84,8 +84,9 @@ pub async fn list_updates(
     body: v1::ListUpdatesRequest,
 ) -> Result<v1::ListUpdatesResponse, Problem> {
     let party = caller.reading(&body.party)?;
+    let listing = Listing::new("updates", &party);
     // A token has the offset of the first page, which this replica may have yet to reach.
-    let (listed_at, from) = page_start::<(Offset, _)>(&body.page_token)?.unzip();
+    let (listed_at, from) = listing.start::<(Offset, _)>(&body.page_token)?.0.unzip();
     if let Some(listed_at) = listed_at {
         reach(shared, &caller, listed_at.0).await?;
     }
@@ -97,7 +98,7 @@ pub async fn list_updates(
     Ok(v1::ListUpdatesResponse {
         offset: offset.0,
         updates: convert_all(page.updates),
-        next_page_token: page_token(page.next.map(|next| (offset, next))).into(),
+        next_page_token: listing.token(page.next.map(|next| (offset, next)), offset),
         pruned_through: page.pruned_through.unwrap_or_default().0,
     })
 }

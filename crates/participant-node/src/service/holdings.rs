@@ -7,7 +7,7 @@ use ledger::Problem;
 use participant::{Cursor, Holdings, LedgerSnapshot};
 
 use crate::service::Caller;
-use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::paging::{Listing, PageSizes};
 use crate::shared::Shared;
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 1000, most: 10_000 };
@@ -21,14 +21,15 @@ pub async fn get_balances(
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let page_size =
         if body.page_size == 0 { usize::MAX } else { PAGE_SIZES.choose(body.page_size) };
-    let (earlier, first) = page_start(&body.page_token)?.unzip();
+    let listing = listing_of("balances", &holdings);
+    let (earlier, first) = listing.start(&body.page_token)?.0.unzip();
     let read = move |snapshot: &LedgerSnapshot, at| {
         snapshot.balance_page(&holdings, at, first.as_ref(), page_size, body.with_emptied)
     };
     let at = checked(shared, earlier.map_or(body.at.into(), ReadAt::Exactly))?;
     let (offset, (balances, next)) =
         caller.while_live(shared.read(&caller.account, at, read)).await?;
-    let next_page_token = page_token(next.map(|account| (offset, account))).into();
+    let next_page_token = listing.token(next.map(|account| (offset, account)), offset);
     Ok(v1::GetBalancesResponse {
         offset: offset.0,
         balances: convert_all(balances),
@@ -44,7 +45,8 @@ pub async fn list_contracts(
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let page_size = PAGE_SIZES.choose(body.page_size);
-    let cursor = page_start::<Cursor>(&body.page_token)?;
+    let listing = listing_of("contracts", &holdings);
+    let (cursor, _) = listing.start::<Cursor>(&body.page_token)?;
     let at =
         checked(shared, cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset)))?;
     let read = move |snapshot: &LedgerSnapshot, at| {
@@ -54,7 +56,7 @@ pub async fn list_contracts(
     Ok(v1::ListContractsResponse {
         offset: offset.0,
         contracts: convert_all(page.contracts),
-        next_page_token: page_token(page.next).into(),
+        next_page_token: listing.token(page.next, offset),
     })
 }
 
@@ -69,6 +71,10 @@ pub async fn get_reconciliation(
     };
     let (_, report) = caller.while_live(shared.read(&caller.account, ReadAt::Latest, read)).await?;
     Ok(report.into())
+}
+
+fn listing_of(name: &str, Holdings { party, instrument, as_issuer }: &Holdings) -> Listing {
+    Listing::new(name, (party, instrument, as_issuer))
 }
 
 fn checked(shared: &Shared, at: ReadAt) -> Result<ReadAt, Problem> {

@@ -7,7 +7,7 @@ use ledger::{InstructionState, InstructionStatus, Party, Problem, TradeKey};
 use participant::{Amend, Cancellation, InstructionQuery, LedgerSnapshot, Retraction, Topic};
 
 use crate::service::changes::Arrival;
-use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
@@ -18,23 +18,26 @@ pub async fn list_instructions(
     caller: Caller,
     body: v1::ListInstructionsRequest,
 ) -> Result<v1::ListInstructionsResponse, Problem> {
+    let party = caller.reading(&body.party)?;
+    let listing = Listing::new("instructions", &party);
+    let (first, listed_at) = listing.start(&body.page_token)?;
     let query = InstructionQuery {
-        party: caller.reading(&body.party)?,
+        party,
         include_finished: body.include_finished,
-        first: page_start(&body.page_token)?,
+        first,
         page_size: PAGE_SIZES.choose(body.page_size),
     };
     let node = shared.clone();
     let list =
         move |snapshot: &LedgerSnapshot, _| snapshot.instructions(&query, &|it| node.is_silent(it));
-    reach(shared, &caller, body.min_offset).await?;
+    reach(shared, &caller, body.min_offset.max(listed_at)).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
     shared.keep_retractions().await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),
-        next_page_token: page_token(next).into(),
+        next_page_token: listing.token(next, offset),
     })
 }
 
@@ -79,7 +82,10 @@ pub async fn cancel_instruction(
     reach(shared, &caller, body.min_offset).await?;
     let_in(shared, &party, &key).await;
     let call = shared.run(&caller.account, Cancellation::new(party.clone(), key.clone()));
-    shared.retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, None)).await
+    shared
+        .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, None))
+        .await
+        .map(|it| caller.shown_instruction(it))
 }
 
 pub async fn amend_instruction(
@@ -103,6 +109,7 @@ pub async fn amend_instruction(
     shared
         .retract(call, |it| Retraction::of_ended_instruction(it, &party, &key, Some(amendment)))
         .await
+        .map(|it| caller.shown_instruction(it))
 }
 
 /// Waits for the instruction, if a deferred call has yet to hand it in.

@@ -10,7 +10,7 @@ use participant::{
 
 use crate::deferred_calls::Subject;
 use crate::service::changes::Arrival;
-use crate::service::paging::{PageSizes, page_start, page_token};
+use crate::service::paging::{Listing, PageSizes};
 use crate::service::{Caller, reach};
 use crate::shared::Shared;
 
@@ -28,7 +28,8 @@ pub async fn make_offer(
     let subject = || Some(subject(&offer.terms.party, &offer.reference));
     let outline = |context: &_| admission::of_offer(&offer, context);
     let _deferred = shared.glance(caller.terms(), subject, outline).await?;
-    let status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
+    let mut status = shared.run(&caller.account, MakeOffer::new(offer, waits)).await?;
+    caller.withhold_progress(&mut status);
     report(shared, status).await
 }
 
@@ -65,24 +66,27 @@ pub async fn list_offers(
     caller: Caller,
     body: v1::ListOffersRequest,
 ) -> Result<v1::ListOffersResponse, Problem> {
+    let party = caller.reading(&body.party)?;
+    let listing = Listing::new("offers", &party);
+    let (first, listed_at) = listing.start(&body.page_token)?;
     let query = OfferQuery {
-        party: caller.reading(&body.party)?,
+        party,
         filter: (&body).try_into()?,
-        first: page_start(&body.page_token)?,
+        first,
         page_size: PAGE_SIZES.choose(body.page_size),
     };
     shared.timeline()?.lower_bound("`due_from`", query.filter.due_from.unwrap_or_default())?;
     let node = shared.clone();
     let list =
         move |snapshot: &LedgerSnapshot, _| snapshot.offers(&query, &|it| node.is_silent(it));
-    reach(shared, &caller, body.min_offset).await?;
+    reach(shared, &caller, body.min_offset.max(listed_at)).await?;
     let (offset, (page, next)) =
         caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
     shared.keep_retractions().await?;
     Ok(v1::ListOffersResponse {
         offset: offset.0,
         offers: convert_all(page),
-        next_page_token: page_token(next).into(),
+        next_page_token: listing.token(next, offset),
     })
 }
 
@@ -98,7 +102,10 @@ pub async fn cancel_offer(
     reach(shared, &caller, body.min_offset).await?;
     let command = command.for_call(arrival.into_call(shared, body.change_id, body.min_offset));
     let call = shared.run(&caller.account, command);
-    shared.retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None)).await
+    shared
+        .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, None))
+        .await
+        .map(|it| caller.shown_offer(it))
 }
 
 pub async fn amend_offer(
@@ -119,6 +126,7 @@ pub async fn amend_offer(
     shared
         .retract(call, |it| Retraction::of_ended_offer(it, &party, &reference, Some(amendment)))
         .await
+        .map(|it| caller.shown_offer(it))
 }
 
 /// A client is shown a hold or a cancellation only once the node could repeat it after a lost log.

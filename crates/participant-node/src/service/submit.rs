@@ -14,8 +14,8 @@ use crate::pairing::{Half, Release};
 use crate::service::{Caller, Taken};
 use crate::shared::Shared;
 
-pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitRequest) -> Taken {
-    caller.acting_for(&body.submitter)?;
+pub async fn submit(shared: &Arc<Shared>, mut caller: Caller, body: v1::SubmitRequest) -> Taken {
+    caller.trading_for(&body.submitter)?;
     let (waits, given, net_funding) = (body.wait, body.expires_at, body.net_funding);
     let trade = Trade::try_from(body)?;
     shared.glance(caller.terms(), || None, |context| admission::of_trade(&trade, context)).await?;
@@ -27,10 +27,10 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
 
 pub async fn submit_sealed(
     shared: &Arc<Shared>,
-    caller: Caller,
+    mut caller: Caller,
     body: v1::SubmitSealedRequest,
 ) -> Taken {
-    let submitter = caller.acting_for(&body.submitter)?;
+    let submitter = caller.trading_for(&body.submitter)?;
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(caller.terms(), || None, |_| admission::of_sealed(&sealed)).await?;
     let trade_command = shared.ask(|snapshot| snapshot.submit_sealed(&submitter, sealed))?;
@@ -39,11 +39,11 @@ pub async fn submit_sealed(
 
 pub async fn instruct(
     shared: &Arc<Shared>,
-    caller: Caller,
+    mut caller: Caller,
     body: v1::InstructRequest,
     half: Option<Half>,
 ) -> Taken {
-    caller.acting_for(&body.party)?;
+    caller.trading_for(&body.party)?;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let controls = match (body.settle_from, body.hold, body.priority) {
         (0, false, 0) => Controls::default(),
@@ -71,11 +71,11 @@ pub async fn instruct(
 
 pub async fn coordinate(
     shared: &Arc<Shared>,
-    caller: Caller,
+    mut caller: Caller,
     body: v1::CoordinateRequest,
     half: Option<Half>,
 ) -> Taken {
-    caller.acting_for(&body.coordinator)?;
+    caller.trading_for(&body.coordinator)?;
     let (waits, given, netting) = (body.wait, (body.expires_at, body.settle_by), body.netting);
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
@@ -129,7 +129,9 @@ async fn run(
         Box::pin(shared.keep_retractions()).await?;
     }
     let answer = answer?;
-    if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
+    let remainder = command.remainder(&answer, shared.uptime());
+    let status = caller.shown_trade(answer.status);
+    if let Some(mut remainder) = remainder {
         let shared = shared.clone();
         // The call keeps its permit until the node has done with it.
         tokio::spawn(async move {
@@ -137,7 +139,7 @@ async fn run(
             drop((caller, entry));
         });
     }
-    Ok(answer.status)
+    Ok(status)
 }
 
 fn expiry(given: u64, shared: &Shared) -> Result<Offset, Problem> {

@@ -106,7 +106,7 @@ impl Follower {
         wanted: Subscription,
     ) -> Result<Self, Problem> {
         if let Parties::Only(named) = &parties {
-            caller.unsent.admit(PARTY_BYTES * named.len())?;
+            caller.unsent.admit_state(PARTY_BYTES * named.len())?;
         }
         Ok(Self {
             listener: shared
@@ -167,7 +167,7 @@ impl Follower {
         {
             Box::pin(self.shared.keep_retractions()).await?;
         }
-        self.caller.unsent.admit(PARTY_BYTES * self.merged.unread_parties())?;
+        self.caller.unsent.admit_state(PARTY_BYTES * self.merged.unread_parties())?;
         let offset = self.merged.offset();
         self.is_behind = offset < limit;
         self.cursor.get_or_insert_with(|| self.shared.cursors.open(offset)).advance(offset);

@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 connection.client.follow_with_allegements(connection.party()?, Offset(after))
             }
         };
-        let (client, mut quantities) = (&connection.client, Quantities::default());
+        let client = &connection.client;
         if follow {
             while let Some(batch) = batches.try_next().await? {
                 if !batch.updates.is_empty()
@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                     || !batch.instructions.is_empty()
                     || !batch.offers.is_empty()
                 {
-                    let text = text_of(&batch, client, &mut quantities, output).await;
+                    let text = text_of(&batch, client, output).await;
                     let mut json = json_without_updates(&batch);
                     json["updates"] = batch.updates.iter().map(render::update_json).collect();
                     output.print_or_end(text, json)?;
@@ -86,7 +86,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             };
             let Some(batch) = batch? else { break };
             print_part_or_end(match output {
-                Output::Text => text_of(&batch, client, &mut quantities, output).await,
+                Output::Text => text_of(&batch, client, output).await,
                 Output::Json => json.add(0, batch.updates.iter().map(render::update_json)),
             })?;
             if output == Output::Json {
@@ -104,19 +104,16 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 /// It is empty for scripts, which so wait for no look-up.
-async fn text_of(
-    batch: &UpdateBatch,
-    client: &Client,
-    quantities: &mut Quantities,
-    output: Output,
-) -> String {
+async fn text_of(batch: &UpdateBatch, client: &Client, output: Output) -> String {
     if output == Output::Json {
         return String::new();
     }
     let legs =
         batch.updates.iter().map(|it| &it.legs).chain(batch.allegements.iter().map(|it| &it.legs));
     let instruments = legs.flatten().map(|leg| &leg.instrument);
-    quantities.try_to_learn(client, instruments.chain(offers::instruments(&batch.offers))).await;
+    // Governance may have changed the decimals since the last batch.
+    let quantities =
+        &Quantities::of(client, instruments.chain(offers::instruments(&batch.offers))).await;
     let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it, quantities)));
     let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it, quantities)));
     let changes = batch.instructions.iter().map(|it| (it.offset, change_text(it)));

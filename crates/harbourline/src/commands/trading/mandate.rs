@@ -10,6 +10,7 @@ use ledger::{
 };
 use serde_json::json;
 
+use crate::calls::quantities::Quantities;
 use crate::calls::{self, Caller, render};
 use crate::failure::Failure;
 use crate::output::{Output, table};
@@ -134,7 +135,8 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
             let terms = MandateTerms { rights, limit, total_limit, expires_at };
             Mandate { grantee: grantee.clone(), instruments, terms }
         }));
-        let offset = client.set_mandates_as_of(as_of, grantor, &mandates, &[]).await?;
+        let offset =
+            client.with_optional_ties().set_mandates_as_of(as_of, grantor, &mandates, &[]).await?;
 
         let earliest = mandates[0].terms.expires_at;
         let mut text = format!(
@@ -188,15 +190,22 @@ fn list(List { grantee, min_offset, caller }: List, output: Output) -> Result<Ex
         let AsOf { offset, value: mandates } =
             connection.client.mandates(connection.party()?, grantee.as_ref()).await?;
         let mut rows = table(["grantee", "instruments", "limit", "expires", "rights", "total limit", "sent", "received"]);
-        let mut objects = Vec::new();
+        let (mut objects, mut quantities) = (Vec::new(), Quantities::default());
+        if output == Output::Text {
+            let named = mandates.iter().flat_map(|it| &it.mandate.instruments);
+            quantities.learn(&connection.client, named).await?;
+        }
         for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used } in mandates {
             let MandateTerms { rights, limit, total_limit, expires_at } = terms;
-            let names = Vec::from_iter(instruments.iter().map(Instrument::as_str)).join(" ");
             let rights = Vec::from_iter(rights.iter().map(Right::as_str));
             let counts = [total_limit.map(Amount::get), used.map(|it| it.sent), used.map(|it| it.received)];
-            let counts = counts.map(|count| count.map_or("-".into(), |it| it.to_string()));
-            let cells = [grantee.to_string(), names, limit.to_string(), render::date(expires_at), rights.join(",")];
-            rows.add_row(cells.into_iter().chain(counts));
+            // Instruments share a row only if they have the same decimals.
+            for alike in instruments.chunk_by(|a, b| quantities.text(1, a) == quantities.text(1, b)) {
+                let text = |units: u64| quantities.text(units, &alike[0]);
+                let names = Vec::from_iter(alike.iter().map(Instrument::as_str)).join(" ");
+                let cells = [grantee.to_string(), names, text(limit.get()), render::date(expires_at), rights.join(",")];
+                rows.add_row(cells.into_iter().chain(counts.map(|it| it.map_or("-".into(), text))));
+            }
             let used = used.map(|it| json!({ "sent": it.sent, "received": it.received }));
             objects.push(json!({
                 "grantee": grantee, "instruments": instruments, "limit": limit, "expires_at": expires_at,

@@ -6,6 +6,7 @@ use ledger::{
 };
 use store::StoreError;
 
+use crate::core::trade::pending_requests::oldest_possible;
 use crate::overload;
 use crate::snapshot::{Answer, LedgerSnapshot};
 use crate::state::schema::{
@@ -82,12 +83,11 @@ impl LedgerSnapshot<'_> {
         Ok(TradeStatus { offset: self.offset, state, in_flight })
     }
 
-    /// A party's undecided trades, oldest first. Just after the decision timeout has been shortened,
-    /// it leaves out those that are older than the new one.
+    /// A party's undecided trades, oldest first.
     pub fn trades_in_flight(&self, party: &Party) -> Answer<Vec<(TradeKey, Vec<Leg>, InFlight)>> {
         self.check_hosts(party)?;
         // Or the scan would walk over the tombstones of all the pending requests that have ended.
-        let oldest = self.offset.minus(self.context.keyring.roster().decision_timeout);
+        let oldest = oldest_possible(self.db, self.offset)?;
         let mut trades = Vec::new();
         for row in PENDING_REQUESTS.between(self.db, &oldest, &self.offset) {
             let (_, pending) = row?;

@@ -68,7 +68,9 @@ impl LedgerSnapshot<'_> {
                 return Ok((balances, Some(account)));
             }
             let totals = pool::holding_at(self.db, &account, holding, at)?;
-            if totals.pooled.contracts + totals.lots.contracts > 0 || with_emptied {
+            if totals.pooled.contracts + totals.lots.contracts > 0
+                || (with_emptied && self.was_used(&account, holding, totals, at)?)
+            {
                 // Only a node that approves what it should not can have so much.
                 let narrow = |amount| u64::try_from(amount).map_err(|_| too_large(&account));
                 let (amount, amount_in_lots) =
@@ -84,6 +86,15 @@ impl LedgerSnapshot<'_> {
             }
         }
         Ok((balances, None))
+    }
+
+    /// Whether an account that was empty at `at` had held anything by then. Lots leave only undo rows.
+    fn was_used(&self, account: &Account, now: Holding, then: Holding, at: Offset) -> Answer<bool> {
+        if now.changed_at <= at || then.end() > 0 {
+            return Ok(true);
+        }
+        let first = pool::undone_after(self.db, account, Offset::ZERO).next().transpose()?;
+        Ok(first.is_some_and(|((_, changed_at), _)| changed_at <= at))
     }
 
     pub fn contracts(

@@ -57,6 +57,16 @@ impl MergedStream {
         snapshot: &LedgerSnapshot,
         limit: Offset,
     ) -> Answer<Vec<(Party, UpdatePage)>> {
+        self.read_batch(snapshot, limit).or_else(|error| {
+            Err(snapshot.for_whole_stream(error, self.unread.keys(), self.wanted)?)
+        })
+    }
+
+    fn read_batch(
+        &mut self,
+        snapshot: &LedgerSnapshot,
+        limit: Offset,
+    ) -> Answer<Vec<(Party, UpdatePage)>> {
         let limit = limit.min(snapshot.offset).max(self.offset);
         let start = self.unread.values().copied().min().unwrap_or(limit);
         // A client could not resume from an offset that has been abandoned.

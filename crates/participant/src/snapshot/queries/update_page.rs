@@ -1,12 +1,12 @@
 //! One batch of a party's stream: its updates, its allegements and its instructions' changes, all
 //! complete through one offset.
 
-use ledger::{Allegement, InstructionChange, OfferStatus, Offset, Party, Update};
+use ledger::{Allegement, Code, InstructionChange, OfferStatus, Offset, Party, Problem, Update};
 use store::StoreError;
 
 use crate::snapshot::queries::history;
 use crate::snapshot::queries::instructions::{BATCH_BYTES, rough_bytes};
-use crate::snapshot::{Answer, LedgerSnapshot};
+use crate::snapshot::{Answer, CallError, LedgerSnapshot};
 use crate::state::changes::Change;
 use crate::state::pool::first_where;
 use crate::state::schema::{ALLEGED_AT, ALLEGEMENTS, LAST_ALLEGED_AT};
@@ -64,7 +64,37 @@ impl UpdatePage {
 
 impl LedgerSnapshot<'_> {
     pub fn news(&self, party: &Party, after: Offset, wanted: Subscription) -> Answer<UpdatePage> {
-        self.news_until(party, after, self.offset, wanted)
+        let page = self.news_until(party, after, self.offset, wanted);
+        page.or_else(|error| Err(self.for_whole_stream(error, [party], wanted)?))
+    }
+
+    /// Each party and each kind of news has its own end of what is pruned. This makes an error that
+    /// names one of them name the last.
+    pub(super) fn for_whole_stream<'a>(
+        &self,
+        error: CallError,
+        parties: impl IntoIterator<Item = &'a Party>,
+        wanted: Subscription,
+    ) -> Result<CallError, StoreError> {
+        let CallError::Problem(Problem { code: Code::HistoryPruned, earliest_offset, .. }) = error
+        else {
+            return Ok(error);
+        };
+        let mut earliest = earliest_offset.unwrap_or_default();
+        for party in parties {
+            earliest = earliest.max(self.pruned_through(party)?);
+            if wanted.instructions {
+                earliest = earliest.max(self.changes_pruned_through::<InstructionChange>(party)?);
+            }
+            if wanted.offers {
+                earliest = earliest.max(self.changes_pruned_through::<OfferStatus>(party)?);
+            }
+        }
+        Ok(self.context.history_pruned(earliest).into())
+    }
+
+    fn changes_pruned_through<C: Change>(&self, party: &Party) -> Result<Offset, StoreError> {
+        Ok(C::PRUNED.get(self.db, party)?.unwrap_or_default().1)
     }
 
     /// The page reaches `until` unless it is full first, and further if that costs little.

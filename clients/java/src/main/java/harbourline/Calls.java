@@ -4,9 +4,11 @@ import com.google.protobuf.Message;
 import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.CoordinateRequest;
 import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
+import harbourline.v1.LedgerOuterClass.InstructionStatus;
 import harbourline.v1.LedgerOuterClass.ListTradesByIdRequest;
 import harbourline.v1.LedgerOuterClass.ListTradesInFlightRequest;
 import harbourline.v1.LedgerOuterClass.ListUpdatesRequest;
+import harbourline.v1.LedgerOuterClass.Offer;
 import harbourline.v1.LedgerOuterClass.Status;
 import harbourline.v1.LedgerOuterClass.SubmitRequest;
 import harbourline.v1.LedgerOuterClass.SubmitSealedRequest;
@@ -31,7 +33,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
   private static final int MAX_REQUEST_BYTES = (4 << 20) - 128;
 
   <Q extends Message, A extends Message> A read(MethodDescriptor<Q, A> method, Q request) {
-    return persist(method, request, new Doubt());
+    return persist(method, request, Need.of(request), new Doubt());
   }
 
   /** Fetches each page when the one before has been used up. */
@@ -59,12 +61,12 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
 
   /** Fails with the error of the last try. That of a change must then pass through the doubt. */
   <Q extends Message, A extends Message> A persist(
-      MethodDescriptor<Q, A> method, Q given, Doubt doubt) {
+      MethodDescriptor<Q, A> method, Q given, Need need, Doubt doubt) {
     long floor = seen.get();
     Q request = complete(given);
     Retries retries = retries();
     while (true) {
-      Try<Q, A> current = transport.begin(method);
+      Try<Q, A> current = transport.begin(method, need, retries);
       try (current) {
         current.sendLast(request);
         A answer = current.receive(retries.silence());
@@ -93,13 +95,25 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
     return request instanceof SubmitSealedRequest && failure.code().equals("STALE_REGISTRY");
   }
 
-  /** Some reads cannot ask a node to catch up first, so their answers are checked instead. */
-  private static boolean isBehind(Message request, Message answer, long floor) {
+  /**
+   * Some reads cannot ask a node to catch up first, and neither can the repeat of a change, so
+   * their answers are checked instead. Only a trade's outcome holds for ever.
+   */
+  static boolean isBehind(Message request, Message answer, long floor) {
     boolean cannotAsk =
-        request instanceof ListTradesByIdRequest
+        request instanceof GetOffsetRequest
+            || request instanceof ListTradesByIdRequest
             || request instanceof ListTradesInFlightRequest
             || request instanceof ListUpdatesRequest list && list.getPageToken().isEmpty();
-    return cannotAsk && Fields.number(answer, "offset") < floor;
+    boolean isOpen =
+        answer instanceof Offer || answer instanceof InstructionStatus || isUndecided(answer);
+    return (cannotAsk || isOpen) && Fields.number(answer, "offset") < floor;
+  }
+
+  private static boolean isUndecided(Message answer) {
+    return answer instanceof TradeStatus trade
+        && (trade.getStatus() == Status.STATUS_PENDING
+            || trade.getStatus() == Status.STATUS_UNKNOWN);
   }
 
   /** Fills in what the client knows. A trade that a crash of the node could lose is waited for. */
@@ -118,10 +132,7 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
   /** Notes the answer's offset, and throws if the request waits for an outcome that it lacks. */
   <A extends Message> A accept(Message request, A answer) {
     observe(Fields.number(answer, "offset"));
-    if (answer instanceof TradeStatus trade
-        && Fields.isSet(request, "wait")
-        && (trade.getStatus() == Status.STATUS_PENDING
-            || trade.getStatus() == Status.STATUS_UNKNOWN)) {
+    if (isUndecided(answer) && Fields.isSet(request, "wait")) {
       throw ProblemException.unavailable("The trade is not decided yet.");
     }
     return answer;
@@ -137,8 +148,11 @@ record Calls(Transport transport, String party, Duration patience, AtomicLong se
 
   /** Returns the ledger's time after a while from now. */
   long timeAfter(Duration span) {
-    long now =
-        read(LedgerGrpc.getGetOffsetMethod(), GetOffsetRequest.getDefaultInstance()).getNow();
-    return Math.addExact(now, TimeUnit.MICROSECONDS.convert(span));
+    // A replica that lags knows the time too.
+    var answer =
+        new Calls(transport, party, patience, new AtomicLong())
+            .read(LedgerGrpc.getGetOffsetMethod(), GetOffsetRequest.getDefaultInstance());
+    observe(answer.getOffset());
+    return Math.addExact(answer.getNow(), TimeUnit.MICROSECONDS.convert(span));
   }
 }

@@ -23,12 +23,14 @@ final class Change<Q extends Message, A extends Message> {
 
   private final Calls calls;
   private final MethodDescriptor<Q, A> method;
+  private final Need need;
   private final Doubt doubt = new Doubt();
   private Q request;
 
   Change(Calls calls, MethodDescriptor<Q, A> method, Q request) {
     this.calls = calls;
     this.method = method;
+    need = Need.of(request);
     this.request = Ties.tie(calls, Fields.spokenFor(calls.party(), request));
   }
 
@@ -93,7 +95,7 @@ final class Change<Q extends Message, A extends Message> {
   }
 
   private A send() {
-    return calls.persist(method, request, doubt);
+    return calls.persist(method, request, need, doubt);
   }
 
   /** Moves a deadline back by under 64 ms, so that its last digits name the span, as in Rust. */

@@ -33,6 +33,11 @@ final class Exchange {
   /** This holds the latest word on each call, by its number. */
   private final ExchangeResponse[] answers;
 
+  private final long floor;
+
+  /** One stream takes all the calls, so its node must know the newest field of any. */
+  private Need need = Need.NONE;
+
   private ProblemException lastFailure;
 
   /** These begin afresh with each success, so that a long list does not use up the patience. */
@@ -40,6 +45,7 @@ final class Exchange {
 
   Exchange(Calls calls, List<ExchangeRequest> requests) {
     this.calls = calls;
+    floor = calls.seen().get();
     answers = new ExchangeResponse[requests.size()];
     for (ExchangeRequest request : requests) {
       FieldDescriptor field = fieldOf(request);
@@ -53,6 +59,8 @@ final class Exchange {
                 + " is no change, or has neither an expiry nor a settle-by time.");
       }
       Message change = calls.complete((Message) request.getField(field));
+      Need own = Need.of(change);
+      need = own.format() > need.format() ? own : need;
       ExchangeRequest numbered =
           request.toBuilder().setField(field, change).setNumber(unsent.size()).build();
       unsent.add(new Call(numbered, change, new Doubt()));
@@ -107,7 +115,7 @@ final class Exchange {
 
   private void useOneStream() {
     Try<ExchangeRequest, ExchangeResponse> stream =
-        calls.transport().begin(LedgerGrpc.getExchangeMethod());
+        calls.transport().begin(LedgerGrpc.getExchangeMethod(), need, retries);
     try (stream) {
       while (!unsent.isEmpty() || !unanswered.isEmpty()) {
         send(stream, WINDOW - unanswered.size());
@@ -151,7 +159,10 @@ final class Exchange {
         ExchangeResponse.getDescriptor().findFieldByNumber(response.getAnswerCase().getNumber());
     call.doubt().raise();
     try {
-      calls.accept(call.change(), (Message) response.getField(field));
+      Message answer = calls.accept(call.change(), (Message) response.getField(field));
+      if (Calls.isBehind(call.change(), answer, floor)) {
+        throw stream.heed(ProblemException.unavailable("The node is behind its twin."));
+      }
       answers[(int) response.getNumber()] = response;
       retries = calls.retries();
     } catch (ProblemException undecided) {

@@ -37,7 +37,8 @@ final class Follower<Q extends Message, B extends Message>
   /** This is how long the stream has been waited for since its offset last moved. */
   private Duration stalled = Duration.ZERO;
 
-  private Try<Q, B> open;
+  private boolean hasWarned;
+  private volatile Try<Q, B> open;
   private volatile boolean isClosed;
 
   private Follower(Calls calls, MethodDescriptor<Q, B> method, Q request) {
@@ -64,7 +65,7 @@ final class Follower<Q extends Message, B extends Message>
 
   private Optional<B> next() {
     long began = System.nanoTime();
-    boolean hasWarned = false;
+    hasWarned = false;
     for (Try<Q, B> current = connect(); current != null; current = connect()) {
       try {
         return Optional.of(receive(current));
@@ -77,9 +78,8 @@ final class Follower<Q extends Message, B extends Message>
         if (!retries.pauseAfter(judged)) {
           throw judged;
         }
-        if (!current.isOpen() && !hasWarned) {
-          LOG.log(System.Logger.Level.WARNING, "No updates are coming: {0}", judged.getMessage());
-          hasWarned = true;
+        if (!current.isOpen()) {
+          warn(judged);
         }
       } catch (CancellationException hungUp) {
         disconnect();
@@ -89,6 +89,13 @@ final class Follower<Q extends Message, B extends Message>
       }
     }
     return Optional.empty();
+  }
+
+  private void warn(ProblemException failure) {
+    if (!hasWarned) {
+      LOG.log(System.Logger.Level.WARNING, "No updates are coming: {0}", failure.getMessage());
+      hasWarned = true;
+    }
   }
 
   private boolean mayBeKeptByTwin(ProblemException failure, long sinceNanos) {
@@ -122,10 +129,25 @@ final class Follower<Q extends Message, B extends Message>
   }
 
   /** Returns null once the stream has been closed, which any thread may do. */
-  private synchronized Try<Q, B> connect() {
+  private Try<Q, B> connect() {
+    Try<Q, B> current = open;
+    while (current == null && !isClosed) {
+      try {
+        current = connect(calls.transport().turnWith(Need.of(request), retries));
+      } catch (ProblemException failure) {
+        if (!retries.pauseAfter(failure)) {
+          throw failure;
+        }
+        warn(failure);
+      }
+    }
+    return isClosed ? null : current;
+  }
+
+  private synchronized Try<Q, B> connect(long turn) {
     if (open == null && !isClosed) {
       stalled = Duration.ZERO;
-      open = calls.transport().begin(method);
+      open = calls.transport().begin(method, turn);
       open.sendLast(Fields.with(request, "after", after));
     }
     return open;

@@ -91,6 +91,6 @@ final class Ties {
 
   private static <Q extends Message, A extends Message> A read(
       Calls calls, MethodDescriptor<Q, A> method, Q request) {
-    return calls.persist(method, request, new Doubt());
+    return calls.persist(method, request, Need.NONE, new Doubt());
   }
 }

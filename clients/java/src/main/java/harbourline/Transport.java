@@ -2,7 +2,9 @@ package harbourline;
 
 import harbourline.v1.LedgerGrpc;
 import harbourline.v1.LedgerOuterClass.GetOffsetRequest;
+import harbourline.v1.LedgerOuterClass.GetRegistryRequest;
 import io.grpc.ClientInterceptor;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -16,6 +18,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -24,6 +28,7 @@ import org.apache.commons.io.IOUtils;
 /** The connections to the replicas of one participant. */
 final class Transport implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final Pattern HOST_AND_PORT = Pattern.compile("[\\w.-]+:(\\d{1,5})");
   private static final Pattern TOKEN = Pattern.compile("\\p{Print}{0,262144}");
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -31,6 +36,9 @@ final class Transport implements AutoCloseable {
   private final List<ManagedChannel> channels;
   private final Supplier<String> token;
   private final Selection selection;
+
+  /** This has the newest format that a node knows, for as long as its connection lasts. */
+  private final Map<ManagedChannel, Integer> formats = new ConcurrentHashMap<>();
 
   /** Probes use this, so that the supplier is never called from their thread. */
   private volatile String lastToken = "";
@@ -47,13 +55,12 @@ final class Transport implements AutoCloseable {
           GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
               .trustManager(authority)
               .build();
-      List<URI> addresses = profile.endpoints().stream().map(Transport::address).toList();
+      var builders = profile.endpoints().stream().map(Transport::builderFor).toList();
       channels =
-          addresses.stream()
+          builders.stream()
               .map(
                   it ->
-                      NettyChannelBuilder.forAddress(it.getHost(), it.getPort())
-                          .sslContext(tls)
+                      it.sslContext(tls)
                           .overrideAuthority(profile.serverName())
                           .maxInboundMessageSize(MAX_RESPONSE_BYTES)
                           .intercept(interceptors)
@@ -68,21 +75,36 @@ final class Transport implements AutoCloseable {
     selection = new Selection(channels.size(), this::probe);
   }
 
-  private static URI address(String endpoint) {
+  private static NettyChannelBuilder builderFor(String endpoint) {
     URI address = URI.create(endpoint.startsWith("https://") ? endpoint : "https://" + endpoint);
-    if (address.getPort() < 0) {
+    if (address.getPort() >= 0) {
+      return NettyChannelBuilder.forAddress(address.getHost(), address.getPort());
+    }
+    var parts = HOST_AND_PORT.matcher(String.valueOf(address.getAuthority()));
+    if (!parts.matches() || Integer.parseInt(parts.group(1)) > 65_535) {
       throw ProblemException.badProfile("`" + endpoint + "` is not HOST:PORT");
     }
-    return address;
+    return NettyChannelBuilder.forTarget(AnyHost.target(parts.group()));
   }
 
   int replicaCount() {
     return channels.size();
   }
 
-  /** Begins one try at the current replica. */
-  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method) {
-    long turn = selection.turn();
+  /** Begins one try at a replica whose release has what is needed, or throws why it found none. */
+  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, Need need, Retries retries) {
+    while (true) {
+      try {
+        return begin(method, turnWith(need, retries));
+      } catch (ProblemException failure) {
+        if (!retries.pauseAfter(failure)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  <Q, A> Try<Q, A> begin(MethodDescriptor<Q, A> method, long turn) {
     ManagedChannel channel = channels.get(selection.replicaOf(turn));
     if (channel.isShutdown()) {
       throw new IllegalStateException("The client is closed.");
@@ -94,6 +116,38 @@ final class Transport implements AutoCloseable {
     }
     lastToken = fresh;
     return new Try<>(channel, method, headers(fresh), selection, turn);
+  }
+
+  /** Returns the turn of such a replica. It asks each at most once. */
+  long turnWith(Need need, Retries retries) {
+    long first = selection.turn();
+    for (long turn = first; turn < first + channels.size(); turn++) {
+      if (knows(turn, need, retries)) {
+        return turn;
+      }
+      selection.moveOver(turn);
+    }
+    throw need.refusal();
+  }
+
+  private boolean knows(long turn, Need need, Retries retries) {
+    ManagedChannel channel = channels.get(selection.replicaOf(turn));
+    if (formats.getOrDefault(channel, Need.NONE.format()) >= need.format()) {
+      return true;
+    }
+    var asking = begin(LedgerGrpc.getGetRegistryMethod(), turn);
+    try (asking) {
+      asking.sendLast(
+          GetRegistryRequest.newBuilder().setOnlyNamed(true).setWithoutMembers(true).build());
+      var answer = asking.receive(retries.silence());
+      int least = answer.getFormatVersion() == 0 ? 4 : 5;
+      int format = Math.max(answer.getNewestFormatVersion(), least);
+      formats.put(channel, format);
+      channel.notifyWhenStateChanged(ConnectivityState.READY, () -> formats.remove(channel));
+      return format >= need.format();
+    } catch (ProblemException failure) {
+      throw retries.judge(asking, failure);
+    }
   }
 
   private static Metadata headers(String token) {

@@ -1,9 +1,9 @@
 //! Reads a file of positions, and checks every row against the registry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use client::{Client, NameQuery};
+use client::Client;
 use input::csv::{Column, CsvError, CsvFile};
 use input::number::{self, BadNumber, DecimalMark};
 use ledger::{Amount, Instrument, Isin, Party};
@@ -17,9 +17,6 @@ const INSTRUMENT: Column = Column::Optional(&["instrument"]);
 const ISIN: Column = Column::Optional(&["isin"]);
 const AMOUNT: Column = Column::Optional(&["amount", "quantity"]);
 const UNITS: Column = Column::Optional(&["units"]);
-
-/// Each row has up to three names, and one call looks up those of this many rows.
-const ROWS_PER_LOOK_UP: usize = NameQuery::MAX_NAMES / 3;
 
 pub struct Position {
     pub issuer: Party,
@@ -57,37 +54,28 @@ impl Positions {
         client: &Client,
         output: Output,
     ) -> Result<Self, Failure> {
-        let mut file = CsvFile::open(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS])?;
+        let mut file =
+            CsvFile::open_with_at_least(path, &[OWNER, INSTRUMENT, ISIN, AMOUNT, UNITS], 2)?;
         if file.has(AMOUNT) == file.has(UNITS) || !(file.has(INSTRUMENT) || file.has(ISIN)) {
-            let why = "it needs a column `instrument` or `isin`, and either `amount` or `units`";
-            return Err(CsvError::new(path, why).into());
+            let why = "this is taken for the header, and not for a title. It needs a column `instrument` or `isin`, and either `amount` or `units`";
+            return Err(CsvError::at(path, file.header_line(), why).into());
         }
         output.note_unused_columns(&file.unused_headings());
-        let (amount, mut rows, mut unchecked) =
-            (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new(), Vec::new());
-        loop {
-            while unchecked.len() < ROWS_PER_LOOK_UP && file.advance()? {
-                unchecked.push(Row {
-                    owner: file.required(OWNER)?,
-                    instrument: file.optional(INSTRUMENT)?,
-                    isin: file.optional(ISIN)?,
-                    amount: file.required_number(amount)?,
-                    line: file.line(),
-                });
-            }
-            if unchecked.is_empty() {
-                break;
-            }
-            let directory = client.look_up(&query_of(&unchecked)).await?.directory;
-            let details = directory.details.instruments.iter();
-            let by_isin =
-                details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
-            let names =
-                Names { directory: &directory, by_isin, mark, is_in_units: amount == UNITS };
-            for row in unchecked.drain(..) {
-                let line = row.line;
-                rows.extend(names.position(row).map_err(|why| CsvError::at(path, line, why))?);
-            }
+        let (amount, mut rows) = (if file.has(UNITS) { UNITS } else { AMOUNT }, Vec::new());
+        // A look-up by name would tell the node who holds what in the rows that are not its own.
+        let directory = &client.registry().await?.directory;
+        let details = directory.details.instruments.iter();
+        let by_isin = details.filter_map(|(name, it)| Some((it.isin.as_ref()?, name))).collect();
+        let names = Names { directory, by_isin, mark, is_in_units: amount == UNITS };
+        while file.advance()? {
+            let row = Row {
+                owner: file.required(OWNER)?,
+                instrument: file.optional(INSTRUMENT)?,
+                isin: file.optional(ISIN)?,
+                amount: file.required_number(amount)?,
+                line: file.line(),
+            };
+            rows.extend(names.position(row).map_err(|why| file.error(why))?);
         }
         rows.sort_unstable_by(|a, b| (a.key(), a.line).cmp(&(b.key(), b.line)));
         let this = Self { path: path.to_owned(), rows };
@@ -102,18 +90,6 @@ impl Positions {
 
     pub fn error(&self, position: &Position, why: impl std::fmt::Display) -> Failure {
         CsvError::at(&self.path, position.line, why).into()
-    }
-}
-
-fn query_of(rows: &[Row]) -> NameQuery {
-    fn distinct<'a, T: Clone + Ord + 'a>(all: impl Iterator<Item = &'a T>) -> Vec<T> {
-        BTreeSet::from_iter(all).into_iter().cloned().collect()
-    }
-    NameQuery {
-        parties: distinct(rows.iter().map(|it| &it.owner)),
-        instruments: distinct(rows.iter().flat_map(|it| &it.instrument)),
-        isins: distinct(rows.iter().flat_map(|it| &it.isin)),
-        bics: Vec::new(),
     }
 }
 

@@ -1,0 +1,48 @@
+//! What the answer to a change shows to a token that may act for a party, and may not read it.
+
+use ledger::{InstructionStatus, OfferStatus, OfferTerms, Party, Problem, TradeState, TradeStatus};
+
+use crate::service::Caller;
+
+impl Caller {
+    /// Checks the right to hand in a trade. Without the right to read, its outcome will be brief.
+    pub(super) fn trading_for(&mut self, name: &str) -> Result<Party, Problem> {
+        let party = self.acting_for(name)?;
+        self.is_brief |= self.claims.may_read(&party).is_err();
+        Ok(party)
+    }
+
+    pub(super) fn shown_trade(&self, mut status: TradeStatus) -> TradeStatus {
+        if self.is_brief
+            && let TradeState::Decided(update) = &mut status.state
+        {
+            (update.legs, update.consumed, update.created) = Default::default();
+        }
+        status
+    }
+
+    pub(super) fn shown_instruction(&self, mut status: InstructionStatus) -> InstructionStatus {
+        if self.claims.may_read(&status.party).is_err() {
+            (status.legs, status.sides, status.waiting_for) = Default::default();
+            (status.allegements, status.attempts) = Default::default();
+        }
+        status
+    }
+
+    /// The direction, counterparty, instrument and quantity stay, since no client parses an offer without them.
+    pub(super) fn shown_offer(&self, mut status: OfferStatus) -> OfferStatus {
+        if self.claims.may_read(&status.terms.party).is_err() {
+            status.terms = OfferTerms { cash: None, ..status.terms };
+            (status.tolerance, status.min_partial, status.settled_cash) = Default::default();
+        }
+        self.withhold_progress(&mut status);
+        status
+    }
+
+    /// This is enough for a caller that has given the terms itself.
+    pub(super) fn withhold_progress(&self, status: &mut OfferStatus) {
+        if self.claims.may_read(&status.terms.party).is_err() {
+            (status.waiting_for, status.near_misses, status.settlements) = Default::default();
+        }
+    }
+}
