@@ -158,7 +158,7 @@ def deal(release: Release, checkout: Path) -> None:
 
 def strand_timers(release: Release) -> None:
     """A crowd of offers to the dealer's desk expires at one offset, and one twin restarts first."""
-    close = (now(release) // SECOND + 90) * SECOND
+    close = (now(release) // SECOND + 30) * SECOND
     time = datetime.datetime.fromtimestamp(close // SECOND, datetime.UTC)
 
     def make(number: int) -> None:

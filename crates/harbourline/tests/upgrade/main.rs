@@ -1,4 +1,4 @@
-//! Upgrades on real processes: from a cluster that format 4 really wrote, and to the next format under load.
+//! Upgrades on real processes: from clusters that earlier releases really wrote, and to the next format under load.
 
 // A helper that cannot go on fails its test, as the test itself would.
 #![allow(clippy::unwrap_used)]
@@ -12,7 +12,8 @@ mod postgres;
 #[path = "../support/mod.rs"]
 mod support;
 
-mod from_format_4;
+mod from_format_5;
+mod from_releases;
 // Only a debug build can act as the next release.
 #[cfg(debug_assertions)]
 mod rolling;

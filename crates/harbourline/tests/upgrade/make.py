@@ -51,13 +51,11 @@ int clock_gettime(clockid_t id, struct timespec *time) {
 }"""
 
 
-def found(release: Release, folder: Path, hosts: dict[str, str]) -> None:
-    release.run(f"init {folder / 'consortium.toml'}")
+def lengthen_tokens(release: Release, hosts: dict[str, str]) -> None:
     for party, node in hosts.items():
         file = release.root / f"cluster/nodes/{node}/node.toml"
         [issued] = release.run(f"token {file} --act {party} --hours {FAR_YEARS * 365 * 24}")
         set_line(release.root / f"cluster/clients/{party}.toml", "token", f'"{issued["token"]}"')
-    release.run("up")
 
 
 def trade_until_pruned(release: Release) -> None:
@@ -171,11 +169,14 @@ def main(version: int, binary: Path, checkout: Path, database: str, scratch: Pat
     shutil.copytree(checkout / "clients/python/harbourline", root / "python/harbourline")
     shutil.copy(checkout / "examples/settle.py", root / "python")
     try:
-        found(release, folder, HOSTS | dealing.HOSTS if has_offers else HOSTS)
+        release.run(f"init {folder / 'consortium.toml'}")
+        lengthen_tokens(release, HOSTS)
+        release.run("up")
         trade_until_pruned(release)
         instruct(release)
         if has_offers:
             dealing.deal(release, checkout)
+            lengthen_tokens(release, dealing.HOSTS)
         trade_beyond_the_backups(release)
         if has_offers:
             dealing.strand_timers(release)

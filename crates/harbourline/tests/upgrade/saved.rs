@@ -1,4 +1,4 @@
-//! A copy of the cluster that the release of format 4 saved. `make.py` says what it holds.
+//! A copy of a cluster that an earlier release saved. `make.py` says what it holds.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use crate::disks;
 use crate::support::{self, TestCluster, eventually, harbourline, success};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/format-4/cluster.tar.gz");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const SAVED_HOST: &str = "127.4.4.4";
 /// These fields hold sentences for people, which a release may reword.
 const PROSE: [&str; 2] = ["message", "text"];
@@ -26,11 +26,12 @@ pub struct Saved {
 
 impl Saved {
     /// Starts nothing. The copy has a loopback address of its own, and takes backups often.
-    pub fn unpack() -> Self {
+    pub fn unpack(format: u32) -> Self {
+        let archive = format!("{FOLDER}/format-{format}/cluster.tar.gz");
         let (beside, folder) = (support::scratch(), support::scratch());
         let mut tar = Command::new("tar");
         assert!(
-            tar.args(["-xzmf", ARCHIVE]).current_dir(beside.path()).status().unwrap().success()
+            tar.args(["-xzmf", &archive]).current_dir(beside.path()).status().unwrap().success()
         );
         fs::rename(beside.path().join("cluster"), folder.path()).unwrap();
 
@@ -75,7 +76,7 @@ impl Saved {
         success(&mut self.command("govern upgrade"))
     }
 
-    /// Holdings, contracts, mandates, instructions and history all read as they did under format 4.
+    /// Holdings, contracts, mandates, instructions and history all read as they did under the release.
     pub fn assert_answers_as_before(&self) {
         let answers: BTreeMap<String, Vec<Value>> =
             serde_json::from_slice(&fs::read(self.path("answers.json")).unwrap()).unwrap();
@@ -89,9 +90,9 @@ impl Saved {
             );
             let pages = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
             let mut before = joined(before);
-            if words.starts_with("instructions list") {
+            if let Some((list @ ("instructions" | "offers"), _)) = words.split_once(" list") {
                 // Each line's offset says only how far the node had read when it answered.
-                for line in before["instructions"].as_array_mut().unwrap() {
+                for line in before[list].as_array_mut().unwrap() {
                     line.as_object_mut().unwrap().remove("offset");
                 }
             }

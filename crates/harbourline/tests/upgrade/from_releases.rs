@@ -1,4 +1,4 @@
-//! What the release of format 4 stored opens whole, before and after `govern upgrade`.
+//! What each release stored opens whole, before and after `govern upgrade`.
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -52,7 +52,7 @@ impl Saved {
         }
     }
 
-    /// The nodes' files and objects whose names or records have a version that format 4 refuses.
+    /// The nodes' files and objects whose names or records have a version that earlier releases refuse.
     fn files_of_the_current_format(&self) -> Vec<String> {
         let version = Version::CURRENT;
         let (names, mark) =
@@ -84,7 +84,15 @@ impl Saved {
 
 #[tokio::test]
 async fn everything_that_format_4_stored_is_there_and_its_open_instructions_settle() {
-    let saved = Saved::unpack();
+    assert_opens_whole(Saved::unpack(4)).await;
+}
+
+#[tokio::test]
+async fn everything_that_format_5_stored_is_there_and_its_open_instructions_settle() {
+    assert_opens_whole(Saved::unpack(5)).await;
+}
+
+async fn assert_opens_whole(saved: Saved) {
     saved.start().await;
     saved.assert_answers_as_before();
     let upgrade = saved.upgrade();
@@ -104,7 +112,7 @@ async fn everything_that_format_4_stored_is_there_and_its_open_instructions_sett
 
 #[tokio::test]
 async fn the_upgrade_waits_for_every_sequencer_and_a_mediator_and_status_asks_for_it() {
-    let saved = Saved::unpack();
+    let saved = Saved::unpack(4);
     saved.start().await;
     for away in [&["sequencer-2"][..], &["mediator-0", "mediator-1"]] {
         away.iter().for_each(|node| saved.test.nodes.kill(node).unwrap());
@@ -124,7 +132,15 @@ async fn the_upgrade_waits_for_every_sequencer_and_a_mediator_and_status_asks_fo
 
 #[tokio::test]
 async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
-    let saved = Saved::unpack();
+    assert_keeps_its_format(Saved::unpack(4)).await;
+}
+
+#[tokio::test]
+async fn nothing_is_stored_that_format_5_refuses_until_governance_upgrades() {
+    assert_keeps_its_format(Saved::unpack(5)).await;
+}
+
+async fn assert_keeps_its_format(saved: Saved) {
     // An empty disk does not say which format is in force.
     ["sequencer-2", "registrar"].into_iter().for_each(|node| saved.lose_disk(node));
     // The registrar then reads archived records that have been authenticated again.
@@ -149,14 +165,14 @@ async fn nothing_is_stored_that_format_4_refuses_until_governance_upgrades() {
     for folder in folders.chain(["objects/archive/".into(), "objects/backups/".into()]) {
         assert!(
             upgraded.iter().any(|it| it.contains(&folder)),
-            "format 4 would still open {folder}"
+            "an earlier release would still open {folder}"
         );
     }
 }
 
 #[tokio::test]
 async fn a_ledger_of_format_4_grows_to_six_sequencers_and_is_upgraded_afterwards() {
-    let mut saved = Saved::unpack();
+    let mut saved = Saved::unpack(4);
     success(&mut saved.test.adding_sequencers(3)());
     saved.test.nodes = Supervisor::new(binary(), Cluster::load(saved.test.dir()).unwrap());
     saved.start().await;
@@ -172,7 +188,15 @@ async fn a_ledger_of_format_4_grows_to_six_sequencers_and_is_upgraded_afterwards
 
 #[tokio::test]
 async fn members_that_come_late_with_only_their_format_4_backups_catch_up() {
-    let saved = Saved::unpack();
+    assert_late_members_catch_up(Saved::unpack(4)).await;
+}
+
+#[tokio::test]
+async fn members_that_come_late_with_only_their_format_5_backups_catch_up() {
+    assert_late_members_catch_up(Saved::unpack(5)).await;
+}
+
+async fn assert_late_members_catch_up(saved: Saved) {
     // The custodian is merely late, and keeps its disk. Only the registrar is on time.
     let (diskless, late) = (&PARTICIPANTS[..3], &PARTICIPANTS[..4]);
     diskless.iter().for_each(|node| saved.lose_disk(node));
@@ -200,7 +224,16 @@ async fn members_that_come_late_with_only_their_format_4_backups_catch_up() {
 
 #[tokio::test]
 async fn a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing() {
-    let (saved, version) = (Saved::unpack(), Version::CURRENT);
+    assert_survives_crashes(Saved::unpack(4)).await;
+}
+
+#[tokio::test]
+async fn a_crash_of_every_node_at_each_step_of_the_upgrade_from_format_5_loses_nothing() {
+    assert_survives_crashes(Saved::unpack(5)).await;
+}
+
+async fn assert_survives_crashes(saved: Saved) {
+    let version = Version::CURRENT;
     saved.lose_disk("custodian");
     saved.crash();
     saved.wait_for("bank-a", "has begun to open its store", |_| true).await;
@@ -228,7 +261,16 @@ async fn a_crash_of_every_node_at_each_step_of_the_upgrade_loses_nothing() {
 
 #[tokio::test]
 async fn the_receipts_the_feed_and_the_python_client_of_format_4_go_on_working() {
-    let (saved, database) = (Saved::unpack(), Postgres::start().await);
+    assert_programs_go_on(Saved::unpack(4)).await;
+}
+
+#[tokio::test]
+async fn the_receipts_the_feed_and_the_python_client_of_format_5_go_on_working() {
+    assert_programs_go_on(Saved::unpack(5)).await;
+}
+
+async fn assert_programs_go_on(saved: Saved) {
+    let (saved, database) = (Saved::unpack(4), Postgres::start().await);
     saved.start().await;
     saved.upgrade();
 

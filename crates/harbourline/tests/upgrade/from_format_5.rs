@@ -1,0 +1,98 @@
+//! The offers, dates and gateway that the release of format 5 saved go on after the upgrade. `dealing.py` made them.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::Value;
+
+use super::saved::Saved;
+use crate::support::{eventually, success};
+
+impl Saved {
+    async fn upgraded_from_format_5() -> Self {
+        let saved = Self::unpack(5);
+        saved.start().await;
+        saved.upgrade();
+        saved
+    }
+
+    fn offer(&self, reference: &str, party: &str) -> Value {
+        success(&mut self.command(&format!("offers show {reference} --as {party}")))
+    }
+
+    async fn wait_for_offer(&self, reference: &str, party: &str, state: &str) {
+        let is_so = async || (self.offer(reference, party)["state"] == state).then_some(());
+        eventually(&format!("{reference} of {party} has {state}"), is_so).await;
+    }
+
+    fn make_offer(&self, words: &str, price: &str) {
+        success(self.command(&format!("offer {words} --settle-within 1h --for")).arg(price));
+    }
+}
+
+#[tokio::test]
+async fn every_open_offer_of_format_5_goes_on_from_its_state() {
+    let saved = Saved::upgraded_from_format_5().await;
+    for party in ["dealer", "broker"] {
+        success(&mut saved.command(&format!("offers amend held --release --as {party}")));
+    }
+    success(&mut saved.command("offers cancel cancel-requested --as broker"));
+    success(&mut saved.command("issue 70 CH0001 --to broker --as registrar"));
+    saved.make_offer("deliver 17 XS0002 --to dealer --reference too-late --as broker", "1000 CHF");
+    saved.make_offer("deliver 16 XS0002 --to dealer --reference new --as broker", "1000 CHF");
+    saved.make_offer("receive 15 XS0002 --from broker --reference new --as dealer", "1000 CHF");
+    for party in ["dealer", "broker"] {
+        for reference in ["held", "in-part", "unmatched", "new"] {
+            saved.wait_for_offer(reference, party, "STATE_SETTLED").await;
+        }
+        saved.wait_for_offer("cancel-requested", party, "STATE_CANCELLED").await;
+        assert_eq!(saved.offer("in-part", party)["settled_cash"], "1000");
+        for reference in ["brought-forward", "put-off"] {
+            assert_eq!(saved.offer(reference, party)["state"], "STATE_PENDING");
+        }
+    }
+    assert_eq!(saved.offer("too-late", "broker")["state"], "STATE_UNMATCHED");
+}
+
+#[tokio::test]
+async fn each_twin_ends_the_offers_whose_timers_format_5_had_stranded() {
+    let saved = Saved::upgraded_from_format_5().await;
+    let withdrawn = || {
+        let words = "updates --offers --as dealer-desk --json";
+        let output = saved.command(words).output().unwrap().stdout;
+        let pages = serde_json::Deserializer::from_slice(&output).into_iter::<Value>();
+        let changes = pages.flat_map(|it| it.unwrap()["offers"].as_array().cloned()).flatten();
+        BTreeSet::from_iter(
+            changes.filter(|it| it["withdrawn"] == true).map(|it| it["quantity"].to_string()),
+        )
+    };
+    for away in ["dealer-1", "dealer"] {
+        saved.test.nodes.stop(away).await.unwrap();
+        eventually("all have expired", async || (withdrawn().len() == 1100).then_some(())).await;
+        saved.test.bring_up(away).await;
+    }
+}
+
+#[tokio::test]
+async fn the_gateway_of_format_5_confirms_what_was_open_and_nothing_twice() {
+    let saved = Saved::upgraded_from_format_5().await;
+    let mut gateway =
+        tokio::process::Command::from(saved.command("iso20022 --as broker --bic HRBLLULL"));
+    let _gateway = gateway.arg(saved.path("gateway")).kill_on_drop(true).spawn().unwrap();
+    let date = saved.offer("S/205", "broker")["settle_from"].as_str().unwrap().parse().unwrap();
+    let date = std::time::UNIX_EPOCH + std::time::Duration::from_micros(date);
+    let terms =
+        format!("--settle-from {} --reference new --as dealer", humantime::format_rfc3339(date));
+    saved.make_offer(&format!("receive 7 XS0002 --from broker {terms}"), "9_950_000 CHF");
+    // The saved calendar is closed until its far days, and an empty one is always open.
+    fs::write(saved.path("calendar.json"), r#"{"days": []}"#).unwrap();
+    success(saved.command("govern set-calendar").arg(saved.path("calendar.json")));
+
+    let confirmations = |reference: &str| {
+        let files = crate::disks::files(&saved.path("gateway/outbox")).into_iter();
+        let files = files.filter(|it| it.to_str().unwrap().ends_with(".sese.025.xml"));
+        files.filter(|it| fs::read_to_string(it).is_ok_and(|it| it.contains(reference))).count()
+    };
+    eventually("it confirms", async || (confirmations("S/205") == 1).then_some(())).await;
+    assert_eq!(confirmations("S/204"), 1);
+}
