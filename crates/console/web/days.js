@@ -1,4 +1,6 @@
-// From the dates that people type to the ledger's offsets, by its calendar of business days.
+// Between the dates that people use and the ledger's offsets, by its calendar of business days.
+
+import { isNever } from "./format.js";
 
 /** @import { BusinessDay } from "./types.js" */
 
@@ -25,3 +27,18 @@ export function wholeDay(date) {
  */
 export const businessDay = (calendar, date) =>
   calendar.length ? calendar.find((it) => it.date === date) : wholeDay(date);
+
+/**
+ * The date that opens or closes at an offset, if any. The offset's own date in UTC may be another.
+ *
+ * @param {BusinessDay[]} calendar
+ * @param {"opens_at" | "closes_at"} edge
+ * @param {string} offset
+ * @returns {string | undefined}
+ */
+export function dateAt(calendar, edge, offset) {
+  if (isNever(offset)) return undefined;
+  const within = new Date(Number(offset) / 1000 - (edge === "closes_at" ? 1 : 0));
+  const days = calendar.length ? calendar : [wholeDay(within.toISOString().slice(0, 10))];
+  return days.find((it) => it[edge] === offset)?.date;
+}

@@ -25,11 +25,13 @@ export const listingOf = (instrument) => known.get(instrument)?.listing;
 /**
  * @param {Call} call
  * @param {Iterable<string>} instruments
+ * @param {boolean} catch_up Whether only the present will do.
  */
-export async function lookUp(call, instruments) {
-  const due = [...instruments].filter((it) => (known.get(it)?.at ?? 0) + TRUSTED_MS < Date.now());
+export async function lookUp(call, instruments, catch_up = false) {
+  const isOld = (/** @type {string} */ it) => (known.get(it)?.at ?? 0) + TRUSTED_MS < Date.now();
+  const due = [...instruments].filter((it) => catch_up || isOld(it));
   while (due.length) {
-    const body = { instruments: due.splice(0, NAMES_PER_CALL), without_members: true };
+    const body = { instruments: due.splice(0, NAMES_PER_CALL), without_members: true, catch_up };
     remember((await call("registry", body)).instruments);
   }
 }

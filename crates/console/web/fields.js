@@ -1,8 +1,11 @@
 // Fields that more than one form has.
 
+import { Problem } from "./api.js";
 import { listingOf, lookUp, quantity } from "./directory.js";
 import { html } from "./parts.js";
 import { useEffect, useState } from "./vendor/hooks.js";
+
+/** @import { Api, TypedAmount } from "./types.js" */
 
 const MAX_AMOUNT = 2n ** 63n - 1n;
 /** Commas stand only between thousands, so that a decimal comma is refused rather than misread. */
@@ -16,6 +19,31 @@ const AMOUNT = /^(0|[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+)(\.[0-9]+)?$/;
 export function digitsOf(text, instrument) {
   const [whole, fraction = ""] = text.replaceAll(",", "").split(".");
   return text && String(BigInt(whole + fraction.padEnd(listingOf(instrument)?.decimals ?? 0, "0")));
+}
+
+/** @type {(text: string, instrument: string) => TypedAmount} */
+export const typedAmount = (text, instrument) => ({ text, instrument, digits: digitsOf(text, instrument) });
+
+/**
+ * Governance can correct decimals while a form is open. This fails unless what the page shows of these
+ * instruments, and what was typed, still mean what is about to be sent.
+ *
+ * @param {Api} api
+ * @param {string[]} instruments
+ * @param {TypedAmount[]} typed
+ */
+export async function checkAmounts(api, instruments, typed) {
+  const shown = instruments.map((it) => listingOf(it)?.decimals ?? 0);
+  await lookUp(api.call, new Set(instruments), true);
+  /** @param {TypedAmount} amount */
+  const isMisread = ({ text, instrument, digits }) =>
+    text && (faultOf(text, instrument) || digitsOf(text, instrument) !== digits);
+  const changed =
+    instruments.find((it, index) => (listingOf(it)?.decimals ?? 0) !== shown[index]) ??
+    typed.find(isMisread)?.instrument;
+  if (!changed) return;
+  const message = `The decimals of ${changed} have changed. Check the amounts in the form again.`;
+  throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
 }
 
 /**

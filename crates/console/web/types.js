@@ -3,7 +3,8 @@
 /**
  * @typedef {{call: (path: string, body?: object, signal?: AbortSignal) => Promise<any>}} Api
  * @typedef {{code: string, message: string, retryable?: boolean}} Problem
- * @typedef {{submitter: string, trade_id: string, status: string}} Reference
+ * @typedef {{submitter: string, trade_id: string, status: string, isOffer?: boolean}} Reference
+ * @typedef {{text: string, instrument: string, digits: string}} TypedAmount
  * @typedef {{settle_by?: string, expires_at?: string}} Term
  */
 
@@ -42,6 +43,7 @@
  * @property {string} coordinator
  * @property {Leg[]} legs
  * @property {string[]} sides
+ * @property {TypedAmount[]} typed
  * @property {boolean} namesSides
  * @property {string} secret
  * @property {number} seconds

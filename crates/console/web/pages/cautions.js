@@ -1,122 +1,29 @@
-// What a user must know before a trade is sent: that the deal may have been entered already, or that
+// What a user must know before a deal is sent: that the deal may have been entered already, or that
 // the send may use up its id without settling. Neither can be undone.
 
 import * as format from "../format.js";
-import { awaitsParty, isOpen, legsOf } from "./instructions.js";
-import { instructionOrNothing, tradesById } from "./lookup.js";
+import { contains, deliveryOf, duplicates, movement } from "./duplicates.js";
+import { awaitsParty, isOpen } from "./instructions.js";
+import { instructionOrNothing } from "./lookup.js";
+import { findAlleged, withReference } from "./offers.js";
 
-/** @import { Allegement, Api, Draft, Instruction, Leg, Reference, Term } from "../types.js" */
+/** @import { Allegement, Api, Draft, Instruction, Leg, Offer, OfferRequest, Reference, Term } from "../types.js" */
 /**
  * @typedef {object} Caution
  * @property {string} text
  * @property {Reference[]} [trades] The trades that the text speaks of.
  * @property {string} [waiver] What the user can confirm to send all the same. Without it, nobody can.
  */
-
-const PAGE_SIZE = 1000;
-const MOST_PAGES = 5;
-const HAS_SETTLED = /_(COMMITTED|SETTLED)$/;
-const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ALLEGED|UNMATCHED|MISMATCHED)$/;
-
-/** @type {(leg: Leg) => string} */
-const movement = (leg) => JSON.stringify([leg.sender, leg.receiver, leg.instrument, leg.amount]);
+/**
+ * @typedef {object} Report
+ * @property {Caution[]} cautions
+ * @property {string} [gap] What was not searched.
+ * @property {Term} [term] It is set if the party's own earlier send has fixed it.
+ */
 
 /** @type {(leg: Leg) => string} */
 const exactly = (leg) =>
   JSON.stringify([movement(leg), leg.kind ?? "KIND_TRANSFER", leg.lot ?? "", leg.memo]);
-
-/**
- * Whether `whole` has every item of `part`, each as often.
- *
- * @param {string[]} whole
- * @param {string[]} part
- * @returns {boolean}
- */
-function contains(whole, part) {
-  /** @type {(items: string[], item: string) => number} */
-  const count = (items, item) => items.filter((it) => it === item).length;
-  return part.every((item) => count(part, item) <= count(whole, item));
-}
-
-/**
- * Two people seldom write one memo, and a party may have been told of only some of its legs.
- *
- * @param {Leg[]} legs
- * @param {Leg[]} others
- * @returns {boolean}
- */
-function mayBeOneDeal(legs, others) {
-  const [ours, theirs] = [legs.map(movement), others.map(movement)];
-  return ours.length > 0 && theirs.length > 0 && (contains(ours, theirs) || contains(theirs, ours));
-}
-
-/**
- * @param {Api} api
- * @param {string} party
- * @param {AbortSignal} [signal]
- * @returns {Promise<{instructions: Instruction[], isAll: boolean}>}
- */
-async function openInstructions(api, party, signal) {
-  const instructions = [];
-  for (let pages = 1, page_token = ""; ; pages++) {
-    const request = { party, page_token, page_size: PAGE_SIZE };
-    const page = await api.call("instructions", request, signal);
-    instructions.push(...page.instructions);
-    page_token = page.next_page_token;
-    if (!page_token || pages === MOST_PAGES) return { instructions, isAll: !page_token };
-  }
-}
-
-/**
- * @param {Api} api
- * @param {string} party
- * @param {Draft} draft
- * @param {boolean} isRepeat
- * @param {AbortSignal} [signal]
- * @returns {Promise<{cautions: Caution[], gap?: string}>}
- */
-async function duplicates(api, party, draft, isRepeat, signal) {
-  // These are read in the order of a trade's life, so that one which moves on meanwhile is still met.
-  const open = await openInstructions(api, party, signal);
-  const inFlight = await api.call("trades-in-flight", { party }, signal);
-  const { updates } = await api.call("updates", { party, page_size: PAGE_SIZE }, signal);
-  const namesakes = await tradesById(api, party, draft.id, signal);
-
-  // A node takes the same terms under a used id for a retry, and answers with the earlier outcome.
-  const submitter = draft.way === "mandates" ? party : draft.coordinator;
-  const earlier = namesakes.trades.find((it) => it.submitter === submitter);
-  if (earlier && HAS_SETTLED.test(earlier.status) && !isRepeat) {
-    const text = "This id has settled already, so nothing more would move. A new deal needs a new id.";
-    return { cautions: [{ text, trades: [earlier] }] };
-  }
-
-  /** @type {(Reference & {legs: Leg[]})[]} */
-  const recent = [
-    ...open.instructions.map((it) => ({
-      submitter: it.coordinator,
-      trade_id: it.trade_id,
-      status: it.state,
-      legs: legsOf(it),
-    })),
-    ...inFlight.trades.map((/** @type {object} */ it) => ({ ...it, status: "STATUS_PENDING" })),
-    ...updates,
-  ];
-  const alike = [...recent.filter((it) => mayBeOneDeal(draft.legs, it.legs)), ...namesakes.trades];
-  const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
-  byKey.delete(`${submitter} ${draft.id}`);
-  const trades = [...byKey.values()].filter((it) => MAY_SETTLE.test(it.status));
-
-  const text =
-    "This deal may have been entered already, and would then settle twice. To settle it once, keep " +
-    "one entry and have any other cancelled. These have the same id, or move the same amounts:";
-  const compared = format.amount(open.instructions.length);
-  return {
-    cautions: trades.length ? [{ text, trades, waiver: "It will not settle twice" }] : [],
-    gap: open.isAll
-      ? undefined
-      : `Only the first ${compared} open instructions were searched for the same amounts.`,
-  };
-}
 
 /**
  * Where the draft disagrees with what the others have instructed under its own id.
@@ -184,17 +91,16 @@ function omissions(party, { coordinator, sides, legs, namesSides, isCoordinated,
 }
 
 /**
- * The `term` is set if the party's own earlier send has fixed it. The `gap` says what was not searched.
- *
  * @param {Api} api
  * @param {string} party
  * @param {Draft} draft
  * @param {boolean} isRepeat Whether this tab may have sent it already.
  * @param {AbortSignal} [signal]
- * @returns {Promise<{cautions: Caution[], gap?: string, term?: Term}>}
+ * @returns {Promise<Report>}
  */
 export async function examine(api, party, draft, isRepeat, signal) {
-  const { cautions, gap } = await duplicates(api, party, draft, isRepeat, signal);
+  const submitter = draft.way === "mandates" ? party : draft.coordinator;
+  const { cautions, gap } = await duplicates(api, party, { ...draft, submitter }, isRepeat, signal);
   if (draft.way === "mandates") return { cautions, gap };
   if (draft.isMatch) cautions.push(...omissions(party, draft));
 
@@ -207,4 +113,34 @@ export async function examine(api, party, draft, isRepeat, signal) {
   cautions.push(...disagreements(party, draft, onFile));
   const { state, settle_by, expires_at } = onFile;
   return { cautions, gap, term: state === "STATE_ALLEGED" ? undefined : { settle_by, expires_at } };
+}
+
+/**
+ * @param {Api} api
+ * @param {OfferRequest} offer
+ * @param {Offer | undefined} alleged What it answers.
+ * @param {boolean} isRepeat Whether this tab may have sent it already.
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Report>}
+ */
+export async function examineOffer(api, offer, alleged, isRepeat, signal) {
+  const { party, reference, counterparty } = offer;
+  const [onFile] = await withReference(api, party, reference, signal);
+  if (onFile && isRepeat) return { cautions: [], term: { settle_by: onFile.settle_by } };
+  if (onFile) {
+    const trades = [{ submitter: "", trade_id: reference, status: onFile.state, isOffer: true }];
+    return { cautions: [{ text: "This reference has been used. A new deal needs a new one.", trades }] };
+  }
+  if (alleged && !(await findAlleged(api, { party, counterparty }, alleged.number, signal))) {
+    const text = "That offer is no longer alleged: it has been matched, changed or withdrawn.";
+    return { cautions: [{ text }] };
+  }
+  // If both sides have entered the deal and one has slipped, each finds the other's offer alleged.
+  /** @param {Offer} it */
+  const resembles = (it) =>
+    !!alleged &&
+    it.state === "STATE_UNMATCHED" &&
+    it.counterparty === counterparty &&
+    (it.instrument === offer.instrument || it.quantity === offer.quantity);
+  return duplicates(api, party, { id: reference, legs: deliveryOf(offer), resembles }, isRepeat, signal);
 }

@@ -2,7 +2,7 @@
 
 import { unconfirmedSends } from "../api.js";
 import { FIRST_PAGE } from "../directory.js";
-import { AmountInput, CheckedInput, NameInput, digitsOf } from "../fields.js";
+import { AmountInput, CheckedInput, NameInput, digitsOf, typedAmount } from "../fields.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { useMemo, useState } from "../vendor/hooks.js";
@@ -86,7 +86,8 @@ function completed(party, draft) {
     ...draft.givenSides,
     ...(takesSides(party, draft) ? namesIn(draft.otherSides) : []),
   ]);
-  return { ...draft, legs, sides: [...sides] };
+  const amounts = draft.legs.map((leg) => typedAmount(leg.amount, leg.instrument));
+  return { ...draft, legs, typed: amounts, sides: [...sides] };
 }
 
 function LegFields({ api, number, legCount, leg, party, registry, onChange, onRemove }) {

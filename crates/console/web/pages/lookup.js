@@ -64,7 +64,7 @@ export const References = ({ trades }) => html`
   <ul class="references">
     ${trades.slice(0, SHOWN_REFERENCES).map(
       (it) => html`
-        <li><${TradeLink} ...${it} page=${pageOf(it)} /> <${Status} status=${it.status} /></li>
+        <li>${linkTo(it)} <${Status} status=${it.status} /></li>
       `,
     )}
     ${
@@ -109,4 +109,10 @@ export function Lookup({ route: [id], ...account }) {
     <${Heading} title="Find ${id}" note="Each submitter or coordinator has ids of its own." />
     <${Namesakes} ...${account} id=${id} opensOnlyOne />
   `;
+}
+
+/** @param {Reference} it */
+function linkTo(it) {
+  if (!it.isOffer) return html`<${TradeLink} ...${it} page=${pageOf(it)} />`;
+  return html`Offer <a class="id" href=${link("offers", it.trade_id)}><bdi>${it.trade_id}</bdi></a>`;
 }

@@ -1,17 +1,20 @@
 // Entering an offer: a form, a review, and the send. An alleged offer fills in the terms that must match.
 
-import { unconfirmedSends } from "../api.js";
+import { Problem, unconfirmedSends } from "../api.js";
 import { businessDay } from "../days.js";
 import { FIRST_PAGE, quantity } from "../directory.js";
-import { AmountInput, CheckedInput, NameInput, digitsOf } from "../fields.js";
+import { AmountInput, CheckedInput, NameInput, checkAmounts, digitsOf, typedAmount } from "../fields.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, html, link, usePolled } from "../parts.js";
 import { SendProblem, useSend } from "../sending.js";
 import { useMemo, useState } from "../vendor/hooks.js";
+import { examineOffer } from "./cautions.js";
 import { Unconfirmed } from "./instruct.js";
 import { PriorityOptions, Terms } from "./offer.js";
+import { findAlleged } from "./offers.js";
+import { useCautions } from "./warnings.js";
 
-/** @import { Api, BusinessDay, Offer, OfferRequest, PageProps } from "../types.js" */
+/** @import { Api, BusinessDay, Offer, OfferRequest, PageProps, TypedAmount } from "../types.js" */
 /** @typedef {OfferRequest & {date: string, last_day: string}} Draft */
 /** @typedef {{parties: {name: string}[], instruments: {name: string, kind: string}[]}} Registry */
 /** @typedef {{registry: Registry, calendar: BusinessDay[], now: string, alleged?: Offer}} Background */
@@ -29,16 +32,32 @@ const FREE = "free of payment";
 function blankDraft(party, alleged) {
   return {
     ...{ party, reference: "", tolerance: "", min_partial: "", date: "", last_day: "" },
-    ...{ priority: "PRIORITY_NORMAL", hold: false, netting: false },
+    ...{ quantity: "", cash_amount: "", priority: "PRIORITY_NORMAL", hold: false, netting: false },
     direction: alleged?.direction ?? "",
     counterparty: alleged?.counterparty ?? "",
     instrument: alleged?.instrument ?? "",
-    quantity: alleged ? quantity(alleged.quantity, alleged.instrument) : "",
     currency: alleged ? alleged.currency || FREE : "",
-    cash_amount: alleged?.currency ? quantity(alleged.cash_amount, alleged.currency) : "",
     settle_from: alleged?.settle_from ?? "0",
     settle_by: alleged?.settle_by ?? "",
   };
+}
+
+/** @param {Offer} alleged */
+const amountsShown = (alleged) => ({
+  quantity: quantity(alleged.quantity, alleged.instrument),
+  cash_amount: alleged.currency && quantity(alleged.cash_amount, alleged.currency),
+});
+
+/**
+ * @param {Draft} draft
+ * @returns {TypedAmount[]}
+ */
+function amountsTyped({ instrument, currency, ...draft }) {
+  const cash = currency === FREE ? [] : [draft.cash_amount, draft.tolerance];
+  return [
+    ...[draft.quantity, draft.min_partial].map((it) => typedAmount(it, instrument)),
+    ...cash.map((it) => typedAmount(it, currency)),
+  ];
 }
 
 /**
@@ -46,16 +65,17 @@ function blankDraft(party, alleged) {
  * @param {Background} background
  * @returns {OfferRequest}
  */
-function requestOf({ date, last_day, ...draft }, { calendar, now }) {
+function requestOf({ date, last_day, ...draft }, { calendar, now, alleged }) {
   const isFree = draft.currency === FREE;
   const settle_from = (date && businessDay(calendar, date)?.opens_at) || draft.settle_from;
   const due = BigInt(settle_from) > BigInt(now) ? settle_from : now;
   const lastDay = last_day && businessDay(calendar, last_day)?.closes_at;
   return {
     ...draft,
-    quantity: digitsOf(draft.quantity, draft.instrument),
+    reference: draft.reference.trim(),
+    quantity: alleged?.quantity ?? digitsOf(draft.quantity, draft.instrument),
     currency: isFree ? "" : draft.currency,
-    cash_amount: isFree ? "0" : digitsOf(draft.cash_amount, draft.currency),
+    cash_amount: isFree ? "0" : (alleged?.cash_amount ?? digitsOf(draft.cash_amount, draft.currency)),
     tolerance: (!isFree && digitsOf(draft.tolerance, draft.currency)) || "0",
     min_partial: digitsOf(draft.min_partial, draft.instrument) || "0",
     settle_from,
@@ -144,64 +164,71 @@ function Form({ api, background: { registry, calendar, alleged }, draft, onChang
   `;
 }
 
-/** @param {{api: Api, request: OfferRequest, onBack: () => void}} props */
-function Review({ api, request, onBack }) {
+/** @param {{api: Api, background: Background, draft: Draft, onBack: () => void}} props */
+function Review({ api, background, draft, onBack }) {
+  /** @type {[OfferRequest, TypedAmount[]]} */
+  const [request, typed] = useMemo(() => [requestOf(draft, background), amountsTyped(draft)], []);
   const sending = useSend(api, "make-offer", ["ID_CONFLICT", "EXPIRED"]);
   const [sends, address] = [unconfirmedSends(request.party), link("offers", request.reference)];
   const wasInDoubt = useMemo(() => sends.all().has(address), []);
   if (sending.problem && !sending.isInDoubt && !wasInDoubt) sends.forget(address);
-  const send = async () => {
+  const { report, isClear, warnings, recheck } = useCautions(
+    (signal) => examineOffer(api, request, background.alleged, sends.all().has(address), signal),
+    request,
+  );
+  // The console chose the deadline of an earlier send without a last day, and a repeat must give the same.
+  /** @param {typeof report} found */
+  const completed = (found) => ({ ...request, ...(!draft.last_day && found?.term) });
+  const prepare = async () => {
+    await checkAmounts(api, [request.instrument, request.currency].filter(Boolean), typed);
+    const fresh = await recheck();
+    const message = "Something has changed since this review began. Read it again.";
+    if (!fresh) throw new Problem({ code: "INVALID_REQUEST", message, retryable: false });
     sends.add(address, request.reference);
-    if (!(await sending.send(() => request))) return;
+    return completed(fresh);
+  };
+  const send = async () => {
+    if (!(await sending.send(prepare))) return;
     sends.forget(address);
     location.hash = address;
   };
+  const refused = wasInDoubt ? "Not confirmed. An earlier send may stand, so look it up." : "Not accepted";
   return html`
-    <${Card} title="Review" aside=${html`<bdi>${request.reference}</bdi>`}>
-      <${Terms} offer=${request} />
-      <${SendProblem} sending=${sending} refused="Not accepted" />
-      <footer class="actions">
-        <button disabled=${sending.isSending} onClick=${onBack}>Back</button>
-        <${GuardedButton}
-          class="primary"
-          question="Make this offer?"
-          disabled=${sending.isSending || sending.isInDoubt}
-          onPress=${send}
-        >
-          Make offer
-        <//>
-        <span class="quiet">Once it has matched, cancelling takes both sides.</span>
-      </footer>
-    <//>
+    <div class="review">
+      ${warnings}
+      <${Card} title="Review" aside=${html`<bdi>${request.reference}</bdi>`}>
+        <${Terms} offer=${completed(report)} calendar=${background.calendar} />
+        <${SendProblem} sending=${sending} refused=${refused} />
+        <footer class="actions">
+          <button disabled=${sending.isSending} onClick=${onBack}>Back</button>
+          <${GuardedButton}
+            class="primary"
+            question="Make this offer?"
+            disabled=${sending.isSending || sending.isInDoubt || !isClear}
+            onPress=${send}
+          >
+            Make offer
+          <//>
+          <span class="quiet">Once it has matched, cancelling takes both sides.</span>
+        </footer>
+      <//>
+    </div>
   `;
 }
 
 /** @param {{api: Api, party: string, background: Background}} props */
 function Editor({ api, party, background }) {
   const [draft, setDraft] = useState(() => blankDraft(party, background.alleged));
-  const [request, setRequest] = useState(undefined);
-  if (request) return html`<${Review} ...${{ api, request }} onBack=${() => setRequest(undefined)} />`;
+  const [isInReview, setInReview] = useState(false);
+  if (isInReview)
+    return html`<${Review} ...${{ api, background, draft }} onBack=${() => setInReview(false)} />`;
   /** @param {object} fields */
   const onChange = (fields) => setDraft((/** @type {Draft} */ latest) => ({ ...latest, ...fields }));
-  const onDone = () => setRequest(requestOf(draft, background));
+  const shown = { ...draft, ...(background.alleged && amountsShown(background.alleged)) };
   return html`
     <${Unconfirmed} sends=${unconfirmedSends(party)} />
-    <${Form} api=${api} ...${{ background, draft, onChange, onDone }} />
+    <${Form} ...${{ api, background, onChange }} draft=${shown} onDone=${() => setInReview(true)} />
   `;
-}
-
-/**
- * @param {Api} api
- * @param {object} request
- * @param {string} number
- * @param {AbortSignal} signal
- * @returns {Promise<Offer | undefined>}
- */
-async function findAlleged(api, request, number, signal) {
-  const page = await api.call("offers", { ...request, state: "STATE_ALLEGED" }, signal);
-  const found = page.offers.find((/** @type {Offer} */ it) => it.number === number);
-  if (found || !page.next_page_token) return found;
-  return findAlleged(api, { ...request, page_token: page.next_page_token }, number, signal);
 }
 
 /** @param {PageProps} props */

@@ -1,6 +1,7 @@
 // A party's offers and those alleged against it, by reference, counterparty, state and date.
 
-import { businessDay, wholeDay } from "../days.js";
+import { businessDay, dateAt, wholeDay } from "../days.js";
+import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
 import {
@@ -18,7 +19,7 @@ import {
 } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
 
-/** @import { Api, Offer, PageProps, Problem } from "../types.js" */
+/** @import { Api, BusinessDay, Offer, PageProps, Problem } from "../types.js" */
 /** @typedef {{reference?: string, counterparty?: string, state?: string, date?: string, page_token?: string}} Search */
 /** @typedef {{offers: Offer[], next_page_token?: string}} OfferPage */
 
@@ -50,7 +51,7 @@ export const obstaclesOf = (offer) => offer.waiting_for.map((it) => it.text).joi
  * @param {AbortSignal} [signal]
  * @returns {Promise<Offer[]>} The one with that reference, if there is one.
  */
-async function withReference(api, party, reference, signal) {
+export async function withReference(api, party, reference, signal) {
   try {
     return [await api.call("offer", { party, reference }, signal)];
   } catch (problem) {
@@ -61,14 +62,28 @@ async function withReference(api, party, reference, signal) {
 
 /**
  * @param {Api} api
+ * @param {object} request
+ * @param {string} number
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Offer | undefined>}
+ */
+export async function findAlleged(api, request, number, signal) {
+  const page = await api.call("offers", { ...request, state: "STATE_ALLEGED" }, signal);
+  const found = page.offers.find((/** @type {Offer} */ it) => it.number === number);
+  if (found || !page.next_page_token) return found;
+  return findAlleged(api, { ...request, page_token: page.next_page_token }, number, signal);
+}
+
+/**
+ * @param {Api} api
  * @param {string} party
+ * @param {BusinessDay[]} calendar
  * @param {Search} search
  * @param {AbortSignal} signal
  * @returns {Promise<OfferPage>}
  */
-async function find(api, party, { reference, counterparty, state, date, page_token }, signal) {
+async function find(api, party, calendar, { reference, counterparty, state, date, page_token }, signal) {
   if (reference) return { offers: await withReference(api, party, reference, signal) };
-  const calendar = date ? (await api.call("calendar", {}, signal)).days : [];
   const day = date ? (businessDay(calendar, date) ?? wholeDay(date)) : undefined;
   const request = {
     party,
@@ -85,8 +100,25 @@ async function find(api, party, { reference, counterparty, state, date, page_tok
   }
 }
 
-/** @param {{party: string, mayAct: boolean, offers: Offer[]}} props */
-function Listing({ party, mayAct, offers }) {
+/**
+ * Once anything has settled, this shows what has moved, and then what is left.
+ *
+ * @param {{offer: Offer}} props
+ */
+function Outcome({ offer }) {
+  const { party, instrument, settled_quantity, settled_cash } = offer;
+  if (settled_quantity === "0") return html`<${Movements} legs=${legsOf(offer)} party=${party} />`;
+  const moved = legsOf({ ...offer, quantity: settled_quantity, cash_amount: settled_cash });
+  const left = BigInt(offer.quantity) - BigInt(settled_quantity);
+  const rest = `That has settled, and ${quantity(left, instrument)} ${instrument} have not.`;
+  return html`
+    <${Movements} legs=${moved} party=${party} />
+    ${left > 0n && html`<span class="quiet">${rest}</span>`}
+  `;
+}
+
+/** @param {{party: string, mayAct: boolean, offers: Offer[], calendar: BusinessDay[]}} props */
+function Listing({ party, mayAct, offers, calendar }) {
   /** @param {Offer} offer */
   const waitingFor = (offer) => {
     if (mayAct && offer.state === "STATE_ALLEGED") {
@@ -105,13 +137,14 @@ function Listing({ party, mayAct, offers }) {
           ? html`<a class="id" href=${link("offers", reference)}><bdi>${reference}</bdi></a>`
           : html`<span class="quiet">Alleged by ${counterparty}</span>`,
     },
-    { title: "Your legs", cell: (it) => html`<${Movements} legs=${legsOf(it)} party=${party} />` },
+    { title: "Your legs", cell: (it) => html`<${Outcome} offer=${it} />` },
     { title: "State", cell: (it) => html`<${OfferState} offer=${it} />` },
     { title: "Waiting for", cell: waitingFor },
     {
       title: "Due from",
       kind: "number",
-      cell: (it) => (it.settle_from === "0" ? "At once" : format.time(it.settle_from)),
+      cell: ({ settle_from: at }) =>
+        at === "0" ? "At once" : (dateAt(calendar, "opens_at", at) ?? format.time(at)),
     },
   ];
   const rowKey = (/** @type {Offer} */ it) => it.number;
@@ -148,15 +181,18 @@ function SearchForm({ onSearch }) {
 /** @param {PageProps} props */
 export function Offers({ api, party, mayAct, history }) {
   const [search, setSearch] = useState({});
-  const load = (/** @type {AbortSignal} */ signal) => find(api, party, search, signal);
+  const load = async (/** @type {AbortSignal} */ signal) => {
+    const calendar = (await api.call("calendar", {}, signal)).days;
+    return { ...(await find(api, party, calendar, search, signal)), calendar };
+  };
   const result = useFollowed(load, [party, search], history);
   /** @param {string} [page_token] */
   const turnTo = (page_token) => () => setSearch({ ...search, page_token });
-  /** @param {OfferPage} page */
-  const show = ({ offers, next_page_token }) => html`
+  /** @param {OfferPage & {calendar: BusinessDay[]}} page */
+  const show = ({ offers, next_page_token, calendar }) => html`
     ${
       offers.length
-        ? html`<${Listing} ...${{ party, mayAct, offers }} />`
+        ? html`<${Listing} ...${{ party, mayAct, offers, calendar }} />`
         : html`
             <${Empty} title="No such offers">
               One appears here when ${party} makes it, or when a counterparty's awaits ${party}.

@@ -1,21 +1,20 @@
 // The review of a trade, and its send.
 
 import { Problem, leavesItOpen } from "../api.js";
+import { checkAmounts } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
-import { Card, Failed, Leg, Loaded, html, link, usePolled } from "../parts.js";
+import { Card, Failed, Leg, html, link } from "../parts.js";
 import { useEffect, useRef, useState } from "../vendor/hooks.js";
 import { examine } from "./cautions.js";
-import { References } from "./lookup.js";
+import { useCautions } from "./warnings.js";
 
 /** @import { Api, Draft, Leg as LegData, Problem as ProblemData, Term } from "../types.js" */
-/** @import { Caution } from "./cautions.js" */
 /** @typedef {ReturnType<typeof import("../api.js").unconfirmedSends>} Sends */
 
 /** @type {Record<number, string>} */
 export const SPANS = { 60: "1 minute", 3600: "1 hour", 86400: "24 hours" };
 const SUBMIT_WITHIN_SECONDS = 30;
-const EXAMINE_EVERY_MS = 5000;
 /** These say that nothing under an id can settle. Any other problem speaks only for the send that it answers. */
 const ABOUT_EVERY_SEND = ["CANCELLED", "EXPIRED", "OVERLOADED_UNTIL_DEADLINE"];
 
@@ -105,44 +104,16 @@ export const Legs = ({ party, legs }) => html`
   </ul>
 `;
 
-/**
- * A waiver holds for the words and the trades that the user saw, and for no others.
- *
- * @type {(caution: Caution) => string}
- */
-const identity = ({ text, waiver, trades }) =>
-  JSON.stringify([text, waiver, trades?.map((it) => `${it.submitter} ${it.trade_id}`).sort()]);
-
-/** @param {{caution: Caution, isWaived: boolean, onToggle: () => void}} props */
-const Warning = ({ caution: { text, trades, waiver }, isWaived, onToggle }) => html`
-  <div class="caution" role="status">
-    <p>${text}</p>
-    ${trades && html`<${References} trades=${trades} />`}
-    ${
-      waiver &&
-      html`
-        <label class="choice">
-          <input type="checkbox" checked=${isWaived} onChange=${onToggle} />
-          <strong>${waiver}</strong>
-        </label>
-      `
-    }
-  </div>
-`;
-
 /** @param {{api: Api, party: string, draft: Draft, sends: Sends, onBack: () => void}} props */
 export function Review({ api, party, draft: latest, sends, onBack }) {
   // Once a send may have gone out, its draft and its term are fixed, so that a retry is the same trade.
   const [{ isSending, failure, sent }, setState] = useState({});
   /** @type {Draft} */
   const draft = sent?.draft ?? latest;
-  const [round, setRound] = useState(0);
   const address = addressOf(party, draft);
   /** @param {AbortSignal} [signal] */
   const load = (signal) => examine(api, party, draft, sends.all().has(address), signal);
-  const report = usePolled(load, [draft, round], EXAMINE_EVERY_MS);
-  const [waived, setWaived] = useState({});
-  const isWaived = (/** @type {Caution} */ caution) => !!waived[identity(caution)];
+  const { report, isClear, warnings, recheck } = useCautions(load, draft);
   const top = useRef(null);
   useEffect(() => top.current.focus(), []);
 
@@ -151,11 +122,10 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
     const wasInDoubt = sends.all().has(address);
     let [sending, isPartial] = [sent, false];
     try {
-      const fresh = await load();
-      if (!fresh.cautions.every(isWaived)) {
-        setRound(round + 1);
-        return setState({ failure, sent });
-      }
+      const instruments = draft.legs.map((it) => it.instrument);
+      if (!sent) await checkAmounts(api, instruments, draft.typed);
+      const fresh = await recheck();
+      if (!fresh) return setState({ failure, sent });
       const term = fresh.term ?? sent?.term ?? draft.term ?? (await termOf(api, draft));
       sending = { draft, term };
       // The id is noted before it goes out, as this page may be gone by the time of the answer.
@@ -178,9 +148,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
     }
   };
 
-  /** @type {Caution[]} */
-  const cautions = report.data?.cautions ?? [];
-  const terms = termsInWords(party, draft, report.data?.term ?? sent?.term ?? draft.term);
+  const terms = termsInWords(party, draft, report?.term ?? sent?.term ?? draft.term);
   return html`
     <div class="review" ref=${top} tabindex="-1">
       <${Card} title="Review trade ${draft.id}">
@@ -192,19 +160,9 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
             draft.namesSides &&
             html`<p>It settles only if its sides are exactly ${format.list(draft.sides)}.</p>`
           }
-          ${report.data?.gap && html`<p class="quiet">${report.data.gap}</p>`}
         </div>
       <//>
-      ${!report.data && html`<${Loaded} result=${report} what="other entries of this deal" />`}
-      ${cautions.map(
-        (caution) => html`
-          <${Warning}
-            caution=${caution}
-            isWaived=${isWaived(caution)}
-            onToggle=${() => setWaived({ ...waived, [identity(caution)]: !isWaived(caution) })}
-          />
-        `,
-      )}
+      ${warnings}
       ${
         failure &&
         html`<${Failed} problem=${failure.problem} title=${titleOf(failure, draft.id, sends)} />`
@@ -214,7 +172,7 @@ export function Review({ api, party, draft: latest, sends, onBack }) {
           class="primary"
           question="Send trade ${draft.id}?"
           subject=${draft}
-          disabled=${isSending || !report.data || !cautions.every(isWaived)}
+          disabled=${isSending || !isClear}
           onPress=${confirm}
         >
           ${isSending ? "Sending…" : failure ? "Send again" : "Confirm and send"}

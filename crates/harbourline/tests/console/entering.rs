@@ -9,8 +9,8 @@ use crate::participant::{fill_leg, signed_in};
 use crate::support::trading::{fund, trust};
 use crate::support::{PATIENCE, TestCluster, eventually, harbourline};
 
-const CASH: &str = "995 EUR from bank-a to bank-b";
-const BONDS: &str = "10 XS0001 from bank-b to bank-a";
+pub const CASH: &str = "995 EUR from bank-a to bank-b";
+pub const BONDS: &str = "10 XS0001 from bank-b to bank-a";
 
 /// Runs a command that is safe to repeat, and repeats it if a busy machine has cost the cluster its leader.
 pub fn command(test: &TestCluster, party: &str, words: &str, legs: &[&str]) -> Value {
@@ -51,7 +51,7 @@ fn coordinate(test: &TestCluster, coordinator: &str, sides: &[&str]) {
 }
 
 /// Both banks can pay for the deal twice over.
-async fn market() -> TestCluster {
+pub async fn market() -> TestCluster {
     let test = TestCluster::start().await;
     fund(test.cluster(), "bank-a", "EUR", 2000).await;
     fund(test.cluster(), "bank-b", "XS0001", 20).await;
@@ -59,7 +59,7 @@ async fn market() -> TestCluster {
 }
 
 /// Enters the deal as its buyer, up to the review.
-async fn review_purchase(browser: &Browser, id: &str, memo: &str) {
+pub async fn review_purchase(browser: &Browser, id: &str, memo: &str) {
     browser.press("New trade").await;
     fill_leg(browser, 1, ["995", "EUR", "bank-b", memo]).await;
     fill_leg(browser, 2, ["10", "XS0001", "bank-b", ""]).await;
@@ -68,7 +68,7 @@ async fn review_purchase(browser: &Browser, id: &str, memo: &str) {
 }
 
 /// The review shows these words, and lets nothing be sent even once its button has stood still.
-async fn is_held_back(browser: &Browser, words: &[&str]) {
+pub async fn is_held_back(browser: &Browser, words: &[&str]) {
     browser.sees(".review", words).await;
     // Timers fire in order, so this one follows that which enables a button, on any machine.
     let script = "await new Promise((wake) => setTimeout(wake, 900));

@@ -14,6 +14,7 @@ mod doors;
 mod entering;
 mod exploring;
 mod mandates;
+mod offer_guards;
 mod offers;
 mod participant;
 mod truthfulness;

@@ -8,7 +8,7 @@ use crate::support::trading::fund;
 
 const REFERENCE: &str = "S/1 <b>é</b> 5%+";
 
-async fn fill(browser: &Browser, fields: &[(&str, &str)]) {
+pub async fn fill(browser: &Browser, fields: &[(&str, &str)]) {
     for (name, text) in fields {
         browser.fill(&format!("main [name={name}]"), text).await;
     }

@@ -270,7 +270,7 @@ async fn the_receipts_the_feed_and_the_python_client_of_format_5_go_on_working()
 }
 
 async fn assert_programs_go_on(saved: Saved) {
-    let (saved, database) = (Saved::unpack(4), Postgres::start().await);
+    let database = Postgres::start().await;
     saved.start().await;
     saved.upgrade();
 

@@ -1,0 +1,135 @@
+// The search for other entries of a deal, whether they were made as offers, instructions or trades.
+
+import * as format from "../format.js";
+import { legsOf } from "./instructions.js";
+import { tradesById } from "./lookup.js";
+import { legsOf as legsOfOffer } from "./offers.js";
+
+/** @import { Api, Instruction, Leg, Offer, Reference } from "../types.js" */
+/** @import { Report } from "./cautions.js" */
+/**
+ * @typedef {object} Deal
+ * @property {string} id Its id or reference.
+ * @property {Leg[]} legs
+ * @property {string} [submitter] An offer has none.
+ * @property {(offer: Offer) => boolean} [resembles] Finds further offers of the party.
+ */
+
+const PAGE_SIZE = 1000;
+const MOST_PAGES = 5;
+const HAS_SETTLED = /_(COMMITTED|SETTLED)$/;
+const MAY_SETTLE = /_(COMMITTED|SETTLED|IN_FLIGHT|PENDING|ALLEGED|UNMATCHED|MISMATCHED)$/;
+
+/** @type {(leg: Leg) => string} */
+export const movement = (leg) => JSON.stringify([leg.sender, leg.receiver, leg.instrument, leg.amount]);
+
+/**
+ * Whether `whole` has every item of `part`, each as often.
+ *
+ * @param {string[]} whole
+ * @param {string[]} part
+ * @returns {boolean}
+ */
+export function contains(whole, part) {
+  /** @type {(items: string[], item: string) => number} */
+  const count = (items, item) => items.filter((it) => it === item).length;
+  return part.every((item) => count(part, item) <= count(whole, item));
+}
+
+/**
+ * Two people seldom write one memo, and a party may have been told of only some of its legs.
+ *
+ * @param {Leg[]} legs
+ * @param {Leg[]} others
+ * @returns {boolean}
+ */
+function mayBeOneDeal(legs, others) {
+  const [ours, theirs] = [legs.map(movement), others.map(movement)];
+  return ours.length > 0 && theirs.length > 0 && (contains(ours, theirs) || contains(theirs, ours));
+}
+
+/**
+ * Two sides often differ on the price, so an offer is compared by its securities alone.
+ *
+ * @param {Parameters<typeof legsOfOffer>[0]} offer
+ * @returns {Leg[]}
+ */
+export const deliveryOf = (offer) => [{ ...legsOfOffer(offer)[0], memo: "" }];
+
+/**
+ * @param {Api} api
+ * @param {"instructions" | "offers"} path
+ * @param {string} party
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<{rows: any[], gap?: string}>}
+ */
+async function allOpen(api, path, party, signal) {
+  const rows = [];
+  for (let pages = 0, page_token = ""; pages < MOST_PAGES; pages++) {
+    const page = await api.call(path, { party, page_token, page_size: PAGE_SIZE }, signal);
+    rows.push(...page[path]);
+    page_token = page.next_page_token;
+    if (!page_token) return { rows };
+  }
+  const compared = format.amount(rows.length);
+  return { rows, gap: `Only the first ${compared} open ${path} were searched for the same amounts.` };
+}
+
+/**
+ * @param {Api} api
+ * @param {string} party
+ * @param {Deal} deal
+ * @param {boolean} isRepeat
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Report>}
+ */
+export async function duplicates(api, party, deal, isRepeat, signal) {
+  // These are read in the order of a trade's life, so that one which moves on meanwhile is still met.
+  const latest = { party, page_size: PAGE_SIZE };
+  const offered = await allOpen(api, "offers", party, signal);
+  const { offers } = await api.call("offers", { ...latest, include_finished: true }, signal);
+  const instructed = await allOpen(api, "instructions", party, signal);
+  const inFlight = await api.call("trades-in-flight", { party }, signal);
+  const { updates } = await api.call("updates", latest, signal);
+  const namesakes = deal.submitter ? (await tradesById(api, party, deal.id, signal)).trades : [];
+
+  // A node takes the same terms under a used id for a retry, and answers with the earlier outcome.
+  const earlier = namesakes.find((it) => it.submitter === deal.submitter);
+  if (earlier && HAS_SETTLED.test(earlier.status) && !isRepeat) {
+    const text = "This id has settled already, so nothing more would move. A new deal needs a new id.";
+    return { cautions: [{ text, trades: [earlier] }] };
+  }
+
+  /** @param {Offer} it */
+  const isAlike = (it) =>
+    it.reference.trim() === deal.id || mayBeOneDeal(deal.legs, deliveryOf(it)) || deal.resembles?.(it);
+  const ownOffers = [...offered.rows, ...offers].filter((it) => it.reference && isAlike(it));
+  /** @type {(Reference & {legs: Leg[]})[]} */
+  const recent = [
+    ...instructed.rows.map((/** @type {Instruction} */ it) => ({
+      submitter: it.coordinator,
+      trade_id: it.trade_id,
+      status: it.state,
+      legs: legsOf(it),
+    })),
+    ...inFlight.trades.map((/** @type {object} */ it) => ({ ...it, status: "STATUS_PENDING" })),
+    ...updates,
+  ];
+  /** @type {Reference[]} */
+  const alike = [
+    ...ownOffers.map((it) => ({ submitter: "", trade_id: it.reference, status: it.state, isOffer: true })),
+    ...recent.filter((it) => mayBeOneDeal(deal.legs, it.legs)),
+    ...namesakes,
+  ];
+  const byKey = new Map(alike.map((it) => [`${it.submitter} ${it.trade_id}`, it]));
+  if (deal.submitter) byKey.delete(`${deal.submitter} ${deal.id}`);
+  const trades = [...byKey.values()].filter((it) => MAY_SETTLE.test(it.status));
+
+  const text =
+    "This deal may have been entered already, and would then settle twice. To settle it once, keep " +
+    "one entry and have any other cancelled. These have the same id, or much the same terms:";
+  return {
+    cautions: trades.length ? [{ text, trades, waiver: "It will not settle twice" }] : [],
+    gap: [instructed.gap, offered.gap].filter(Boolean).join(" "),
+  };
+}

@@ -1,0 +1,182 @@
+//! An offer is entered once and as it was typed, and is shown as it has settled.
+
+use serde_json::Value;
+
+use crate::browser::Browser;
+use crate::entering::{BONDS, CASH, command, instruct, is_held_back, market, review_purchase};
+use crate::offers::fill;
+use crate::participant::signed_in;
+use crate::support::{TestCluster, eventually, harbourline, success};
+
+fn offer(test: &TestCluster, party: &str, terms: &str, price: &str) {
+    command(test, party, &format!("offer {terms} --settle-within 1h --for"), &[price]);
+}
+
+fn shown(test: &TestCluster, reference: &str) -> Value {
+    command(test, "bank-a", "offers show", &[reference])
+}
+
+/// Enters bank-a's purchase of ten bonds for 995, short of the review.
+async fn enter(browser: &Browser, reference: &str) {
+    browser.go("#/offers").await;
+    browser.sees("h1", &["Offers"]).await;
+    browser.press("New offer").await;
+    fill(browser, &[("direction", "Receives"), ("quantity", "10"), ("instrument", "XS0001")]).await;
+    fill(browser, &[("counterparty", "bank-b"), ("currency", "EUR"), ("cash_amount", "995")]).await;
+    fill(browser, &[("reference", reference)]).await;
+}
+
+async fn review_match(browser: &Browser, reference: &str) {
+    browser.press("Offers").await;
+    browser.press("Review and match").await;
+    browser.sees("main", &["Terms that must match"]).await;
+    fill(browser, &[("reference", reference)]).await;
+    browser.press("Review").await;
+}
+
+#[tokio::test]
+async fn a_deal_that_both_banks_offered_at_different_prices_is_not_matched_without_a_warning() {
+    let test = market().await;
+    offer(&test, "bank-b", "deliver 10 XS0001 --to bank-a --reference S", "995 EUR");
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference price", "996 EUR");
+    offer(&test, "bank-a", "receive 11 XS0001 --from bank-b --reference size", "995 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    review_match(&buyer, "again").await;
+    is_held_back(&buyer, &["settle twice", "Offer price", "Offer size"]).await;
+    buyer.press("It will not settle twice").await;
+    buyer.press("Make offer").await;
+    buyer.sees("Progress", &["10 of 10 XS0001 settled"]).await;
+}
+
+#[tokio::test]
+async fn an_allegement_that_a_colleague_has_answered_and_a_used_reference_are_not_offered_again() {
+    let test = market().await;
+    offer(&test, "bank-b", "deliver 10 XS0001 --to bank-a --reference S", "995 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    review_match(&buyer, "mine").await;
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P", "995 EUR");
+    is_held_back(&buyer, &["no longer alleged"]).await;
+
+    enter(&buyer, "P ").await;
+    buyer.press("Review").await;
+    is_held_back(&buyer, &["This reference has been used", "Offer P"]).await;
+}
+
+#[tokio::test]
+async fn an_offer_and_an_instruction_for_one_deal_each_warn_of_the_other() {
+    let test = market().await;
+    instruct(&test, "bank-a", "bank-a", &[CASH, BONDS]);
+    let buyer = signed_in(&test, "bank-a").await;
+    enter(&buyer, "P").await;
+    buyer.press("Review").await;
+    is_held_back(&buyer, &["settle twice", "t1"]).await;
+
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P", "996 EUR");
+    review_purchase(&buyer, "t2", "").await;
+    is_held_back(&buyer, &["settle twice", "Offer P"]).await;
+}
+
+#[tokio::test]
+async fn an_amount_is_not_sent_by_decimals_that_were_corrected_during_its_review() {
+    let test = market().await;
+    let (offering, trading) = (signed_in(&test, "bank-a").await, signed_in(&test, "bank-a").await);
+    enter(&offering, "P").await;
+    offering.press("Review").await;
+    review_purchase(&trading, "t1", "").await;
+    let file = test.dir().join("listed.csv");
+    std::fs::write(&file, "name,kind,issuer,decimals\nEUR,cash,central-bank,2\n").unwrap();
+    success(
+        harbourline().args(["govern", "add-instruments"]).arg(file).arg("--dir").arg(test.dir()),
+    );
+    for (browser, button) in [(&trading, "Confirm and send"), (&offering, "Make offer")] {
+        browser.press(button).await;
+        browser.sees(".review", &["The decimals of EUR have changed"]).await;
+    }
+    for button in ["Back", "Review", "Make offer"] {
+        offering.press(button).await;
+    }
+    offering.sees("Terms", &["995.00 EUR"]).await;
+    assert_eq!(shown(&test, "P")["cash_amount"], "99500");
+}
+
+#[tokio::test]
+async fn an_offer_without_a_last_day_can_be_sent_again_after_a_lost_answer_and_a_reload() {
+    let test = market().await;
+    let buyer = signed_in(&test, "bank-a").await;
+    let lose_answers = "const real = fetch;
+        window.fetch = async (url, options) => {
+            const answer = await real(url, options);
+            if (!url.endsWith('make-offer')) return answer;
+            window.isMade ||= answer.ok;
+            throw new Error('lost');
+        }";
+    buyer.run(lose_answers).await;
+    enter(&buyer, "P").await;
+    buyer.press("Review").await;
+    buyer.press("Make offer").await;
+    buyer.until("window.isMade").await;
+    let deadline = shown(&test, "P")["settle_by"].clone();
+
+    buyer.client.refresh().await.unwrap();
+    buyer.sees("Not confirmed", &["P"]).await;
+    enter(&buyer, "P").await;
+    buyer.press("Review").await;
+    buyer.press("Make offer").await;
+    buyer.sees("Progress", &["0 of 10 XS0001 settled"]).await;
+    assert_eq!(shown(&test, "P")["settle_by"], deadline);
+}
+
+#[tokio::test]
+async fn the_list_shows_what_has_moved_and_what_is_left() {
+    let test = market().await;
+    offer(
+        &test,
+        "bank-b",
+        "deliver 50 XS0001 --to bank-a --reference S --min-partial 1",
+        "500 EUR",
+    );
+    let purchase = "receive 50 XS0001 --from bank-b --reference P --min-partial 1";
+    offer(&test, "bank-a", purchase, "500 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    buyer.press("Offers").await;
+    buyer.sees("Newest first", &["+20 XS0001", "−200 EUR", "30 XS0001 have not"]).await;
+}
+
+#[tokio::test]
+async fn a_hold_is_repeated_and_a_cancellation_stays_listed_after_their_page_is_left() {
+    let test = market().await;
+    offer(&test, "bank-a", "receive 10 XS0001 --from bank-b --reference P", "995 EUR");
+    let buyer = signed_in(&test, "bank-a").await;
+    let press_in_vain = async |buttons: &[&str], listed: &str| {
+        buyer.go("#/offers/P").await;
+        buyer.sees("Progress", &["0 of 10"]).await;
+        test.nodes.kill("bank-a").unwrap();
+        for button in buttons {
+            buyer.press(button).await;
+        }
+        buyer.sees("main", &["Not confirmed"]).await;
+        buyer.press("Holdings").await;
+        buyer.sees("Still to be confirmed", &[listed]).await;
+    };
+    press_in_vain(&["Put on hold"], "The hold of offer P").await;
+    test.nodes.start_all().await.unwrap();
+    eventually("it is held", async || (shown(&test, "P")["hold"] == true).then_some(())).await;
+    buyer.until("!document.body.innerText.includes('The hold of offer P')").await;
+
+    // A reload ends the repeats, so none must get through before it.
+    press_in_vain(&["Cancel offer", "Yes, cancel it"], "The cancellation of offer P").await;
+    buyer.run("window.fetch = () => Promise.reject(new Error('away'))").await;
+    test.nodes.start_all().await.unwrap();
+    buyer.client.refresh().await.unwrap();
+    buyer.sees("Still to be confirmed", &["The cancellation of offer P"]).await;
+}
+
+#[tokio::test]
+async fn an_offers_dates_are_shown_as_they_were_given() {
+    let test = market().await;
+    let dated = "offer receive 5 XS0001 --from bank-b --reference P --settle-from 2099-03-02 --settle-by 2099-03-05";
+    command(&test, "bank-a", dated, &[]);
+    let buyer = signed_in(&test, "bank-a").await;
+    buyer.go("#/offers/P").await;
+    buyer.sees("Terms", &["Settles from 2099-03-02", "Settles by 2099-03-05"]).await;
+}
