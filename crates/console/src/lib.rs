@@ -34,6 +34,7 @@ const FILES: &[File] = files![
     "format.js",
     "guard.js",
     "parts.js",
+    "retractions.js",
     "sending.js",
     "pages/cautions.js",
     "pages/duplicates.js",

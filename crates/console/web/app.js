@@ -15,6 +15,7 @@ import { Overview } from "./pages/overview.js";
 import { Trade } from "./pages/trade.js";
 import { Trades } from "./pages/trades.js";
 import { Badge, Empty, Heading, html, link, usePolled } from "./parts.js";
+import { Retractions } from "./retractions.js";
 import { useEffect, useRef, useState } from "./vendor/hooks.js";
 
 const PAGES = [
@@ -145,6 +146,7 @@ export function Console({ accounts, onSignOut, extras = { pages: [] } }) {
             </p>
           `
         }
+        <${Retractions} parties=${accounts.map((it) => it.party)} />
         <${Page}
           key="${party} ${route}"
           ...${{ ...account, history, lag, registry, extras, route: rest }}

@@ -2,8 +2,10 @@
 
 import { leavesItOpen, sleep } from "./api.js";
 import { Failed, html } from "./parts.js";
+import { noteRetraction } from "./retractions.js";
 import { useEffect, useMemo, useState } from "./vendor/hooks.js";
 
+/** @import { Retraction } from "./retractions.js" */
 /** @import { Api, Problem } from "./types.js" */
 /** @typedef {{isSending?: boolean, isInDoubt?: boolean, problem?: Problem}} Sending */
 
@@ -14,31 +16,38 @@ export const newChangeId = () => crypto.getRandomValues(new Uint32Array(4)).join
 
 /**
  * `send(prepare)` sends the request that `prepare` makes, and resolves to the answer if it succeeds.
+ * A `retraction` is also repeated while it cannot be sent, and after the user has left the page.
  *
  * @param {Api} api
  * @param {string} path
  * @param {string[]} conclusiveCodes These say that no copy of the request has taken effect, or will.
- * @returns {Sending & {send: (prepare: () => object | Promise<object>) => Promise<any>}}
+ * @returns {Sending & {send: (prepare: () => object | Promise<object>, retraction?: Retraction) => Promise<any>}}
  */
 export function useSend(api, path, conclusiveCodes) {
   const [state, setState] = useState({});
   const page = useMemo(() => new AbortController(), []);
   useEffect(() => () => page.abort(), []);
 
-  /** @param {() => object | Promise<object>} prepare */
-  const send = async (prepare) => {
+  /**
+   * @param {() => object | Promise<object>} prepare
+   * @param {Retraction} [retraction]
+   */
+  const send = async (prepare, retraction) => {
+    const strike = retraction && noteRetraction(retraction, page.signal);
     setState({ isSending: true });
-    for (let request, isInDoubt = false; !page.signal.aborted; await sleep(REPEAT_AFTER_MS)) {
+    for (let request, isInDoubt = false; retraction || !page.signal.aborted; await sleep(REPEAT_AFTER_MS)) {
       try {
         request ??= await prepare();
         const answer = await api.call(path, request);
+        strike?.();
         setState({});
         return answer;
       } catch (error) {
         const problem = /** @type {Problem} */ (error);
         isInDoubt ||= request !== undefined && leavesItOpen(problem);
         isInDoubt &&= !conclusiveCodes.includes(problem.code);
-        const isSending = isInDoubt && problem.retryable;
+        const isSending = (isInDoubt || !!retraction) && problem.retryable;
+        if (!isSending && !isInDoubt && !page.signal.aborted && problem.code !== "UNAUTHENTICATED") strike?.();
         setState({ isSending, isInDoubt, problem });
         if (!isSending) return undefined;
       }
@@ -50,6 +59,6 @@ export function useSend(api, path, conclusiveCodes) {
 /** @param {{sending: Sending, refused: string}} props `refused` is the title if nothing took effect. */
 export function SendProblem({ sending: { isSending, isInDoubt, problem }, refused }) {
   const next = isSending ? "This page keeps asking." : "Check before you go on.";
-  const title = isInDoubt ? `Not confirmed. It may have taken effect. ${next}` : refused;
+  const title = isInDoubt || isSending ? `Not confirmed. It may have taken effect. ${next}` : refused;
   return problem && html`<${Failed} title=${title} problem=${problem} />`;
 }

@@ -3,7 +3,7 @@
 import { Problem } from "../api.js";
 import { quantity, quantityOfEach } from "../directory.js";
 import { changes } from "../feed.js";
-import { AmountInput, NameInput, digitsOf } from "../fields.js";
+import { AmountInput, NameInput, checkAmounts, digitsOf, typedAmount } from "../fields.js";
 import * as format from "../format.js";
 import { GuardedButton } from "../guard.js";
 import { Card, Empty, Heading, Loaded, Table, html, usePolled } from "../parts.js";
@@ -29,12 +29,12 @@ const after = (now, seconds) => String(Number(now) + seconds * 1e6);
 /** `change(make)` sends what `make` returns, given the log's time. It takes effect at most once. */
 function useChange(api, party, onChanged) {
   const sending = useSend(api, "set-mandates", ["EXPIRED", "ID_CONFLICT"]);
-  const change = async (make) => {
+  const change = async (make, retraction) => {
     const answer = await sending.send(async () => {
       const { now } = await api.call("offset");
       const expires_at = after(now, CHANGE_WITHIN_SECONDS);
       return { grantor: party, change_id: newChangeId(), expires_at, ...(await make(now)) };
-    });
+    }, retraction);
     onChanged();
     return answer;
   };
@@ -57,7 +57,10 @@ function Granted({ api, party, mayAct, result, onChanged }) {
       subject=${row.instruments}
       disabled=${!mayAct || sending.isSending}
       onPress=${() =>
-        change(() => ({ revoke: [{ grantee: row.grantee, instruments: row.instruments }] }))}
+        change(() => ({ revoke: [{ grantee: row.grantee, instruments: row.instruments }] }), {
+          party,
+          what: `The revocation of ${row.grantee}'s mandate for ${instruments(row)}`,
+        })}
     >
       Revoke
     <//>
@@ -141,6 +144,8 @@ function Grant({ api, party, registry, mandates, onChanged }) {
       const message = "This mandate has changed meanwhile. Check the form, and grant it again.";
       throw new Problem({ code: "INVALID_REQUEST", message });
     }
+    const typed = [fields.limit, fields.total_limit].map((it) => typedAmount(it, instrument));
+    await checkAmounts(api, [instrument], typed);
     const mandate = {
       grantee,
       instruments: [instrument],

@@ -1,6 +1,6 @@
 // One offer: its terms, what it waits for, what has settled, and the controls that its party can change.
 
-import { businessDay } from "../days.js";
+import { businessDay, dateAt } from "../days.js";
 import { quantity } from "../directory.js";
 import { CheckedInput } from "../fields.js";
 import * as format from "../format.js";
@@ -34,16 +34,21 @@ function Pairs({ rows, titles }) {
   return html`<${Table} columns=${columns} rows=${rows} rowKey=${columns[0].cell} />`;
 }
 
-/** @param {{offer: OfferRequest}} props */
-export function Terms({ offer }) {
+/** @param {{offer: OfferRequest, calendar: BusinessDay[]}} props */
+export function Terms({ offer, calendar }) {
+  /** @type {(edge: "opens_at" | "closes_at", offset: string) => string} */
+  const day = (edge, offset) => {
+    const date = offset !== "0" && dateAt(calendar, edge, offset);
+    return date ? `${date}, which ${edge.replace("_", " ")} ${moment(offset)}` : moment(offset);
+  };
   const { party, currency, tolerance, min_partial } = offer;
   const rows = [
     ["Your legs", html`<${Movements} legs=${legsOf(offer)} party=${party} />`],
     currency
       ? ["Tolerance", `${quantity(tolerance, currency)} ${currency}`]
       : ["Payment", "None: it is free of payment"],
-    ["Settles from", moment(offer.settle_from)],
-    ["Settles by", moment(offer.settle_by)],
+    ["Settles from", day("opens_at", offer.settle_from)],
+    ["Settles by", day("closes_at", offer.settle_by)],
     ["In parts", min_partial === "0" ? "No" : `Of at least ${quantity(min_partial, offer.instrument)}`],
     ["Priority", format.words(offer.priority.replace("PRIORITY_", ""))],
     ["On hold", offer.hold ? "Yes" : "No"],
@@ -94,7 +99,8 @@ function Progress({ offer }) {
 function amend({ party, reference, revision, offset }, amending, change) {
   const if_revision = change.hold === "HOLD_ON" ? undefined : revision;
   const tie = { change_id: newChangeId(), if_revision, min_offset: offset };
-  amending.send(() => ({ party, reference, ...tie, ...change }));
+  const hold = change.hold === "HOLD_ON" ? { party, what: `The hold of offer ${reference}` } : undefined;
+  amending.send(() => ({ party, reference, ...tie, ...change }), hold);
 }
 
 /** @param {{offer: Offer, calendar: BusinessDay[], amending: Sender}} props */
@@ -154,7 +160,10 @@ function Actions({ offer, amending, cancelling }) {
       answers=${["Yes, cancel it", "Keep it"]}
       disabled=${disabled || cancel_requested}
       onPress=${() =>
-        cancelling.send(() => ({ party, reference, change_id: newChangeId(), min_offset: offset }))}
+        cancelling.send(() => ({ party, reference, change_id: newChangeId(), min_offset: offset }), {
+          party,
+          what: `The cancellation of offer ${reference}`,
+        })}
     >
       Cancel offer
     <//>
@@ -176,7 +185,7 @@ export function OfferPage({ api, party, mayAct, history, route }) {
   const mayChange = mayAct && /_(UNMATCHED|MISMATCHED|PENDING|IN_FLIGHT)$/.test(offer?.state);
   const show = () => html`
     <div class="columns">
-      <${Card} title="Terms"><${Terms} offer=${offer} /><//>
+      <${Card} title="Terms"><${Terms} offer=${offer} calendar=${calendar} /><//>
       <${Progress} offer=${offer} />
     </div>
     ${offer.near_misses.length > 0 && html`<${NearMisses} offer=${offer} />`}

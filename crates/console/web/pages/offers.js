@@ -117,8 +117,8 @@ function Outcome({ offer }) {
   `;
 }
 
-/** @param {{party: string, mayAct: boolean, offers: Offer[], calendar: BusinessDay[]}} props */
-function Listing({ party, mayAct, offers, calendar }) {
+/** @param {{mayAct: boolean, offers: Offer[], calendar: BusinessDay[]}} props */
+function Listing({ mayAct, offers, calendar }) {
   /** @param {Offer} offer */
   const waitingFor = (offer) => {
     if (mayAct && offer.state === "STATE_ALLEGED") {
@@ -192,7 +192,7 @@ export function Offers({ api, party, mayAct, history }) {
   const show = ({ offers, next_page_token, calendar }) => html`
     ${
       offers.length
-        ? html`<${Listing} ...${{ party, mayAct, offers, calendar }} />`
+        ? html`<${Listing} ...${{ mayAct, offers, calendar }} />`
         : html`
             <${Empty} title="No such offers">
               One appears here when ${party} makes it, or when a counterparty's awaits ${party}.

@@ -232,7 +232,11 @@ const Cancel = ({ instruction: { party, coordinator, trade_id, offset }, sending
     question="Cancel instruction ${trade_id} of ${coordinator}? Its id cannot be used again."
     answers=${["Yes, cancel it for good", "Keep it"]}
     disabled=${sending.isSending}
-    onPress=${() => sending.send(() => ({ party, coordinator, trade_id, min_offset: offset }))}
+    onPress=${() =>
+      sending.send(() => ({ party, coordinator, trade_id, min_offset: offset }), {
+        party,
+        what: `The cancellation of instruction ${trade_id} of ${coordinator}`,
+      })}
   >
     Cancel instruction
   <//>

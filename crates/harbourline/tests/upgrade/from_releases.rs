@@ -294,7 +294,8 @@ async fn assert_programs_go_on(saved: Saved) {
     database.query(&format!("\\i '{}'", saved.path("feed.sql").display()));
     let cash = "SELECT amount FROM balances WHERE owner = 'bank-a' AND instrument = 'EUR'";
     assert_eq!(database.query(cash), "997049");
-    let has_all = format!("SELECT ledger_offset >= {} FROM progress", saved.trade());
+    let has_all =
+        format!("SELECT ledger_offset >= {} FROM progress WHERE party = 'bank-a'", saved.trade());
     let mut feed = tokio::process::Command::from(saved.command("feed --as bank-a --database"));
     feed.arg(database.address()).arg("--database-authority").arg(database.authority());
     let _feed = feed.kill_on_drop(true).spawn().unwrap();

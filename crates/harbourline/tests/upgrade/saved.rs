@@ -1,5 +1,6 @@
 //! A copy of a cluster that an earlier release saved. `make.py` says what it holds.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::num::NonZero;
@@ -17,11 +18,17 @@ const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const SAVED_HOST: &str = "127.4.4.4";
 /// These fields hold sentences for people, which a release may reword.
 const PROSE: [&str; 2] = ["message", "text"];
+/// The opening of the day on which format 5 was saved, which has closed since.
+const DAY_OF_SAVING: &str = "1704844800000000";
+/// The old and new openings of the days that governance moved under format 5.
+const MOVED_OPENINGS: [(&str, &str); 2] =
+    [("4107571200000000", "4107564000000000"), ("4107657600000000", "4107664800000000")];
 
 pub struct Saved {
     pub test: TestCluster,
     /// This folder has everything that was saved beside the cluster.
     beside: TempDir,
+    is_upgraded: Cell<bool>,
 }
 
 impl Saved {
@@ -49,7 +56,7 @@ impl Saved {
             };
             test.cluster().configure(&node.name, back_up_often).unwrap();
         }
-        Self { test, beside }
+        Self { test, beside, is_upgraded: Cell::new(false) }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -73,6 +80,7 @@ impl Saved {
     }
 
     pub fn upgrade(&self) -> Value {
+        self.is_upgraded.set(true);
         success(&mut self.command("govern upgrade"))
     }
 
@@ -94,9 +102,21 @@ impl Saved {
                 // Each line's offset says only how far the node had read when it answered.
                 for line in before[list].as_array_mut().unwrap() {
                     line.as_object_mut().unwrap().remove("offset");
+                    self.bring_up_to_date(line);
                 }
             }
             assert_includes(&joined(pages.map(Result::unwrap)), &before, &words);
+        }
+    }
+
+    /// What was left open on its date is failing by now, and the upgrade has each date follow its day.
+    fn bring_up_to_date(&self, line: &mut Value) {
+        let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
+        if is_open && line["settle_from"].to_string().contains(DAY_OF_SAVING) {
+            line["failing"] = true.into();
+        }
+        for (old, new) in MOVED_OPENINGS.iter().filter(|_| self.is_upgraded.get()) {
+            *line = line.to_string().replace(old, new).parse().unwrap();
         }
     }
 
