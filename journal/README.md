@@ -798,3 +798,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 3008: [a page of offers at a lagging twin skipped rows](bugs/3008-a-page-of-offers-skipped-rows.md)
 - 3320: [the gateway priced by decimals that were a second old](bugs/3320-the-gateway-priced-by-old-decimals.md)
 - 3321: [`import --consent` named other holders to its node](bugs/3321-consent-named-other-holders.md)
+- 2950: [two banks matched one deal twice](bugs/2950-two-banks-matched-one-deal-twice.md)
+- 2951: [a hold vanished with its page](bugs/2951-a-hold-vanished-with-its-page.md)
+- 2953: [the console sent an amount by old decimals](bugs/2953-the-console-sent-by-old-decimals.md)
+- 2954: [the list of offers hid what had moved](bugs/2954-the-list-of-offers-hid-what-had-moved.md)
+- 2955: [an offer that stood was "not accepted" when it was sent again](bugs/2955-a-repeated-offer-was-not-accepted.md)
+- 2957: [the console showed a neighbouring date](bugs/2957-the-console-showed-a-neighbouring-date.md)

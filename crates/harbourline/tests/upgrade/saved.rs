@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use cluster::{Role, RoleConfig};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use tempfile::TempDir;
 
 use crate::disks;
@@ -102,21 +102,14 @@ impl Saved {
                 // Each line's offset says only how far the node had read when it answered.
                 for line in before[list].as_array_mut().unwrap() {
                     line.as_object_mut().unwrap().remove("offset");
-                    self.bring_up_to_date(line);
+                    note_the_close(line);
                 }
             }
-            assert_includes(&joined(pages.map(Result::unwrap)), &before, &words);
-        }
-    }
-
-    /// What was left open on its date is failing by now, and the upgrade has each date follow its day.
-    fn bring_up_to_date(&self, line: &mut Value) {
-        let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
-        if is_open && line["settle_from"].to_string().contains(DAY_OF_SAVING) {
-            line["failing"] = true.into();
-        }
-        for (old, new) in MOVED_OPENINGS.iter().filter(|_| self.is_upgraded.get()) {
-            *line = line.to_string().replace(old, new).parse().unwrap();
+            let mut now = joined(pages.map(Result::unwrap));
+            if self.is_upgraded.get() {
+                note_moved_dates(&mut before, &mut now, words.starts_with("updates"));
+            }
+            assert_includes(&now, &before, &words);
         }
     }
 
@@ -135,6 +128,33 @@ impl Saved {
             eventually(&format!("{id} has settled"), has_settled).await;
             let held = success(&mut self.command(&format!("balances EUR --as {side}")));
             assert_eq!(held["balances"][0]["amount"], cash);
+        }
+    }
+}
+
+/// What was left open on its date is failing by now, and awaits the next day.
+fn note_the_close(line: &mut Value) {
+    let is_open = line["state"].as_str().unwrap().to_lowercase().ends_with("unmatched");
+    if is_open && line["settle_from"].to_string().contains(DAY_OF_SAVING) {
+        line["failing"] = true.into();
+        let kind = if line["reference"].is_null() { "closed" } else { "KIND_CLOSED" };
+        line["waiting_for"].as_array_mut().unwrap().push(json!({ "kind": kind }));
+    }
+}
+
+/// The upgrade has each open date follow its day. A stream keeps its changes, and gains only those moves.
+fn note_moved_dates(before: &mut Value, now: &mut Value, is_stream: bool) {
+    for (name, list) in before.as_object_mut().unwrap() {
+        if is_stream && name != "allegements" {
+            let kept = list.as_array().unwrap().len();
+            for gained in now[name].as_array_mut().unwrap().split_off(kept) {
+                let kind = gained["waiting_for"][0]["kind"].as_str();
+                assert!(matches!(kind, Some("date" | "KIND_DATE")), "{gained}");
+            }
+            continue;
+        }
+        for (old, new) in MOVED_OPENINGS {
+            *list = list.to_string().replace(old, new).parse().unwrap();
         }
     }
 }
