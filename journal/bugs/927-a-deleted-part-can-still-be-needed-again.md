@@ -32,3 +32,6 @@ It now uses only its own uploads and the parts of the newest catalog that opens 
 
 **Which tests show it.** The two former expected failures in `backup/tests/promises/keeping.rs`, and `backup/tests/promises/uploading.rs`.
 Without suffixes those two fail, and three of the new ones. Without the reading of other copies and the deletion of orphans, three fail, `an_altered_part_is_replaced_in_a_full_store_too` among them.
+
+**An attempt for format 4.** Each part also got a spare under a name with a suffix, which the builds of format 4 pass over and later ones read. A test with an old disk then restored offset 3003 in place of 198.
+It was left out: format 4 is frozen, and `tests/formats` requires its backups to be exactly the objects that its own build made. It would also have doubled their size.

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use backup::BackupStore;
+use backup::{BackupStore, RENEW_EVERY};
 use commit::codec::{decode, encode};
 use futures::{StreamExt, TryStreamExt};
 use ledger::Offset;
@@ -49,7 +49,8 @@ pub struct Mirror {
     progress: watch::Sender<Progress>,
     has_queued: Notify,
     must_compare: Notify,
-    may_prune: Notify,
+    /// The twins that have renewed their holds since the core was last told.
+    pub busy_twins: Mutex<BTreeSet<u8>>,
     /// The head of the log when the node first connected. It reads all that comes later.
     first_head: OnceLock<Offset>,
     /// What the object store had when the node's store was opened, once that is known.
@@ -128,7 +129,7 @@ impl Mirror {
             progress: Default::default(),
             has_queued: Notify::new(),
             must_compare: Notify::new(),
-            may_prune: Notify::new(),
+            busy_twins: Mutex::default(),
             first_head: OnceLock::new(),
             found: OnceLock::new(),
         }
@@ -257,7 +258,24 @@ impl Mirror {
                 }
             }
         };
-        tokio::select! { never = copying => never, never = tending => never }
+        let watching = self.watch_twins(&backup_store);
+        tokio::select! { never = copying => never, never = tending => never, never = watching => never }
+    }
+
+    /// A twin that is restoring or replaying can give no account in the log yet, but it renews its hold.
+    async fn watch_twins(&self, backup_store: impl Fn() -> BackupStore) -> Infallible {
+        let mut seen = None;
+        loop {
+            sleep(RENEW_EVERY).await;
+            let is_waiting = |it: &Progress| it.accounted_through < it.journalled_through;
+            if !is_waiting(&self.progress.borrow()) {
+                seen = None;
+            } else if let Ok(renewals) = backup_store().renewals_of_twins().await
+                && let Some(before) = seen.replace(renewals.clone())
+            {
+                self.busy_twins.lock().extend(renewals.difference(&before).map(|(twin, _)| twin));
+            }
+        }
     }
 
     async fn copy_queue(&self, backup_store: &BackupStore) -> Result<(), Failure> {
@@ -268,7 +286,6 @@ impl Mirror {
                 it.copied += count;
                 it.uncopied = (!it.queue.is_empty()).then(Debt::new);
             });
-            self.may_prune.notify_one();
         };
         put(backup_store, &queued, on_copy).await
     }
@@ -284,10 +301,9 @@ impl Mirror {
             loop {
                 sleep(PRUNE_EVERY).await;
                 let through = archived_through().min(self.progress.borrow().accounted_through);
-                match backup_store().prune_retractions(through).await? {
-                    None => return Ok(()),
-                    Some(0) => self.may_prune.notified().await,
-                    Some(_) => {}
+                // It looks even if no copy is left, since a store that has been replaced lacks the start.
+                if backup_store().prune_retractions(through).await?.is_none() {
+                    return Ok(());
                 }
             }
         };

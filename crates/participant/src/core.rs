@@ -158,6 +158,8 @@ pub struct Participant {
     doubts_key_fates: bool,
     retransmitter: Retransmitter,
     repetitions: Repetitions,
+    /// The requests that a [deferral](recovery::deferrals) rules out, unless there can be none.
+    stopped: Option<BTreeSet<Offset>>,
 }
 
 impl Participant {
@@ -239,6 +241,7 @@ impl Participant {
             doubts_key_fates: false,
             retransmitter: Retransmitter::default(),
             repetitions: Repetitions::default(),
+            stopped: Some(BTreeSet::new()),
         })
     }
 
@@ -320,6 +323,11 @@ impl Participant {
     /// Gives it the retractions that the replica has kept, of which it repeats those of an abandoned history. Those after `whole_after` are all there.
     pub fn repeat(&mut self, lost: BTreeSet<Retraction>, whole_after: Offset) {
         self.repetitions.set(lost, whole_after);
+    }
+
+    /// That replica is restoring or replaying, so its account is worth waiting for.
+    pub fn on_busy_twin(&mut self, replica: u8) {
+        self.repetitions.note_busy_twin(replica);
     }
 
     /// Whether the log has yet to get some retractions again, or an account of them, or to decide a request
@@ -544,6 +552,10 @@ impl Participant {
             let db = self.state.snapshot();
             self.repetitions.advance(&*db, &self.context, now, &mut effects)?;
         }
+        if self.stopped.is_some() {
+            let (db, pending) = (self.state.snapshot(), self.pending_requests.iter());
+            self.stopped = recovery::deferrals::stopped_requests(&*db, &self.context, pending)?;
+        }
         Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
@@ -639,8 +651,9 @@ impl Participant {
         }
         self.has_caught_up = true;
         let fence = self.repetitions.fence;
+        let is_free = |at| at > fence && self.stopped.iter().all(|it| !it.contains(&at));
         let may_go =
-            |it: &&PendingRequest| it.requested_at > fence || !it.local_verdict.has_approved();
+            |it: &&PendingRequest| is_free(it.requested_at) || !it.local_verdict.has_approved();
         let votes = self.pending_requests.take_unsent().filter(may_go).filter_map(|pending| {
             let ballot = pending.ballot(self.context.protocol())?;
             let vote = Vote { requested_at: pending.requested_at, ballot };

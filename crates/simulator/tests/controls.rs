@@ -322,10 +322,11 @@ fn a_hold_and_an_earlier_deadline_that_a_resumed_log_has_lost_are_made_again() {
 }
 
 #[test]
-fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_is_made_again_as_a_cancellation() {
-    for is_hold in [true, false] {
+fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_stops_the_trade_and_is_made_again() {
+    for (is_hold, payer) in [(true, "a"), (true, "b"), (false, "a"), (false, "b")] {
         let mut stage = Stage::founded_under(Protocol::OLDEST);
-        agree(&mut stage, "c/t", PAYMENT, NONE);
+        stage.govern(&Change::DecisionTimeout(SECOND)).unwrap();
+        agree(&mut stage, "c/t", if payer == "a" { PAYMENT } else { "b pays a 10 EUR" }, NONE);
         pass(&mut stage, SECOND);
         let mut abandoned = stage.fork();
         abandoned.govern(&Change::Upgrade(Protocol::default())).unwrap();
@@ -334,8 +335,22 @@ fn a_hold_or_an_earlier_deadline_that_is_lost_with_the_upgrade_is_made_again_as_
         pass(&mut stage, 2 * SECOND);
         stage.come_back_from(&abandoned, "a");
         pass(&mut stage, 2 * SECOND);
-        stage.fund("a", "10 EUR");
-        assert_eq!(states(&stage, "c/t")[0], InstructionState::Cancelled);
+        // A twin knows of it from the log alone.
+        stage.restart("a", Default::default());
+        stage.fund(payer, "10 EUR");
+        pass(&mut stage, 5 * SECOND);
+        let status = stage.instruction("a", "c/t").unwrap();
+        assert_eq!((status.state, status.controls.is_held), (Pending, is_hold));
+        assert!(status.attempts.len() <= 1);
+
+        stage.govern(&Change::Upgrade(Protocol::default())).unwrap();
+        pass(&mut stage, 2 * SECOND);
+        assert_eq!(states(&stage, "c/t"), [if is_hold { Pending } else { Expired }; 3]);
+        if is_hold {
+            assert!(stage.amend("a", "c/t", RELEASE).unwrap());
+            pass(&mut stage, 2 * SECOND);
+            assert_eq!(states(&stage, "c/t"), [Settled; 3]);
+        }
     }
 }
 

@@ -825,3 +825,15 @@ fn identical_deliveries_that_found_no_room_all_match_although_their_answers_coll
     let matched = stage.offers("b", OfferFilter { state: Some(Pending), ..Default::default() });
     assert_eq!(matched.len(), 40);
 }
+
+#[test]
+fn a_party_that_was_lost_with_the_log_has_nothing_to_take_back() {
+    let mut stage = market("10 BOND", "95 EUR");
+    let mut lost = stage.fork();
+    lost.govern(&Change::AddParty { party: party("fund"), host: "a".into() }).unwrap();
+    make(&mut lost, [offer("r", "fund receives b 1 BOND")]);
+    lost.cancel_offer("fund", "r").unwrap().unwrap();
+    stage.come_back_from(&lost, "a");
+    pass(&mut stage, 200);
+    assert_eq!(stage.balance("a", "BOND", "a"), 10);
+}

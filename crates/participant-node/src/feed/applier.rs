@@ -213,6 +213,10 @@ fn apply(
     (helpers, announcements): (Option<&Handle>, &Arc<SerialQueue>),
 ) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
+    if !had_caught_up {
+        let busy = std::mem::take(&mut *serving.mirror.busy_twins.lock());
+        busy.into_iter().for_each(|twin| core.on_busy_twin(twin));
+    }
     if !core.is_pruning()
         && let Some(pruning) = serving.sweeper.take()
     {

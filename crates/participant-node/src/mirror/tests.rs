@@ -2,6 +2,7 @@ use envelope::{SecretKeys, Seed};
 use ledger::{Party, TradeKey};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use object_store::{ObjectStore, ObjectStoreExt};
 use participant::Effects;
 use stream::MemberId;
 
@@ -101,6 +102,45 @@ async fn a_silent_store_holds_up_no_answer_for_long() {
         let began = Instant::now();
         assert!(!scene.is_copied_when_answered(ARCHIVED_THROUGH + 1, 1).await);
         assert!(began.elapsed() < UPLOAD_TIMEOUT);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_was_replaced_gets_the_start_although_nothing_is_retracted() {
+    Scene::run(Duration::ZERO, async |scene| {
+        // The second time, the mirror has already found that there is nothing to prune.
+        for idle in [Duration::ZERO, PRUNE_EVERY + 2 * RETRY_AFTER] {
+            sleep(idle).await;
+            for object in scene.objects.list(None).try_collect::<Vec<_>>().await.unwrap() {
+                scene.objects.delete(&object.location).await.unwrap();
+            }
+            let is_back = async {
+                while scene.direct.read_retractions(|| ()).await.unwrap().whole_after.is_none() {
+                    sleep(RETRY_AFTER).await;
+                }
+            };
+            timeout(6 * PRUNE_EVERY, is_back).await.unwrap();
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_twin_counts_as_busy_only_if_it_renews_its_hold() {
+    Scene::run(Duration::ZERO, async |scene| {
+        let keys = SecretKeys::derive(&Seed::random(&mut rand::rng()));
+        let renew = async |replica| {
+            let twin = BackupStore::new(scene.objects.clone(), MemberId(7), replica, &keys);
+            backup::Holder::default().renew(&twin, backup::Need::Backups).await.unwrap();
+        };
+        renew(1).await;
+        scene.mirror.note(Vec::new(), Offset(2), false);
+        while scene.mirror.busy_twins.lock().is_empty() {
+            renew(2).await;
+            sleep(RETRY_AFTER).await;
+        }
+        assert_eq!(*scene.mirror.busy_twins.lock(), [2].into());
     })
     .await;
 }

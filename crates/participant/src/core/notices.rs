@@ -91,6 +91,9 @@ impl Step<'_> {
                         now,
                     )?;
                 }
+                Notice::Amendment { party, key, amendment, .. } if is_own(party) => {
+                    self.defer(&(party.clone(), key.clone()), amendment, now)?;
+                }
                 Notice::RevisedAllegement { from, key, settle_by, timing, to }
                     if speaks_for(from) && has_controls =>
                 {

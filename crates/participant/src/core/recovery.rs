@@ -1,5 +1,6 @@
 //! What the core does when votes, legs, keys or part of the log have been lost or stolen.
 
+pub(crate) mod deferrals;
 pub(crate) mod key_claims;
 pub(crate) mod lost_history;
 pub(crate) mod lost_keys;

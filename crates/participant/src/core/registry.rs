@@ -38,6 +38,8 @@ impl Step<'_> {
             self.file_key_fate(&earlier, &roster)?;
             let had_agreeing_ends = self.has_agreeing_ends();
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
+            // An upgrade lets deferred amendments be made.
+            self.reminders.wake();
             if self.has_agreeing_ends() && !had_agreeing_ends {
                 self.count_withdrawals()?;
             }

@@ -5,6 +5,7 @@ pub(crate) mod amend;
 pub(crate) mod cancel;
 mod change_log;
 pub(crate) mod dedup;
+mod deferrals;
 pub(crate) mod follow_up;
 pub(crate) mod mandates;
 pub(crate) mod notices;

@@ -50,7 +50,7 @@ pub use self::offers::{
     OfferLink, OfferRecord, Pairing, Serial, Stance,
 };
 pub use self::overloads::{Bottleneck, Episode};
-pub use self::recovery::{Accounts, KeyFate};
+pub use self::recovery::{Accounts, Deferral, KeyFate};
 pub use self::requests::{Draw, LocalBatch, LocalTrade, LocalVerdict, PendingRequest};
 pub use self::resources::{Needs, Resource};
 pub use self::roster::{read_roster, write_roster};
@@ -163,6 +163,8 @@ pub const LAST_CHANGES: Table<DedupKey, (Offset, Option<u64>)> = Table::new(0x1a
 pub const AMENDMENTS: Table<(DedupKey, u64), ()> = Table::new(0x1b);
 /// How far the member has accounted for each abandoned history, by the offset at which the log went on.
 pub const LOST_HISTORIES: Table<Offset, Accounts> = Table::new(b'J');
+/// What was lost together with the upgrade from format 4. No vote depends on these rows, and earlier builds write none.
+pub const DEFERRALS: Table<InstructionKey, Deferral> = Table::new(0x09);
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.
 pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 /// The revocations that have taken effect here, and that the issuer's node has yet to be told.

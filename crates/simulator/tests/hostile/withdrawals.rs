@@ -335,3 +335,17 @@ fn the_revocations_of_several_grantees_are_made_again_in_one_change() {
     run_for(1, &mut core, &mut scene);
     assert_eq!(mandates(&scene), before);
 }
+
+#[test]
+fn a_twin_that_is_restoring_is_waited_for_but_one_that_only_waits_as_well_is_not() {
+    for (busy, is_given_up) in [(2, false), (1, true)] {
+        let (mut scene, range) = after_a_loss(3);
+        let [mut first, mut second] = [0, 1].map(|it| come_back(&scene, range, it, range.after));
+        run_for(2, &mut second, &mut scene);
+        for _ in 0..3 {
+            run_for(TWINS_PATIENCE.as_secs() - 5, &mut first, &mut scene);
+            first.on_busy_twin(busy);
+        }
+        assert_eq!(has_withdrawn_all(&scene), is_given_up);
+    }
+}

@@ -59,6 +59,7 @@ impl Step<'_> {
         };
         let before = revision(self)?;
         self.on_controls_amended(case, amendment, now)?;
+        self.review_deferral(case, now)?;
         if revision(self)? != before {
             Changeable::instruction(&case.0, &case.1).note_amendment(
                 &mut self.db,

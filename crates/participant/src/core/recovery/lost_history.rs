@@ -8,6 +8,7 @@
 //! **Invariant:** no replica votes until the history is *closed*, which is once the log has the accounts of all
 //! the replicas, or word that everything has been withdrawn. If anything has been, none approves an earlier request.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::Offset;
@@ -18,7 +19,7 @@ use crate::core::Step;
 use crate::state::schema::LOST_HISTORIES;
 use crate::{CallError, Context, LedgerSnapshot};
 
-/// How long a replica that has read to the head waits for its twins' accounts, or for their next repetition.
+/// How long a replica that has read to the head waits for its twins' accounts, or for their next sign of work.
 pub const TWINS_PATIENCE: Duration = Duration::from_secs(20);
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const MAX_HISTORIES_AT_ONCE: usize = 64;
@@ -56,25 +57,40 @@ pub struct Accounting {
     /// Those of them for which the log lacks this replica's account.
     owed: Vec<Abandoned>,
     patience_ends_at: Option<Offset>,
+    /// Those that have shown since the last review that they are on their way.
+    pub busy_twins: BTreeSet<u8>,
     is_withdrawing_all: bool,
     send_at: Offset,
 }
 
 impl Accounting {
     pub fn new(replica: u8, open: Vec<Abandoned>) -> Self {
-        let (owed, patience_ends_at, send_at) = Default::default();
-        Self { replica, open, owed, patience_ends_at, is_withdrawing_all: false, send_at }
+        let (owed, patience_ends_at, busy_twins, send_at) = Default::default();
+        Self {
+            replica,
+            open,
+            owed,
+            patience_ends_at,
+            busy_twins,
+            is_withdrawing_all: false,
+            send_at,
+        }
     }
 
     /// Forgets the histories that have been closed, and returns the latest of their fences.
     pub fn review(&mut self, db: &dyn Read) -> Result<Offset, StoreError> {
         let mut fence = Offset::ZERO;
         self.owed.clear();
+        let busy_twins = std::mem::take(&mut self.busy_twins);
         for range in std::mem::take(&mut self.open) {
             let accounts = LOST_HISTORIES.get(db, &range.before)?.unwrap_or_default();
             if accounts.is_closed {
                 fence = fence.max(accounts.fence);
                 continue;
+            }
+            // One that has given its account is only waiting too.
+            if !busy_twins.is_subset(&accounts.replicas) {
+                self.patience_ends_at = None;
             }
             self.open.push(range);
             self.owed.extend((!accounts.replicas.contains(&self.replica)).then_some(range));

@@ -159,6 +159,10 @@ impl Repetitions {
         self.pending = lost.into_iter().map(|it| (it, Offset::ZERO)).collect();
     }
 
+    pub fn note_busy_twin(&mut self, replica: u8) {
+        self.accounting.iter_mut().for_each(|it| _ = it.busy_twins.insert(replica));
+    }
+
     pub fn are_pending(&self) -> bool {
         !self.pending.is_empty() || self.accounting.is_some()
     }

@@ -155,6 +155,7 @@ impl LedgerSnapshot<'_> {
         status.filed_at = Some(match_state.life.filed_at);
         status.controls =
             Controls { netting: match_state.life.allows_netting(), ..match_state.life.controls() };
+        status.controls.is_held |= self.has_deferred_hold(&case)?;
         status.is_failing =
             !status.state.is_final() && match_state.is_failing(self.context, self.offset);
         let MatchState { life, side, .. } = match_state;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use envelope::PublicKeys;
-use ledger::Offset;
+use ledger::{Amendment, Offset};
 use serde::{Deserialize, Serialize};
 use stream::Abandoned;
 
@@ -31,4 +31,34 @@ pub struct Accounts {
     pub is_closed: bool,
     /// Requests up to here may have been judged by consent that has been taken back.
     pub fence: Offset,
+}
+
+/// A hold or an earlier deadline that waits for the upgrade from format 4 to be repeated.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deferral {
+    pub is_held: bool,
+    pub settle_by: Offset,
+    /// From here on the instruction itself has it.
+    pub until: Offset,
+}
+
+impl Deferral {
+    /// Whether it rules out an attempt at that offset.
+    pub(crate) fn stops(&self, at: Offset) -> bool {
+        at < self.until && (self.is_held || self.settle_by < at)
+    }
+
+    pub(crate) fn amendment(&self) -> Amendment {
+        let (hold, settle_by) = (self.is_held.then_some(true), Some(self.settle_by));
+        Amendment { hold, settle_by, ..Amendment::default() }
+    }
+
+    pub(crate) fn with(earlier: Option<Self>, amendment: &Amendment) -> Self {
+        let deadlines = amendment.settle_by.into_iter().chain(earlier.map(|it| it.settle_by));
+        Self {
+            is_held: amendment.hold == Some(true) || earlier.is_some_and(|it| it.is_held),
+            settle_by: deadlines.min().unwrap_or(Offset::MAX),
+            until: Offset::MAX,
+        }
+    }
 }

@@ -26,6 +26,10 @@ impl Retraction {
         context: &Context,
     ) -> Result<Option<Repetition>, CallError> {
         let snapshot = LedgerSnapshot::new(db, context)?;
+        // The party itself may have been lost with the log.
+        if !context.hosts(&self.party) {
+            return Ok(context.check_directory().map(|()| None)?);
+        }
         let owed = Owed { db, snapshot, party: &self.party };
         Ok(match &self.of {
             Consent::Mandates { grantee, instruments } => {
@@ -89,9 +93,13 @@ impl Owed<'_> {
         lost: &Amendment,
     ) -> Result<Option<Withdrawal>, CallError> {
         let life = self.own_instruction(key)?.map(|it| it.life);
+        let waits = life.as_ref().is_some_and(|it| it.term.retries() && !it.state.is_final());
         let Some(owed) = life.and_then(|it| lost.restriction(it.controls(), it.term.end())) else {
             return Ok(None);
         };
+        if waits && self.snapshot.check_allows_controls().is_err() {
+            return self.snapshot.deferral(&(self.party.clone(), key.clone()), owed);
+        }
         match self.snapshot.restriction(self.party, key, &owed) {
             Err(CallError::Problem(_)) => self.cancellation(key),
             found => found,
