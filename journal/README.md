@@ -804,3 +804,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 2954: [the list of offers hid what had moved](bugs/2954-the-list-of-offers-hid-what-had-moved.md)
 - 2955: [an offer that stood was "not accepted" when it was sent again](bugs/2955-a-repeated-offer-was-not-accepted.md)
 - 2957: [the console showed a neighbouring date](bugs/2957-the-console-showed-a-neighbouring-date.md)
+- 2207: [a coordinator never fetched a dropped allegement](bugs/2207-a-coordinator-never-fetches-a-dropped-allegement-so-a-ring-never-nets.md)
+- 2355: [a hold became a cancellation after `resume-log`](bugs/2355-a-hold-becomes-a-cancellation-after-resume-log.md)
+- 2357: [an instructed trade exceeds the limit on contracts](bugs/2357-an-instructed-trade-exceeds-the-limit-on-contracts.md)
+- 3240: [a cancelled offer of a lost party stopped its member](bugs/3240-a-cancelled-offer-of-a-lost-party-stops-its-member.md)
+- 3243: [all consent was withdrawn long after the store was replaced](bugs/3243-all-consent-is-withdrawn-long-after-the-store-was-replaced.md)
+- 3244: [a twin that was restoring was taken for absent](bugs/3244-a-twin-that-is-restoring-is-taken-for-absent.md)

@@ -24,7 +24,9 @@ has matched or settled otherwise is held, and `OFFERS_DIFFER` names it.
 **Tests.** `crates/simulator/tests/timers.rs` left 787 of 1,300 timers without the fix, and passes with it, across restarts and
 under both formats. `state/table/tests.rs` compares the order of keys with that of their bytes, and a property test in
 `expiries.rs` draws restarts with caches of 1, 3 and 512. `crates/simulator/tests/twins.rs` has the name, the repair and
-the disputed offer, on disks that the test has altered to what the bug leaves.
+the disputed offer, on disks that the test has altered to what the bug leaves. On real processes, twins of `85bf3a9d` were
+made to drift, so that one showed an offer as cancelled and the other as unmatched. After a rolling replacement and
+`govern upgrade`, both showed it as cancelled under one number, and the other side's offer moved nothing.
 
 **Cost.** One more scan for each tie, and its serials in memory while it ends. The order changes no format.
 Names and the repair need format 6, with four notices and five tables. Renumbering is one batch, however many offers there are.
